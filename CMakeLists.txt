@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(hst VERSION 0.1.0 DESCRIPTION "Handoff Stream Transport" LANGUAGES C CXX)
+
+option(HST_BUILD_PROGRAM "Build the hst program" ${PROJECT_IS_TOP_LEVEL})
+option(HST_BUILD_TESTS "Build the tests, the simulator and the benchmarks" OFF)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+# GCC 12 reports false -Wrestrict warnings in std::string concatenation (GCC bug 105329).
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+
+include(cmake/targets.cmake)
+
+add_subdirectory(src)
+if(HST_BUILD_PROGRAM)
+  add_subdirectory(apps)
+endif()
+if(HST_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  add_subdirectory(sim)
+  add_subdirectory(model)
+  add_subdirectory(bench)
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+struct sockaddr;
+struct sockaddr_storage;
+
+namespace hst {
+
+// An IP address and UDP port. An IPv4 address is stored in its IPv4-mapped IPv6 form.
+struct SocketAddress {
+  std::array<std::uint8_t, 16> ip{};
+  std::uint16_t port = 0;
+
+  bool is_ipv4() const;
+  auto operator<=>(const SocketAddress&) const = default;
+};
+
+// Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Throws Error.
+SocketAddress parse_address(std::string_view text);
+// Like parse_address, but also accepts "host:7000" and blocks while it resolves the name.
+SocketAddress resolve_address(std::string_view text);
+std::string to_string(const SocketAddress& address);
+
+// Requires the family AF_INET or AF_INET6.
+SocketAddress from_sockaddr(const sockaddr& address);
+// Returns the number of bytes of `storage` that are in use.
+unsigned to_sockaddr(const SocketAddress& address, sockaddr_storage& storage);
+
+}  // namespace hst

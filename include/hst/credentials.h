@@ -1,0 +1,59 @@
+// Certificates, keys and randomness.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "hst/types.h"
+
+namespace hst {
+
+// What a certificate entitles its holder to.
+enum class PeerRole : std::uint8_t {
+  kAnonymous,  // No certificate.
+  kClient,     // A client certificate, such as an operator's. It cannot act as a server.
+  kServer,     // A cluster certificate: accepts connections and opens peer links.
+};
+
+struct PeerIdentity {
+  PeerRole role = PeerRole::kAnonymous;
+  std::string name;
+};
+
+class Handshake;
+
+// Creates the handshakes of an Endpoint. Immutable, so endpoints on different threads may share it.
+class Credentials {
+ public:
+  virtual ~Credentials() = default;
+  // The handshake requires a kServer peer, named `server_name` unless that is empty.
+  virtual std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const = 0;
+  virtual std::unique_ptr<Handshake> create_server_handshake() const = 0;
+  virtual PeerIdentity get_identity() const = 0;
+  // A secret that is derived from the private key, and so is the same after a restart.
+  virtual Secret derive_status_secret() const = 0;
+};
+
+struct TlsConfig {
+  std::string authority_pem;    // One or more trusted authority certificates.
+  std::string certificate_pem;  // Empty for an anonymous client.
+  std::string private_key_pem;
+  std::string key_exchange_group = "X25519";
+};
+
+// Throws Error if a PEM is malformed, the key does not match, or the certificate is expired or untrusted.
+std::shared_ptr<const Credentials> create_tls_credentials(const TlsConfig& config);
+
+struct CertifiedKey {
+  std::string certificate_pem;
+  std::string private_key_pem;
+};
+
+CertifiedKey create_authority(const std::string& name, std::chrono::seconds validity);
+CertifiedKey issue_certificate(const CertifiedKey& authority, const PeerIdentity& identity,
+                               std::chrono::seconds validity);
+
+// Fills `output` from the system's cryptographic generator.
+void fill_random(MutableByteView output);
+
+}  // namespace hst

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "hst/credentials.h"
+#include "hst/delivery_store.h"
+#include "hst/types.h"
+
+namespace hst {
+
+// One state transition. The views are valid during the callback.
+struct TraceRecord {
+  TimePoint time;
+  ConnectionId connection;
+  Epoch epoch;               // For a handoff machine, the epoch of the attempt.
+  std::string_view machine;  // "source", "target", "client" or "connection".
+  std::string_view from_state;
+  std::string_view to_state;
+  std::string_view trigger;
+};
+
+// What a packet analyzer needs to decrypt one epoch of one connection.
+struct KeyLogRecord {
+  ConnectionId connection;
+  Epoch epoch;
+  std::uint32_t client_route;
+  std::uint32_t server_route;
+  Secret secret;
+};
+
+struct EndpointConfig {
+  // Required. An endpoint with a kServer certificate accepts connections and handoffs.
+  std::shared_ptr<const Credentials> credentials;
+  // Server: answers final-offset queries and supplies the incarnation. It must outlive the Endpoint and
+  // record every consumed byte range. Without it, the final offset after a crash is unknown.
+  DeliveryStore* delivery_store = nullptr;
+  // Server: authenticates final-offset answers across restarts. By default it is derived from the private
+  // key; set it if a restart may change that key.
+  std::optional<Secret> status_secret;
+  // If false, consume() acknowledges. If true, the application calls acknowledge(), for example after fsync.
+  bool defer_acknowledgement = false;
+
+  // Silence after which a connection ends. Clients send a keepalive after a sixth of it.
+  Duration liveness_timeout = std::chrono::seconds{30};
+  // Source: how long the target and the client may take to become ready, not counting the copying of buffers.
+  Duration prepare_timeout = std::chrono::seconds{5};
+  // Source: how long the application may take from FreezeRequested to freeze().
+  Duration freeze_timeout = std::chrono::seconds{1};
+  // Source: how long a frozen connection waits for a silent target before the source votes to abort.
+  Duration vote_timeout = std::chrono::milliseconds{500};
+  // Client: how long to ask for the final offset after a failure.
+  Duration final_offset_timeout = std::chrono::seconds{60};
+
+  // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.
+  std::size_t send_buffer_size = std::size_t{16} << 20;
+  std::size_t receive_buffer_size = std::size_t{16} << 20;
+  // While all buffers together exceed this size, no buffer grows beyond 64 KiB.
+  std::size_t max_buffered_bytes = std::size_t{1} << 30;
+  std::size_t max_application_state_size = std::size_t{1} << 20;
+  // Further handshakes are ignored and further handoffs are refused.
+  std::size_t max_connections = 1'000'000;
+  // Incomplete server handshakes. From a quarter of this number on, clients must return a retry cookie.
+  std::size_t max_pending_handshakes = 4096;
+  // The largest IP packet to probe for. Datagrams are at most 1,200 bytes until a probe succeeds.
+  std::size_t max_mtu = 1500;
+
+  // Must be unpredictable, except in simulation.
+  std::function<void(MutableByteView)> random_source = fill_random;
+  // Neither callback may call the Endpoint.
+  std::function<void(const TraceRecord&)> trace_callback;
+  std::function<void(const KeyLogRecord&)> key_log_callback;
+};
+
+}  // namespace hst

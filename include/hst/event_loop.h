@@ -1,0 +1,86 @@
+// A single-threaded Linux event loop, and the driver that runs an Endpoint on it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "hst/endpoint.h"
+
+namespace hst {
+
+// Reads the clock of every EventLoop. It keeps running while the machine is suspended.
+TimePoint read_clock();
+
+using TimerId = StrongInteger<struct TimerIdTag>;
+
+struct Readiness {
+  bool is_readable = false;  // Also set on error and hang-up.
+  bool is_writable = false;
+};
+
+// Each iteration waits, receives datagrams, runs callbacks and event handlers, runs the batch callback, and
+// then sends. Its cost is proportional to the drivers that have work. Only post() and stop() are thread-safe.
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+
+  // Iterates until stop(). An exception from a callback propagates.
+  void run();
+  // One iteration, which waits no longer than until `deadline`.
+  void run_once(TimePoint deadline);
+  void stop();
+  void post(std::function<void()> callback);
+
+  // The time at which the current iteration's wait ended.
+  TimePoint get_time() const;
+  TimerId add_timer(TimePoint deadline, std::function<void()> callback);
+  // Has no effect on a timer that has run.
+  void cancel_timer(TimerId timer);
+  // Level-triggered. Replaces an earlier watch of `descriptor`. Throws Error, also for a regular file.
+  void watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback);
+  void unwatch_descriptor(int descriptor);
+  // `callback` runs once per iteration, between event handling and sending: the point for a group commit.
+  void set_batch_callback(std::function<void()> callback);
+
+ private:
+  friend class UdpDriver;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+struct SocketConfig {
+  SocketAddress bind_address;                      // Port 0 selects a free port.
+  std::size_t buffer_size = std::size_t{4} << 20;  // Requested from the kernel for each direction.
+  std::function<void(std::string_view)> warning_callback;
+};
+
+struct SocketStatistics {
+  std::uint64_t receive_drops = 0;  // Datagrams that the kernel dropped because the buffer was full.
+  std::uint64_t send_errors = 0;
+};
+
+// Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint.
+class UdpDriver {
+ public:
+  using EventHandler = std::function<void(Event&)>;
+
+  // `loop` and `endpoint` must outlive the driver. Throws Error if the socket cannot be bound.
+  UdpDriver(EventLoop& loop, Endpoint& endpoint, const SocketConfig& config, EventHandler handler);
+  ~UdpDriver();
+  UdpDriver(const UdpDriver&) = delete;
+  UdpDriver& operator=(const UdpDriver&) = delete;
+
+  SocketAddress get_local_address() const;
+  // Replaces the socket. Client connections continue from the new address.
+  void rebind(const SocketAddress& bind_address);
+  SocketStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hst

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Usage: lint.sh [PATH...]
+# Checks the format of, and lints, the tracked files under each PATH. Warnings are errors.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh build test lint
+cmake --preset release -DHST_BUILD_TESTS=ON >/dev/null
+
+paths=("$@")
+list_files() { git ls-files -- "${paths[@]}" | grep -E "$1" || true; }
+
+list_files '\.(c|cpp|h)$' | xargs -r clang-format-19 --dry-run --Werror
+list_files '\.sh$|^\.ci/run$' | xargs -r shellcheck
+list_files '\.cpp$' | xargs -r -n 1 -P "${LINT_JOBS:-$(nproc)}" clang-tidy-19 -p build/release --quiet

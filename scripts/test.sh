@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Usage: test.sh [CTEST_OPTION...]
+# Installs missing dependencies, builds everything and runs the tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/build.sh
+scripts/install-packages.sh test
+cmake --preset release -DHST_BUILD_TESTS=ON
+cmake --build build/release
+ctest --test-dir build/release --output-on-failure --parallel "$(nproc)" "$@"

@@ -1,0 +1,31 @@
+// One-way derivations. Each has its own label, so no two produce the same output.
+#pragma once
+
+#include "crypto/packet_cipher.h"
+#include "hst/delivery_store.h"
+#include "hst/types.h"
+
+namespace hst {
+
+struct EpochKeys {
+  PacketKey client_to_server;
+  PacketKey server_to_client;
+};
+
+using Mac = std::array<std::uint8_t, 16>;
+
+// Binds the routes, which handshake packets carry unprotected, to the first epoch's secret.
+Secret derive_first_secret(const Secret& handshake_secret, std::uint32_t client_route,
+                           std::uint32_t server_route);
+Secret derive_next_secret(const Secret& secret, Epoch next_epoch, Incarnation target_incarnation);
+ConnectionId derive_connection_id(const Secret& first_secret);
+EpochKeys derive_epoch_keys(const Secret& secret);
+// The key that authenticates status queries and replies about `ownership`.
+Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership);
+
+// HMAC-SHA-256, truncated.
+Mac compute_mac(const Secret& key, ByteView message);
+// Compares in constant time.
+bool verify_mac(const Secret& key, ByteView message, const Mac& mac);
+
+}  // namespace hst
