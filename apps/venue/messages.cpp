@@ -1,0 +1,138 @@
+#include "apps/venue/messages.h"
+
+#include <algorithm>
+
+#include "apps/venue/little_endian.h"
+
+namespace hst::venue {
+namespace {
+
+using Message = decltype(ParsedMessage::message);
+
+constexpr std::uint16_t kVersion = 1;
+
+enum class MessageType : std::uint16_t { kLogonRequest = 1, kLogonReply, kOrder, kReply, kReport };
+
+// The meaning of `value`, `first` and `second` depends on `type`.
+struct Header {
+  std::uint32_t size = 0;
+  std::uint16_t version = kVersion;
+  MessageType type{};
+  std::uint64_t value = 0;
+  std::uint32_t first = 0;
+  std::uint32_t second = 0;
+};
+static_assert(sizeof(Header) == kHeaderSize && std::has_unique_object_representations_v<Header>);
+
+// Returns the space for the body.
+MutableByteView append_header(Bytes& output, const Header& header) {
+  output.resize(output.size() + header.size);
+  const MutableByteView message = MutableByteView{output}.last(header.size);
+  std::memcpy(message.data(), &header, kHeaderSize);
+  return message.subspan(kHeaderSize);
+}
+
+void append_text_message(Bytes& output, Header header, std::string_view text) {
+  header.size = static_cast<std::uint32_t>(kHeaderSize + text.size());
+  std::ranges::copy(to_bytes(text), append_header(output, header).begin());
+}
+
+PayloadId get_payload_id(AccountHash account, const Order& order) {
+  return {account, PayloadKind::kOrder, order.sequence};
+}
+PayloadId get_payload_id(AccountHash account, const Reply& reply) {
+  return {account, PayloadKind::kReply, reply.sequence, reply.reply_index};
+}
+PayloadId get_payload_id(AccountHash account, const Report& report) {
+  return {account, PayloadKind::kReport, report.sequence};
+}
+
+// `body` may be incomplete.
+Message decode_message(const Header& header, ByteView body, std::size_t max_message_size) {
+  const auto is_valid_size = [&](std::uint32_t size) {
+    return size >= kMinMessageSize && size <= max_message_size;
+  };
+  if (header.version != kVersion) return Malformed{"the message header is not venue protocol version 1"};
+  if (header.size < kMinMessageSize) return Malformed{"the message size is less than the header size"};
+  if (header.size > max_message_size) return Malformed{"the message size exceeds max_message_size"};
+  switch (header.type) {
+    case MessageType::kLogonRequest: {
+      const auto report_rate = std::bit_cast<double>(header.value);
+      if (header.size > kMaxLogonSize) return Malformed{"the logon request exceeds 512 bytes"};
+      if (!(report_rate >= 0 && report_rate <= kMaxReportRate))
+        return Malformed{"report_rate is out of range"};
+      if (!is_valid_size(header.first) || !is_valid_size(header.second) || header.first > header.second) {
+        return Malformed{"the report size is out of range"};
+      }
+      return LogonRequest{to_text(body), report_rate, header.first, header.second};
+    }
+    case MessageType::kLogonReply:
+      return LogonReply{to_text(body)};
+    case MessageType::kOrder:
+      if (!is_valid_size(header.first)) return Malformed{"reply_size is out of range"};
+      return Order{header.size, header.value, header.first, header.second};
+    case MessageType::kReply:
+      return Reply{header.size, header.value, header.first, header.second};
+    case MessageType::kReport:
+      return Report{header.size, header.value};
+  }
+  return Malformed{"the message type is unknown"};
+}
+
+}  // namespace
+
+ParsedMessage parse_message(ByteView input, std::size_t max_message_size) {
+  if (input.size() < kHeaderSize) return {Incomplete{}};
+  Header header;
+  std::memcpy(&header, input.data(), kHeaderSize);
+  const std::size_t size = std::clamp<std::size_t>(header.size, kHeaderSize, input.size());
+  const ByteView body = input.first(size).subspan(kHeaderSize);
+  const Message message = decode_message(header, body, max_message_size);
+  if (std::holds_alternative<Malformed>(message)) return {message};
+  if (size < header.size) return {Incomplete{}};
+  return {message, size, body};
+}
+
+void append_message(Bytes& output, const LogonRequest& request) {
+  append_text_message(output,
+                      {.type = MessageType::kLogonRequest,
+                       .value = std::bit_cast<std::uint64_t>(request.report_rate),
+                       .first = request.min_report_size,
+                       .second = request.max_report_size},
+                      request.token);
+}
+
+void append_message(Bytes& output, const LogonReply& reply) {
+  append_text_message(output, {.type = MessageType::kLogonReply}, reply.rejection_reason);
+}
+
+void append_message(Bytes& output, AccountHash account, const Order& order) {
+  const Header header{order.size,     kVersion,         MessageType::kOrder,
+                      order.sequence, order.reply_size, order.reply_count};
+  fill_payload(get_payload_id(account, order), append_header(output, header));
+}
+
+void append_message(Bytes& output, AccountHash account, const Reply& reply) {
+  const Header header{reply.size,     kVersion,          MessageType::kReply,
+                      reply.sequence, reply.order_index, reply.reply_index};
+  fill_payload(get_payload_id(account, reply), append_header(output, header));
+}
+
+void append_message(Bytes& output, AccountHash account, const Report& report) {
+  const Header header{report.size, kVersion, MessageType::kReport, report.sequence};
+  fill_payload(get_payload_id(account, report), append_header(output, header));
+}
+
+bool verify_body(AccountHash account, const Order& order, ByteView body) {
+  return verify_payload(get_payload_id(account, order), body);
+}
+
+bool verify_body(AccountHash account, const Reply& reply, ByteView body) {
+  return verify_payload(get_payload_id(account, reply), body);
+}
+
+bool verify_body(AccountHash account, const Report& report, ByteView body) {
+  return verify_payload(get_payload_id(account, report), body);
+}
+
+}  // namespace hst::venue

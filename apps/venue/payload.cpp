@@ -1,0 +1,54 @@
+#include "apps/venue/payload.h"
+
+#include "apps/venue/little_endian.h"
+
+namespace hst::venue {
+namespace {
+
+constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+
+// The SplitMix64 finalizer.
+constexpr std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+// Word i of a payload is (i + 1) * step. The step is odd, so no word repeats within a payload, and a word
+// costs one addition.
+std::uint64_t compute_step(const PayloadId& id) {
+  const std::uint64_t stream = std::uint64_t{id.reply_index} << 8 | static_cast<std::uint8_t>(id.kind);
+  return mix_bits(mix_bits(id.account.get_value() + stream) + id.sequence) | 1;
+}
+
+}  // namespace
+
+AccountHash hash_account(std::string_view account) {
+  std::uint64_t hash = 0;
+  for (const std::uint8_t byte : to_bytes(account)) hash = mix_bits(hash + byte);
+  return AccountHash{hash};
+}
+
+void fill_payload(const PayloadId& id, MutableByteView payload) {
+  const std::uint64_t step = compute_step(id);
+  std::uint64_t word = step;
+  std::size_t offset = 0;
+  for (; offset + kWordSize <= payload.size(); offset += kWordSize, word += step) {
+    store_integer(&payload[offset], word);
+  }
+  for (; offset < payload.size(); ++offset, word >>= 8) payload[offset] = static_cast<std::uint8_t>(word);
+}
+
+bool verify_payload(const PayloadId& id, ByteView payload) {
+  const std::uint64_t step = compute_step(id);
+  std::uint64_t word = step;
+  std::uint64_t difference = 0;
+  std::size_t offset = 0;
+  for (; offset + kWordSize <= payload.size(); offset += kWordSize, word += step) {
+    difference |= load_integer<std::uint64_t>(&payload[offset]) ^ word;
+  }
+  for (; offset < payload.size(); ++offset, word >>= 8) difference |= payload[offset] ^ (word & 0xff);
+  return difference == 0;
+}
+
+}  // namespace hst::venue
