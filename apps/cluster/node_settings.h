@@ -1,0 +1,36 @@
+// The [node] table of cluster files and scenario files.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "apps/common/toml_file.h"
+#include "hst/endpoint_config.h"
+
+namespace hst {
+
+enum class ApplicationKind : std::uint8_t { kOrders, kEcho };
+
+struct NodeSettings {
+  // Only the timeouts and limits are set, under the names of their fields.
+  EndpointConfig endpoint;
+  std::string key_exchange_group = "X25519";
+  std::size_t socket_buffer_size = std::size_t{4} << 20;
+
+  ApplicationKind application = ApplicationKind::kOrders;
+  std::size_t max_message_size = std::size_t{1} << 20;
+  // Orders per second that a gateway consumes. Empty is unlimited.
+  std::optional<double> read_rate_limit;
+
+  bool is_log_enabled = true;  // The key is "log".
+  Duration log_retention = std::chrono::hours{24};
+  std::optional<std::uint64_t> log_retention_size;
+  std::size_t log_segment_size = std::size_t{64} << 20;
+
+  bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
+};
+
+// Returns the defaults, overridden by the keys of `table`. The caller rejects unknown keys.
+NodeSettings read_node_settings(const TomlValue& table);
+
+}  // namespace hst

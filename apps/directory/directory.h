@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "apps/directory/directory_store.h"
+#include "apps/directory/placement.h"
+#include "hst/event_loop.h"
+
+namespace hst {
+
+// A node's view of the directory, which a background thread keeps current. While the store is unavailable
+// or invalid, the last view stays; the first is the cluster file's membership.
+class Directory {
+ public:
+  // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
+  Directory(EventLoop& loop, const ClusterConfig& cluster, std::function<void()> change_callback);
+
+  // Valid until the next change: keep node names across callbacks, not pointers.
+  const Placement& get_placement() const { return view_->placement; }
+  // Changes only this view, until the store next changes. For UpdateDirectoryRequest.
+  void apply_change(const DirectoryChange& change);
+
+ private:
+  struct View {
+    Placement placement;
+    std::function<void()> change_callback;
+
+    void set_state(DirectoryState state);
+  };
+
+  std::unique_ptr<DirectoryStore> store_;
+  std::shared_ptr<View> view_;  // Posted updates hold weak references, as they may outlive this object.
+  std::jthread watcher_;
+};
+
+}  // namespace hst
