@@ -1,0 +1,92 @@
+// The durable record of what a server consumed. docs/delivery-log.md describes the format and recovery.
+//
+// In each event loop iteration: append() what was consumed, commit() once, then acknowledge and reply.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "hst/delivery_store.h"
+#include "hst/types.h"
+
+namespace hst {
+
+class LogFileSystem;
+
+struct DeliveryLogConfig {
+  // Segment files start small and grow to this size: 4 KiB to 1 GiB.
+  std::uint64_t segment_size = std::uint64_t{16} << 20;
+  // The oldest segment is removed while the segments in use exceed `retention_size` bytes, or its last commit
+  // is older than `retention_age`. The segment being written is never removed.
+  std::uint64_t retention_size = std::uint64_t{4} << 30;
+  Duration retention_age = std::chrono::hours(7 * 24);
+};
+
+// The owner of `epoch` consumed the stream bytes [begin_offset, end_offset).
+struct DeliveryRecord {
+  ConnectionId connection;
+  Epoch epoch;
+  StreamOffset begin_offset;
+  StreamOffset end_offset;
+  ByteView payload;  // Chosen by the application, and of any size up to DeliveryLog::kMaxPayloadSize.
+};
+
+// Not thread-safe. Storage failures throw Error with ErrorKind::kStorage and are fatal: every later append()
+// and commit() throws too, and the process must not acknowledge the uncommitted records.
+class DeliveryLog final : public DeliveryStore {
+ public:
+  static constexpr std::size_t kMaxPayloadSize = std::size_t{1} << 30;
+
+  // Creates and locks `directory`, recovers the earlier incarnations and makes a new one durable. Damage to
+  // existing segments is not an error: see get_recovery_warnings().
+  explicit DeliveryLog(const std::string& directory, const DeliveryLogConfig& config = {});
+  // `file_system` must outlive the log.
+  explicit DeliveryLog(LogFileSystem& file_system, const DeliveryLogConfig& config = {});
+  // Discards uncommitted records, as a crash does.
+  ~DeliveryLog() override;
+
+  // Buffers a copy of `record`. If the buffer would exceed one segment, commits the earlier records first.
+  void append(const DeliveryRecord& record);
+  // Makes every appended record durable with one write and one fdatasync, and applies retention. It is cheap
+  // when nothing was appended.
+  void commit();
+  // Commits, and records that the incarnation has ended, so that a copy of the directory can answer for it.
+  // Optional. Nothing can be appended afterwards.
+  void close();
+
+  bool has_uncommitted_records() const;
+  // The size of the segments in use, in bytes.
+  std::uint64_t get_retained_size() const;
+  // For the operator: why an earlier incarnation is answered with kUnknown. Empty after an ordinary crash.
+  const std::vector<std::string>& get_recovery_warnings() const;
+
+  Incarnation get_incarnation() const override;
+  std::uint64_t get_position() const override;
+  DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) override;
+
+ private:
+  class Implementation;
+  std::unique_ptr<LogFileSystem> owned_file_system_;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// `payload` is valid during the callback.
+struct ReplayedRecord : DeliveryRecord {
+  Incarnation incarnation;
+  std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;
+};
+using ReplayCallback = std::function<void(const ReplayedRecord&)>;
+
+struct ReplaySummary {
+  std::uint64_t record_count = 0;
+  bool is_prefix_removed = false;  // Retention has removed the oldest segments.
+  // One message for each corrupt or missing range. Replay continues after it. A torn tail is not damage.
+  std::vector<std::string> damage;
+};
+
+// Calls `callback` for every retained record, in append order. It changes nothing and takes no lock, so a
+// node may be writing to `directory`; the last records may then belong to a commit that has not returned yet.
+ReplaySummary replay_delivery_log(const std::string& directory, const ReplayCallback& callback);
+ReplaySummary replay_delivery_log(LogFileSystem& file_system, const ReplayCallback& callback);
+
+}  // namespace hst

@@ -1,0 +1,98 @@
+// A deterministic in-memory directory with a page cache and fault injection, for running the real
+// DeliveryLog.
+//
+// To kill a process, destroy its log: unsynced writes stay in the cache. For a power loss, then call
+// lose_power().
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+
+#include "hst/log_file_system.h"
+
+namespace hst::sim {
+
+class MemoryDisk final : public LogFileSystem {
+ public:
+  struct FileImage {
+    Bytes bytes;
+    FileIdentity identity;
+    SystemTime change_time;
+  };
+  using Snapshot = std::map<std::string, FileImage>;
+
+  enum class RestoreMode : std::uint8_t {
+    kCopy,        // Replaces the directory with new files. The log always detects it.
+    kInPlace,     // Overwrites existing files. The log detects it if the snapshot is over a second old.
+    kBlockLevel,  // Restores metadata too. Only ObservedPositions::last can expose it.
+  };
+  enum class Corruption : std::uint8_t {
+    kFlipBit,
+    kZeroSector,
+    kRandomizeSector,
+    kTruncateFile,
+    kRemoveFile
+  };
+
+  // `seed` determines the incarnations and every fault, so each disk needs its own. `clock` is virtual time.
+  explicit MemoryDisk(std::uint64_t seed, std::function<TimePoint()> clock = [] { return TimePoint{}; });
+  MemoryDisk(const MemoryDisk&) = delete;
+  MemoryDisk& operator=(const MemoryDisk&) = delete;
+
+  // Lets `operation_count` more modifying calls succeed; a commit is a write and a sync. The next call
+  // throws, a write after storing some leading sectors, and so do all later ones until clear_faults().
+  void crash_after(std::uint64_t operation_count) { operations_until_crash_ = operation_count; }
+  // As on Linux, the sectors that the failed sync did not store stay readable and are never written again.
+  void fail_next_sync() { is_sync_failing_ = true; }
+  // While the disk is full, a write that extends a file throws.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // Cancels the three faults above.
+  void clear_faults();
+
+  // The remaining faults require that no log is open.
+  // Keeps a random subset of the unsynced sectors and directory changes.
+  void lose_power();
+  // Damages a random position of a random file, if there is one.
+  void corrupt_random_file(Corruption corruption);
+  void erase_files() { restore_snapshot({}); }
+  void restore_snapshot(const Snapshot& snapshot, RestoreMode mode = RestoreMode::kCopy);
+
+  // What a reader would see now. A log may be open.
+  Snapshot take_snapshot() const;
+
+  std::unique_ptr<LogFile> lock_directory() override;
+  bool is_locked() const override { return !lock_.expired(); }
+  std::string get_path() const override { return "memory"; }
+  std::vector<std::string> list_files() const override;
+  std::unique_ptr<LogFile> open_file(const std::string& name) override;
+  std::unique_ptr<LogFile> create_file(const std::string& name) override;
+  void rename_file(const std::string& old_name, const std::string& new_name) override;
+  void remove_file(const std::string& name) override;
+  void sync_directory() override;
+  std::future<void> start_task(std::function<void()> task) override;
+  SystemTime get_time() const override { return SystemTime{clock_().time_since_epoch()}; }
+  std::uint64_t generate_random() override { return random_(); }
+
+ private:
+  struct Inode;
+  class File;
+  using Entries = std::map<std::string, std::shared_ptr<Inode>>;
+
+  std::shared_ptr<Inode> create_inode();
+  // Counts one modifying call, or throws if the process has crashed.
+  void begin_operation();
+  void store_random_sectors(Inode& inode);
+
+  std::mt19937_64 random_;
+  std::function<TimePoint()> clock_;
+  Entries entries_;
+  Entries durable_entries_;
+  std::weak_ptr<Inode> lock_;
+  std::uint64_t inode_count_ = 0;
+  std::optional<std::uint64_t> operations_until_crash_;
+  bool is_sync_failing_ = false;
+  bool is_full_ = false;
+};
+
+}  // namespace hst::sim
