@@ -22,7 +22,7 @@ struct SocketAddress {
 
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Throws Error.
 SocketAddress parse_address(std::string_view text);
-// Like parse_address, but also accepts "host:7000" and blocks while it resolves the name.
+// Like parse_address, but also accepts "host:7000" and blocks while it resolves the name. Prefers IPv4.
 SocketAddress resolve_address(std::string_view text);
 std::string to_string(const SocketAddress& address);
 

@@ -36,8 +36,8 @@ class Credentials {
 
 struct TlsConfig {
   std::string authority_pem;    // One or more trusted authority certificates.
-  std::string certificate_pem;  // Empty for an anonymous client.
-  std::string private_key_pem;
+  std::string certificate_pem;  // Then any intermediate certificates. Empty for an anonymous client.
+  std::string private_key_pem;  // ECDSA P-256, unencrypted.
   std::string key_exchange_group = "X25519";
 };
 
@@ -49,6 +49,7 @@ struct CertifiedKey {
   std::string private_key_pem;
 };
 
+// Both generate a new key. A name has 1 to 64 bytes of UTF-8. They throw Error.
 CertifiedKey create_authority(const std::string& name, std::chrono::seconds validity);
 CertifiedKey issue_certificate(const CertifiedKey& authority, const PeerIdentity& identity,
                                std::chrono::seconds validity);

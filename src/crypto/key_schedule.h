@@ -1,4 +1,4 @@
-// One-way derivations. Each has its own label, so no two produce the same output.
+// One-way derivations. Each has its own label, so no two produce the same output. Thread-safe.
 #pragma once
 
 #include "crypto/packet_cipher.h"
@@ -20,6 +20,8 @@ Secret derive_first_secret(const Secret& handshake_secret, std::uint32_t client_
 Secret derive_next_secret(const Secret& secret, Epoch next_epoch, Incarnation target_incarnation);
 ConnectionId derive_connection_id(const Secret& first_secret);
 EpochKeys derive_epoch_keys(const Secret& secret);
+// `private_key` is the big-endian scalar of a P-256 key.
+Secret derive_status_secret(const Secret& private_key);
 // The key that authenticates status queries and replies about `ownership`.
 Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership);
 

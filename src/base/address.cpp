@@ -1,0 +1,122 @@
+#include "hst/address.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "base/check.h"
+#include "hst/error.h"
+
+namespace hst {
+namespace {
+
+constexpr std::size_t kIpv4Offset = 12;
+constexpr std::array<std::uint8_t, 16> kIpv4Wildcard = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+struct HostAndPort {
+  std::string host;
+  bool is_bracketed = false;
+  std::uint16_t port = 0;
+};
+
+[[noreturn]] void throw_invalid_address(std::string_view text, std::string_view cause) {
+  throw Error(ErrorKind::kInvalidArgument, fmt::format("invalid address \"{}\": {}", text, cause));
+}
+
+HostAndPort split_address(std::string_view text) {
+  const std::size_t colon_index = text.rfind(':');
+  if (colon_index == std::string_view::npos || colon_index == 0 || text.ends_with(']') ||
+      text.find('\0') != std::string_view::npos) {
+    throw_invalid_address(text, "expected HOST:PORT, such as 192.0.2.1:7000 or [2001:db8::1]:7000");
+  }
+  HostAndPort result;
+  const char* const text_end = text.data() + text.size();
+  const auto [port_end, error] = std::from_chars(text.data() + colon_index + 1, text_end, result.port);
+  if (error != std::errc{} || port_end != text_end) {
+    throw_invalid_address(text, "the port must be an integer from 0 to 65535");
+  }
+  const std::string_view host = text.substr(0, colon_index);
+  result.is_bracketed = host.starts_with('[') && host.ends_with(']');
+  if (!result.is_bracketed && host.find(':') != std::string_view::npos) {
+    throw_invalid_address(text, "an IPv6 address requires brackets, as in [2001:db8::1]:7000");
+  }
+  result.host = result.is_bracketed ? host.substr(1, host.size() - 2) : host;
+  return result;
+}
+
+}  // namespace
+
+bool SocketAddress::is_ipv4() const { return std::memcmp(ip.data(), kIpv4Wildcard.data(), kIpv4Offset) == 0; }
+
+SocketAddress parse_address(std::string_view text) {
+  const HostAndPort parts = split_address(text);
+  SocketAddress address{.ip = kIpv4Wildcard, .port = parts.port};
+  const int result = parts.is_bracketed ? inet_pton(AF_INET6, parts.host.c_str(), address.ip.data())
+                                        : inet_pton(AF_INET, parts.host.c_str(), &address.ip[kIpv4Offset]);
+  if (result != 1) throw_invalid_address(text, "the host must be a numeric IPv4 or IPv6 address");
+  return address;
+}
+
+SocketAddress resolve_address(std::string_view text) {
+  const HostAndPort parts = split_address(text);
+  // getaddrinfo would accept a truncated IPv4 address such as "10.1.2" as 10.1.0.2.
+  if (parts.is_bracketed || parts.host.find_first_not_of("0123456789.") == std::string::npos) {
+    return parse_address(text);
+  }
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* first_entry = nullptr;
+  if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &first_entry)) {
+    throw Error(ErrorKind::kSystem,
+                fmt::format("cannot resolve host \"{}\": {}", parts.host, gai_strerror(error)));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> entries(first_entry, freeaddrinfo);
+  const addrinfo* ipv4_entry = first_entry;
+  while (ipv4_entry && ipv4_entry->ai_family != AF_INET) ipv4_entry = ipv4_entry->ai_next;
+  SocketAddress address = from_sockaddr(*(ipv4_entry ? ipv4_entry : first_entry)->ai_addr);
+  address.port = parts.port;
+  return address;
+}
+
+std::string to_string(const SocketAddress& address) {
+  char host[INET6_ADDRSTRLEN];
+  if (address.is_ipv4()) {
+    return fmt::format("{}:{}", inet_ntop(AF_INET, &address.ip[kIpv4Offset], host, sizeof host),
+                       address.port);
+  }
+  return fmt::format("[{}]:{}", inet_ntop(AF_INET6, address.ip.data(), host, sizeof host), address.port);
+}
+
+SocketAddress from_sockaddr(const sockaddr& address) {
+  SocketAddress result{.ip = kIpv4Wildcard};
+  if (address.sa_family == AF_INET) {
+    sockaddr_in ipv4;
+    std::memcpy(&ipv4, &address, sizeof ipv4);
+    std::memcpy(&result.ip[kIpv4Offset], &ipv4.sin_addr, sizeof ipv4.sin_addr);
+    result.port = ntohs(ipv4.sin_port);
+    return result;
+  }
+  HST_CHECK(address.sa_family == AF_INET6, "sa_family={} is neither AF_INET nor AF_INET6", address.sa_family);
+  sockaddr_in6 ipv6;
+  std::memcpy(&ipv6, &address, sizeof ipv6);
+  std::memcpy(result.ip.data(), &ipv6.sin6_addr, sizeof ipv6.sin6_addr);
+  result.port = ntohs(ipv6.sin6_port);
+  return result;
+}
+
+unsigned to_sockaddr(const SocketAddress& address, sockaddr_storage& storage) {
+  if (address.is_ipv4()) {
+    sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&ipv4.sin_addr, &address.ip[kIpv4Offset], sizeof ipv4.sin_addr);
+    std::memcpy(&storage, &ipv4, sizeof ipv4);
+    return sizeof ipv4;
+  }
+  sockaddr_in6 ipv6{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+  std::memcpy(&ipv6.sin6_addr, address.ip.data(), sizeof ipv6.sin6_addr);
+  std::memcpy(&storage, &ipv6, sizeof ipv6);
+  return sizeof ipv6;
+}
+
+}  // namespace hst

@@ -1,0 +1,169 @@
+#include "crypto/certificate.h"
+
+#include <fmt/core.h>
+#include <openssl/err.h>
+
+#include <bit>
+
+#include "hst/error.h"
+
+namespace hst {
+namespace {
+
+// A certificate is valid from this long before its creation, so that a peer with a slower clock accepts it.
+constexpr std::chrono::seconds kClockSkewAllowance = std::chrono::days{1};
+constexpr std::size_t kMaxNameSize = 64;  // ub-common-name of RFC 5280.
+
+struct Extension {
+  int nid;
+  const char* value;
+};
+
+OpenSslPointer<BIO> create_reader(std::string_view text) {
+  OpenSslPointer<BIO> reader{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
+  require_success(reader != nullptr, "cannot create a PEM reader");
+  return reader;
+}
+
+// OpenSSL's default callback would prompt on the terminal.
+int refuse_passphrase(char*, int, int, void*) { return -1; }
+
+OpenSslPointer<EVP_PKEY> generate_key() {
+  OpenSslPointer<EVP_PKEY> key{EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")};
+  require_success(key != nullptr, "cannot generate a P-256 key");
+  return key;
+}
+
+OpenSslPointer<X509> create_unsigned_certificate(const std::string& name, EVP_PKEY& key,
+                                                 std::chrono::seconds validity) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    throw Error(ErrorKind::kInvalidArgument,
+                fmt::format("certificate name \"{}\" must have 1 to {} bytes", name, kMaxNameSize));
+  }
+  std::array<std::uint8_t, 8> random_bytes;
+  fill_random(random_bytes);
+  const auto serial_number = std::bit_cast<std::uint64_t>(random_bytes) | 1;
+
+  OpenSslPointer<X509> result{X509_new()};
+  X509* certificate = result.get();
+  require_success(
+      certificate && X509_set_version(certificate, X509_VERSION_3) &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) &&
+          X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSkewAllowance.count()) &&
+          X509_gmtime_adj(X509_getm_notAfter(certificate), validity.count()) &&
+          X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                                     to_bytes(name).data(), static_cast<int>(name.size()), -1, 0) &&
+          X509_set_pubkey(certificate, &key),
+      fmt::format("cannot create a certificate with name=\"{}\" and validity={}s", name, validity.count()));
+  return result;
+}
+
+void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key,
+                      std::initializer_list<Extension> extensions) {
+  require_success(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)),
+                  "cannot set the issuer");
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, &issuer, &certificate, nullptr, nullptr, 0);
+  for (const auto& [nid, value] : extensions) {
+    const OpenSslPointer<X509_EXTENSION> extension{X509V3_EXT_conf_nid(nullptr, &context, nid, value)};
+    require_success(extension && X509_add_ext(&certificate, extension.get(), -1),
+                    fmt::format("cannot add the certificate extension {}", OBJ_nid2sn(nid)));
+  }
+  require_success(X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0, "cannot sign the certificate");
+}
+
+CertifiedKey encode_pem(const X509& certificate, const EVP_PKEY& key) {
+  const OpenSslPointer<BIO> certificate_pem{BIO_new(BIO_s_mem())};
+  const OpenSslPointer<BIO> key_pem{BIO_new(BIO_s_mem())};
+  require_success(certificate_pem && key_pem && PEM_write_bio_X509(certificate_pem.get(), &certificate) &&
+                      PEM_write_bio_PrivateKey(key_pem.get(), &key, nullptr, nullptr, 0, nullptr, nullptr),
+                  "cannot encode PEM");
+  return {std::string{get_contents(*certificate_pem)}, std::string{get_contents(*key_pem)}};
+}
+
+std::optional<PeerRole> read_role(X509& certificate) {
+  // Without the extension, OpenSSL reports every usage as permitted.
+  if (!(X509_get_extension_flags(&certificate) & EXFLAG_XKUSAGE)) return std::nullopt;
+  const std::uint32_t usage = X509_get_extended_key_usage(&certificate);
+  if (usage & XKU_SSL_SERVER) return PeerRole::kServer;
+  if (usage & XKU_SSL_CLIENT) return PeerRole::kClient;
+  return std::nullopt;
+}
+
+std::optional<std::string> read_name(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return std::nullopt;
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  std::optional<std::string> name;
+  if (size > 0) name.emplace(text, text + size);
+  OPENSSL_free(text);
+  return name;
+}
+
+}  // namespace
+
+OpenSslPointer<STACK_OF(X509)> parse_certificates(std::string_view pem, std::string_view parameter_name) {
+  ERR_clear_error();
+  const OpenSslPointer<BIO> reader = create_reader(pem);
+  OpenSslPointer<STACK_OF(X509)> certificates{sk_X509_new_null()};
+  while (const OpenSslPointer<X509> certificate{
+      PEM_read_bio_X509(reader.get(), nullptr, refuse_passphrase, nullptr)}) {
+    require_success(X509_add_cert(certificates.get(), certificate.get(), X509_ADD_FLAG_UP_REF),
+                    "cannot store a certificate");
+  }
+  const bool is_end_of_input = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  require_success(is_end_of_input && sk_X509_num(certificates.get()) > 0,
+                  fmt::format("{} must contain well-formed PEM certificates", parameter_name));
+  ERR_clear_error();
+  return certificates;
+}
+
+OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem, std::string_view parameter_name) {
+  OpenSslPointer<EVP_PKEY> key{
+      PEM_read_bio_PrivateKey(create_reader(pem).get(), nullptr, refuse_passphrase, nullptr)};
+  require_success(key != nullptr,
+                  fmt::format("{} must contain an unencrypted PEM private key", parameter_name));
+  return key;
+}
+
+std::optional<PeerIdentity> read_identity(X509& certificate) {
+  const std::optional<PeerRole> role = read_role(certificate);
+  std::optional<std::string> name = read_name(certificate);
+  if (!role || !name) return std::nullopt;
+  return PeerIdentity{*role, std::move(*name)};
+}
+
+CertifiedKey create_authority(const std::string& name, std::chrono::seconds validity) {
+  const OpenSslPointer<EVP_PKEY> key = generate_key();
+  const OpenSslPointer<X509> certificate = create_unsigned_certificate(name, *key, validity);
+  sign_certificate(*certificate, *certificate, *key,
+                   {{NID_basic_constraints, "critical,CA:TRUE"},
+                    {NID_key_usage, "critical,keyCertSign"},
+                    {NID_subject_key_identifier, "hash"}});
+  return encode_pem(*certificate, *key);
+}
+
+CertifiedKey issue_certificate(const CertifiedKey& authority, const PeerIdentity& identity,
+                               std::chrono::seconds validity) {
+  if (identity.role == PeerRole::kAnonymous) {
+    throw Error(ErrorKind::kInvalidArgument, "identity.role of a certificate must be kClient or kServer");
+  }
+  const auto issuers = parse_certificates(authority.certificate_pem, "authority.certificate_pem");
+  X509& issuer = *sk_X509_value(issuers.get(), 0);
+  const auto issuer_key = parse_private_key(authority.private_key_pem, "authority.private_key_pem");
+  require_success(X509_check_private_key(&issuer, issuer_key.get()),
+                  "authority.private_key_pem does not match authority.certificate_pem");
+
+  const OpenSslPointer<EVP_PKEY> key = generate_key();
+  const OpenSslPointer<X509> certificate = create_unsigned_certificate(identity.name, *key, validity);
+  // A server is the TLS client of the peer links that it opens. The key identifier distinguishes authorities
+  // that have the same name during a rotation.
+  const char* usage = identity.role == PeerRole::kServer ? "serverAuth,clientAuth" : "clientAuth";
+  sign_certificate(*certificate, issuer, *issuer_key,
+                   {{NID_ext_key_usage, usage}, {NID_authority_key_identifier, "keyid"}});
+  return encode_pem(*certificate, *key);
+}
+
+}  // namespace hst

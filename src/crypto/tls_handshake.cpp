@@ -1,0 +1,128 @@
+#include "crypto/tls_handshake.h"
+
+#include <openssl/err.h>
+
+#include "base/check.h"
+#include "crypto/certificate.h"
+
+namespace hst {
+namespace {
+
+constexpr std::string_view kExporterLabel = "EXPORTER-hst1";
+constexpr long kMaxCertificateChainSize = 16 << 10;
+
+class TlsHandshake final : public Handshake {
+ public:
+  // A client has a `server_name`, which may be the empty string; a server has none.
+  TlsHandshake(SSL_CTX& context, std::optional<std::string> server_name)
+      : ssl_(SSL_new(&context)), server_name_(std::move(server_name)) {
+    BIO* input = BIO_new(BIO_s_mem());
+    BIO* output = BIO_new(BIO_s_mem());
+    HST_CHECK(ssl_ && input && output && SSL_set_app_data(ssl_.get(), this),
+              "cannot allocate a handshake: {}", take_openssl_error());
+    SSL_set_bio(ssl_.get(), input, output);
+    server_name_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+  }
+
+  Progress advance(ByteView input, Bytes& output) override {
+    ERR_clear_error();  // SSL_get_error would report an unrelated entry of this thread's queue.
+    std::size_t written_size = 0;
+    HST_CHECK(
+        input.empty() || BIO_write_ex(SSL_get_rbio(ssl_.get()), input.data(), input.size(), &written_size),
+        "cannot buffer {} handshake bytes", input.size());
+    const int error = SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()));
+
+    BIO* output_buffer = SSL_get_wbio(ssl_.get());
+    const ByteView flight = to_bytes(get_contents(*output_buffer));
+    output.insert(output.end(), flight.begin(), flight.end());
+    BIO_reset(output_buffer);
+
+    if (error == SSL_ERROR_WANT_READ) return Incomplete{};
+    if (error == SSL_ERROR_NONE) return Complete{export_secret(), std::move(peer_)};
+    return Failed{rejection_reason_.value_or("TLS handshake failed: " + take_openssl_error())};
+  }
+
+  // OpenSSL calls this for each peer that presents a certificate. A client therefore rejects the wrong server
+  // before it sends its own certificate.
+  static int verify_peer(X509_STORE_CTX* chain, void*) {
+    auto* ssl = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx()));
+    return static_cast<TlsHandshake*>(SSL_get_app_data(ssl))->verify_chain(*chain);
+  }
+
+ private:
+  bool verify_chain(X509_STORE_CTX& chain) {
+    const auto reject_peer = [&](int error, std::string_view cause) {
+      X509_STORE_CTX_set_error(&chain, error);
+      rejection_reason_ =
+          fmt::format("the {}'s certificate was rejected: {}", server_name_ ? "server" : "client", cause);
+      return false;
+    };
+    if (X509_verify_cert(&chain) != 1) {
+      const int error = X509_STORE_CTX_get_error(&chain);
+      return reject_peer(error, X509_verify_cert_error_string(error));
+    }
+    std::optional<PeerIdentity> identity = read_identity(*X509_STORE_CTX_get0_cert(&chain));
+    if (!identity || (server_name_ && identity->role != PeerRole::kServer)) {
+      return reject_peer(X509_V_ERR_INVALID_PURPOSE,
+                         "it lacks the required extended key usage or common name");
+    }
+    if (server_name_ && !server_name_->empty() && identity->name != *server_name_) {
+      return reject_peer(X509_V_ERR_HOSTNAME_MISMATCH,
+                         fmt::format("its name is \"{}\", expected \"{}\"", identity->name, *server_name_));
+    }
+    peer_ = std::move(*identity);
+    return true;
+  }
+
+  Secret export_secret() const {
+    Secret secret;
+    HST_CHECK(SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kExporterLabel.data(),
+                                         kExporterLabel.size(), nullptr, 0, 0) == 1,
+              "the TLS exporter failed: {}", take_openssl_error());
+    return secret;
+  }
+
+  OpenSslPointer<SSL> ssl_;
+  std::optional<std::string> server_name_;
+  PeerIdentity peer_;
+  std::optional<std::string> rejection_reason_;
+};
+
+}  // namespace
+
+OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group) {
+  OpenSslPointer<SSL_CTX> result{SSL_CTX_new(TLS_method())};
+  SSL_CTX* context = result.get();
+  // One version, cipher suite and signature algorithm keep each flight within one datagram.
+  require_success(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+                      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) &&
+                      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+                      SSL_CTX_set1_sigalgs_list(context, "ecdsa_secp256r1_sha256"),
+                  "cannot configure TLS 1.3");
+  require_success(SSL_CTX_set1_groups_list(context, key_exchange_group.c_str()),
+                  fmt::format("key_exchange_group=\"{}\" is not a TLS group such as X25519 or P-256",
+                              key_exchange_group));
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_options(context,
+                      SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // Automatic chain building would verify the local certificate, and send the authority's, in every
+  // handshake.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateChainSize);
+  // A server requests a certificate but accepts a client that has none.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, TlsHandshake::verify_peer, nullptr);
+  return result;
+}
+
+std::unique_ptr<Handshake> create_tls_client_handshake(SSL_CTX& context, const std::string& server_name) {
+  return std::make_unique<TlsHandshake>(context, server_name);
+}
+
+std::unique_ptr<Handshake> create_tls_server_handshake(SSL_CTX& context) {
+  return std::make_unique<TlsHandshake>(context, std::nullopt);
+}
+
+}  // namespace hst

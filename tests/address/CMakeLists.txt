@@ -1,0 +1,1 @@
+hst_add_test(address_test hst_base)

@@ -1,0 +1,1 @@
+hst_add_test(crypto_test hst_crypto)
