@@ -1,0 +1,67 @@
+// What one machine's runner measured at its nodes and proxies.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "apps/common/latency_histogram.h"
+
+namespace hst::report {
+
+// Each request is counted once, by its last outcome.
+struct HandoffTotals {
+  std::uint64_t committed = 0;
+  std::uint64_t aborted = 0;
+  std::uint64_t refused = 0;
+  std::uint64_t unresolved = 0;
+  std::uint64_t overlapped = 0;
+  LatencyHistogram duration;
+};
+
+struct ClassHandoffs {
+  HandoffTotals admission;
+  HandoffTotals gateway;
+};
+
+// One machine's part of one drain event.
+struct DrainResult {
+  std::uint64_t connection_count = 0;
+  double duration_s = 0;
+  bool is_complete = true;
+};
+
+struct ConnectionCountSample {
+  double time_s = 0;  // Since the start time. The count holds until the next sample.
+  std::uint64_t connection_count = 0;
+};
+
+struct MachineResult {
+  std::string scenario_name;
+  std::uint64_t seed = 0;
+  std::uint64_t machine_index = 0;
+  std::uint64_t machine_count = 1;
+  bool is_log_enabled = true;       // If false, the history is not compared with delivery logs.
+  std::vector<std::string> errors;  // Each fails the run, for example the unexpected exit of a node.
+
+  std::map<std::string, ClassHandoffs> handoffs;  // By terminal class name.
+  std::vector<DrainResult> drains;
+  std::map<std::string, std::vector<ConnectionCountSample>> connection_counts;  // By node name.
+
+  double server_cpu_s = 0;
+  std::uint64_t peak_rss_bytes = 0;  // Of the largest node.
+  std::uint64_t stale_packets_rejected = 0;
+  std::uint64_t frames_forwarded = 0;
+  std::uint64_t wire_datagrams = 0;
+  std::uint64_t wire_dropped = 0;
+  std::uint64_t wire_bytes = 0;
+  std::uint64_t wire_overload_drops = 0;  // Datagrams that a proxy was too slow to relay.
+};
+
+// Writes machine-INDEX.result, and a copy of the scenario file as scenario.toml.
+void write_machine_result(const std::filesystem::path& output_directory,
+                          const std::filesystem::path& scenario_path, MachineResult result);
+MachineResult read_machine_result(const std::filesystem::path& path);
+
+}  // namespace hst::report
