@@ -91,6 +91,7 @@ class MemoryDisk final : public LogFileSystem {
   std::weak_ptr<Inode> lock_;
   std::uint64_t inode_count_ = 0;
   std::optional<std::uint64_t> operations_until_crash_;
+  bool has_crashed_ = false;
   bool is_sync_failing_ = false;
   bool is_full_ = false;
 };

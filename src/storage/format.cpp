@@ -1,0 +1,131 @@
+#include "storage/format.h"
+
+#include <fmt/core.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace hst::storage {
+namespace {
+
+struct RecordHeader {
+  ConnectionId connection;
+  Epoch epoch;
+  StreamOffset begin_offset;
+  StreamOffset end_offset;
+  std::uint64_t payload_size = 0;
+};
+static_assert(sizeof(RecordHeader) == 40);
+
+using FillerSector = std::array<std::uint64_t, kSectorSize / sizeof(std::uint64_t)>;
+
+// It depends on `offset`, so neither a zeroed nor a misdirected sector looks unwritten.
+FillerSector make_filler(std::uint64_t salt, std::uint64_t offset) {
+  FillerSector filler;
+  filler.fill((salt + offset) | 1);
+  return filler;
+}
+
+std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+// Both headers start with the checksum of their remaining bytes.
+std::uint64_t compute_header_checksum(ByteView header, std::uint64_t seed = 0) {
+  return compute_checksum(header.subspan(sizeof(std::uint64_t)), seed);
+}
+
+template <typename Value>
+void store_value(const Value& value, MutableByteView output) {
+  std::ranges::copy(view_value(value), output.begin());
+}
+
+}  // namespace
+
+std::string get_segment_name(std::uint64_t number) { return fmt::format("{:012}.segment", number); }
+
+std::vector<std::uint64_t> list_segment_numbers(const LogFileSystem& file_system) {
+  std::vector<std::uint64_t> numbers;
+  for (const std::string& name : file_system.list_files()) {
+    std::uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    if (name == get_segment_name(number)) numbers.push_back(number);
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+void encode_new_segment(const SegmentHeader& header, std::uint64_t offset, MutableByteView sectors) {
+  for (; !sectors.empty(); sectors = sectors.subspan(kSectorSize), offset += kSectorSize) {
+    const MutableByteView sector = sectors.first(kSectorSize);
+    if (offset == 0 || offset + kSectorSize == header.size) {
+      std::ranges::fill(sector, 0);
+      store_value(header, sector);
+      store_value(compute_header_checksum(sector), sector);
+    } else {
+      store_value(make_filler(header.salt, offset), sector);
+    }
+  }
+}
+
+std::optional<SegmentHeader> decode_segment_header(ByteView sector) {
+  const auto header = load_value<SegmentHeader>(sector);
+  if (header.magic != SegmentHeader{}.magic || header.checksum != compute_header_checksum(sector)) return {};
+  return header;
+}
+
+bool is_filler(ByteView sector, std::uint64_t salt, std::uint64_t offset) {
+  return std::ranges::equal(sector, view_value(make_filler(salt, offset)));
+}
+
+void BatchBuffer::append_record(const DeliveryRecord& record) {
+  append_bytes(view_value(RecordHeader{record.connection, record.epoch, record.begin_offset,
+                                       record.end_offset, record.payload.size()}));
+  append_bytes(record.payload);
+}
+
+ByteView BatchBuffer::encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset) {
+  const ByteView body = ByteView(bytes_).subspan(sizeof(BatchHeader));
+  header.body_size = static_cast<std::uint32_t>(body.size());
+  header.body_checksum = compute_checksum(body);
+  header.checksum = compute_header_checksum(view_value(header), salt + offset);
+  store_value(header, bytes_);
+  bytes_.resize(get_padded_size());
+  return bytes_;
+}
+
+std::optional<BatchHeader> decode_batch_header(ByteView sector, std::uint64_t salt, std::uint64_t offset) {
+  const auto header = load_value<BatchHeader>(sector);
+  if (header.checksum != compute_header_checksum(view_value(header), salt + offset)) return {};
+  return header;
+}
+
+bool is_body_valid(const BatchHeader& header, ByteView body) {
+  if (compute_checksum(body) != header.body_checksum) return false;
+  switch (header.kind) {
+    case BatchKind::kIncarnationStart:
+      return body.size() == sizeof(Predecessor);
+    case BatchKind::kRecords:
+      while (!body.empty()) {
+        if (!decode_record(body)) return false;
+      }
+      return true;
+    case BatchKind::kSegmentEnd:
+    case BatchKind::kIncarnationEnd:
+      return body.empty();
+  }
+  return false;
+}
+
+std::optional<DeliveryRecord> decode_record(ByteView& body) {
+  if (body.size() < sizeof(RecordHeader)) return {};
+  const auto header = load_value<RecordHeader>(body);
+  if (header.payload_size > body.size() - sizeof(RecordHeader)) return {};
+  const ByteView payload = body.subspan(sizeof(RecordHeader), header.payload_size);
+  body = body.subspan(sizeof(RecordHeader) + payload.size());
+  return DeliveryRecord{header.connection, header.epoch, header.begin_offset, header.end_offset, payload};
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,114 @@
+// The on-disk structures of docs/delivery-log.md, "Format".
+#pragma once
+
+#include <bit>
+#include <cstring>
+#include <optional>
+
+#include "hst/delivery_log.h"
+#include "hst/log_file_system.h"
+
+namespace hst::storage {
+
+static_assert(std::endian::native == std::endian::little, "the structures are stored in host byte order");
+
+inline constexpr std::uint64_t kFormatVersion = 1;
+// The unit that a device writes atomically.
+inline constexpr std::size_t kSectorSize = 512;
+// The first and the last sector of a segment each hold a copy of its header.
+inline constexpr std::size_t kSegmentOverhead = 2 * kSectorSize;
+
+struct SegmentHeader {
+  std::uint64_t checksum = 0;  // Of the rest of the sector.
+  std::array<char, 8> magic = {'H', 'S', 'T', '-', 'D', 'L', 'O', 'G'};
+  std::uint64_t version = kFormatVersion;
+  std::uint64_t number = 0;
+  std::uint64_t size = 0;
+  Incarnation incarnation;
+  // Random. It seeds the checksums and the filler, so that no payload can imitate a batch or a filler sector.
+  std::uint64_t salt = 0;
+  FileIdentity identity;
+};
+static_assert(sizeof(SegmentHeader) == 72);
+
+enum class BatchKind : std::uint32_t {
+  kIncarnationStart = 1,  // The body is one Predecessor.
+  kRecords = 2,
+  kSegmentEnd = 3,  // The incarnation continues in the next segment, which is already durable.
+  kIncarnationEnd = 4,
+};
+
+// A batch is one write and one sync. It starts on a sector boundary and is padded with zeros to the next.
+struct BatchHeader {
+  std::uint64_t checksum = 0;  // Of the rest of the header.
+  std::uint64_t body_checksum = 0;
+  // The number of earlier batches in the incarnation. kSegmentEnd does not count, so a record's position is
+  // known before its commit decides whether to rotate.
+  std::uint64_t position = 0;
+  SystemTime time;
+  std::uint32_t body_size = 0;
+  BatchKind kind = BatchKind::kRecords;
+};
+static_assert(sizeof(BatchHeader) == 40);
+
+// What recovery concluded about the newest incarnation that it found.
+struct Predecessor {
+  Incarnation incarnation;         // Zero if there was none.
+  std::uint64_t end_position = 0;  // Zero if acknowledged batches may be missing.
+};
+static_assert(sizeof(Predecessor) == 16);
+
+// Requires sizeof(Value) <= bytes.size().
+template <typename Value>
+Value load_value(ByteView bytes) {
+  static_assert(std::has_unique_object_representations_v<Value>);
+  Value value;
+  std::memcpy(&value, bytes.data(), sizeof(Value));
+  return value;
+}
+
+template <typename Value>
+ByteView view_value(const Value& value) {
+  static_assert(std::has_unique_object_representations_v<Value>);
+  return {reinterpret_cast<const std::uint8_t*>(&value), sizeof(Value)};
+}
+
+constexpr std::uint64_t round_up_to_sector(std::uint64_t size) {
+  return (size + kSectorSize - 1) / kSectorSize * kSectorSize;
+}
+constexpr std::uint64_t get_batch_size(const BatchHeader& header) {
+  return round_up_to_sector(sizeof(BatchHeader) + header.body_size);
+}
+
+std::string get_segment_name(std::uint64_t number);
+// In ascending order. Other files are ignored.
+std::vector<std::uint64_t> list_segment_numbers(const LogFileSystem& file_system);
+
+// Writes the sectors that a new segment has at `offset`: header copies and filler.
+void encode_new_segment(const SegmentHeader& header, std::uint64_t offset, MutableByteView sectors);
+// Accepts any version: the first three fields and the checksum rule never change.
+std::optional<SegmentHeader> decode_segment_header(ByteView sector);
+// Whether `sector`, which is at `offset`, has never been overwritten.
+bool is_filler(ByteView sector, std::uint64_t salt, std::uint64_t offset);
+
+// A batch under construction.
+class BatchBuffer {
+ public:
+  void append_bytes(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+  void append_record(const DeliveryRecord& record);
+  bool is_empty() const { return bytes_.size() == sizeof(BatchHeader); }
+  std::uint64_t get_padded_size() const { return round_up_to_sector(bytes_.size()); }
+  // Returns the sectors to write at `offset`, with the size and checksums of `header` filled in.
+  ByteView encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset);
+  void clear() { bytes_.resize(sizeof(BatchHeader)); }
+
+ private:
+  Bytes bytes_ = Bytes(sizeof(BatchHeader));
+};
+
+std::optional<BatchHeader> decode_batch_header(ByteView sector, std::uint64_t salt, std::uint64_t offset);
+bool is_body_valid(const BatchHeader& header, ByteView body);
+// Removes the first record from `body`. Empty if `body` does not start with a whole record.
+std::optional<DeliveryRecord> decode_record(ByteView& body);
+
+}  // namespace hst::storage

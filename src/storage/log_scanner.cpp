@@ -1,0 +1,191 @@
+#include "storage/log_scanner.h"
+
+#include <fmt/core.h>
+
+namespace hst::storage {
+namespace {
+
+// The longest accepted delay between a batch's timestamp and the change time that its write gives the file.
+constexpr Duration kChangeTimeTolerance = std::chrono::seconds(1);
+
+// The incarnation whose segments are being read.
+struct IncarnationScan {
+  IncarnationSummary summary;
+  bool is_damaged = false;
+  bool is_closed = false;
+  SystemTime last_write_time;
+  bool expects_next_segment = false;
+  bool is_last_segment_restored = false;
+};
+
+class LogScanner {
+ public:
+  explicit LogScanner(const RecordCallback& callback) : callback_(callback) {}
+
+  void add_unreadable_segment(std::uint64_t number, const FileStatus& status) {
+    // It cannot be attributed. An incarnation that needs it has a gap or lacks its end.
+    summary_.damage.push_back(fmt::format("{} has no valid header", get_segment_name(number)));
+    summary_.segments.push_back(
+        {.number = number, .size = status.size, .last_write_time = status.change_time});
+  }
+
+  // Whether the writer had not finished the previous segment when that was read.
+  bool follows_open_segment(const Segment& segment) const {
+    return is_current(segment) && !current_->expects_next_segment;
+  }
+
+  void add_segment(const Segment& segment) {
+    const SegmentHeader& header = segment.header;
+    const bool is_expected =
+        is_current(segment) && current_->expects_next_segment && header.number == last_number_ + 1;
+    if (segment.batches.empty() && !segment.is_tail_corrupt && !is_expected) {
+      // A spare is prepared only when its predecessor comes into use.
+      if (is_current(segment) && header.number != last_number_ + 1) report_missing_segment();
+      summary_.unused_segment_numbers.push_back(header.number);
+      return;
+    }
+    if (!is_current(segment)) start_incarnation(segment);
+    last_number_ = header.number;
+    current_->expects_next_segment = false;
+    for (const Batch& batch : segment.batches) add_batch(batch);
+
+    const bool has_end_marker = current_->expects_next_segment || current_->is_closed;
+    if (segment.is_tail_corrupt && !has_end_marker) {
+      report_damage(fmt::format("{} is corrupt or truncated after its last valid batch",
+                                get_segment_name(header.number)));
+    }
+    current_->last_write_time = segment.last_write_time.value_or(current_->last_write_time);
+    current_->is_last_segment_restored =
+        segment.status.identity != header.identity ||
+        segment.status.change_time - kChangeTimeTolerance > current_->last_write_time;
+    summary_.segments.push_back({header.number, segment.status.size, header.incarnation,
+                                 current_->summary.end_position, current_->last_write_time});
+  }
+
+  LogSummary finish_scan(bool is_live) {
+    // A live writer can have moved on to a segment that was created after the listing.
+    if (current_ && is_live) current_->expects_next_segment = false;
+    if (current_) finish_incarnation(!current_->is_last_segment_restored);
+    return std::move(summary_);
+  }
+
+ private:
+  bool is_current(const Segment& segment) const {
+    return current_ && current_->summary.incarnation == segment.header.incarnation;
+  }
+
+  void start_incarnation(const Segment& segment) {
+    const Batch* first_batch = segment.batches.empty() ? nullptr : &segment.batches.front();
+    Predecessor predecessor;
+    if (first_batch && first_batch->header.kind == BatchKind::kIncarnationStart) {
+      predecessor = load_value<Predecessor>(first_batch->body);
+    }
+    if (current_) apply_verdict(predecessor);
+
+    // Retention removes only the oldest files, so any other incarnation must start at position 0.
+    const bool is_start_of_log =
+        summary_.segments.empty() && first_batch && first_batch->offset == kSectorSize;
+    const std::uint64_t position = is_start_of_log ? first_batch->header.position : 0;
+    if (is_start_of_log)
+      summary_.is_prefix_removed = position > 0 || predecessor.incarnation != Incarnation{};
+    current_ = IncarnationScan{.summary = {segment.header.incarnation, position, position},
+                               .last_write_time = segment.status.change_time};
+  }
+
+  // The successor's recorded verdict replaces the file metadata, which a later copy does not preserve.
+  void apply_verdict(const Predecessor& predecessor) {
+    const bool is_adjacent = predecessor.incarnation == current_->summary.incarnation;
+    if (!is_adjacent && predecessor.incarnation != Incarnation{}) {
+      summary_.damage.push_back(fmt::format("incarnation {:016x}: its segments after {} are missing",
+                                            predecessor.incarnation.get_value(),
+                                            get_segment_name(last_number_)));
+    }
+    if (is_adjacent && predecessor.end_position > current_->summary.end_position) {
+      report_gap(predecessor.end_position);
+    }
+    finish_incarnation(is_adjacent && predecessor.end_position == current_->summary.end_position);
+  }
+
+  void finish_incarnation(bool is_end_verified) {
+    if (current_->expects_next_segment) report_missing_segment();
+    const bool has_ended = is_end_verified || current_->is_closed;
+    if (!has_ended && !current_->is_damaged) {
+      summary_.staleness_warnings.push_back(
+          fmt::format("incarnation {:016x}: {} was copied, restored or changed, and may lack later commits",
+                      current_->summary.incarnation.get_value(), get_segment_name(last_number_)));
+    }
+    current_->summary.is_complete = has_ended && !current_->is_damaged;
+    summary_.incarnations.push_back(current_->summary);
+  }
+
+  void add_batch(const Batch& batch) {
+    const BatchHeader& header = batch.header;
+    if (header.position != current_->summary.end_position) report_gap(header.position);
+    current_->summary.end_position = header.position + (header.kind == BatchKind::kSegmentEnd ? 0 : 1);
+    current_->is_closed = header.kind == BatchKind::kIncarnationEnd;
+    current_->expects_next_segment = header.kind == BatchKind::kSegmentEnd;
+    if (header.kind != BatchKind::kRecords) return;
+    ByteView body = batch.body;
+    while (const auto record = decode_record(body)) {
+      callback_(ReplayedRecord{*record, current_->summary.incarnation, header.time}, header.position);
+    }
+  }
+
+  void report_gap(std::uint64_t end_position) {
+    report_damage(fmt::format("batches [{}, {}) near {} are corrupt or missing",
+                              current_->summary.end_position, end_position, get_segment_name(last_number_)));
+  }
+
+  void report_missing_segment() {
+    current_->expects_next_segment = false;
+    report_damage(fmt::format("the batches of {} are missing", get_segment_name(last_number_ + 1)));
+  }
+
+  void report_damage(std::string_view message) {
+    current_->is_damaged = true;
+    summary_.damage.push_back(
+        fmt::format("incarnation {:016x}: {}", current_->summary.incarnation.get_value(), message));
+  }
+
+  const RecordCallback& callback_;
+  LogSummary summary_;
+  std::optional<IncarnationScan> current_;
+  std::uint64_t last_number_ = 0;  // Of the latest segment of `current_`.
+};
+
+// Earlier batches were whole before a later one was started, but the writer can overtake a single read. So
+// the first read only finds the last whole batch, and the second supplies everything up to it.
+std::optional<Segment> read_live_segment(const LogFile& file, std::uint64_t number, Bytes& buffer) {
+  auto segment = read_segment(file, number, buffer);
+  const std::uint64_t last_offset = segment && !segment->batches.empty() ? segment->batches.back().offset : 0;
+  segment = read_segment(file, number, buffer);
+  if (segment) {
+    std::erase_if(segment->batches, [&](const Batch& batch) { return batch.offset > last_offset; });
+    segment->is_tail_corrupt = false;
+  }
+  return segment;
+}
+
+}  // namespace
+
+LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> numbers, bool is_live,
+                    const RecordCallback& callback) {
+  LogScanner scanner(callback);
+  Bytes buffer;
+  for (const std::uint64_t number : numbers) {
+    const auto file = file_system.open_file(get_segment_name(number));
+    if (!file) continue;                                               // A live writer has removed it.
+    const bool is_writable = is_live && numbers.back() - number <= 1;  // The active segment or its spare.
+    const auto segment = (is_writable ? read_live_segment : read_segment)(*file, number, buffer);
+    if (!segment) {
+      scanner.add_unreadable_segment(number, file->get_status());
+    } else if (is_live && number == numbers.back() && scanner.follows_open_segment(*segment)) {
+      break;
+    } else {
+      scanner.add_segment(*segment);
+    }
+  }
+  return scanner.finish_scan(is_live);
+}
+
+}  // namespace hst::storage

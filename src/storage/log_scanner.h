@@ -1,0 +1,40 @@
+// Reads a log directory and decides which incarnations it holds completely. Recovery and replay share it.
+#pragma once
+
+#include "storage/segment_reader.h"
+
+namespace hst::storage {
+
+struct SegmentSummary {
+  std::uint64_t number = 0;
+  std::uint64_t size = 0;
+  Incarnation incarnation;         // Zero if the header is unreadable.
+  std::uint64_t end_position = 0;  // The incarnation's position after this segment.
+  SystemTime last_write_time;
+};
+
+struct IncarnationSummary {
+  Incarnation incarnation;
+  std::uint64_t first_position = 0;
+  std::uint64_t end_position = 0;
+  // The log has the batches [first_position, end_position), and the incarnation never synced a later one.
+  bool is_complete = false;
+};
+
+struct LogSummary {
+  std::vector<IncarnationSummary> incarnations;  // Oldest first.
+  std::vector<SegmentSummary> segments;          // Oldest first, without the unused ones.
+  std::vector<std::uint64_t> unused_segment_numbers;
+  bool is_prefix_removed = false;
+  std::vector<std::string> damage;
+  std::vector<std::string> staleness_warnings;  // Readable incarnations that may have continued elsewhere.
+};
+
+// Also passes the position of the record's batch.
+using RecordCallback = std::function<void(const ReplayedRecord&, std::uint64_t position)>;
+
+// `is_live` tells whether a writer may still be changing the segments `numbers`.
+LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> numbers, bool is_live,
+                    const RecordCallback& callback);
+
+}  // namespace hst::storage

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "hst/log_file_system.h"
+
+namespace hst {
+
+// The directory `path` of the real file system. It need not exist yet.
+std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path);
+
+}  // namespace hst

@@ -1,0 +1,98 @@
+#include "storage/segment_reader.h"
+
+#include <fmt/core.h>
+
+#include "hst/error.h"
+
+namespace hst::storage {
+namespace {
+
+std::optional<SegmentHeader> read_header(const LogFile& file, std::uint64_t file_size) {
+  std::array<std::uint8_t, kSectorSize> sector;
+  if (file_size < kSectorSize) return {};
+  for (const std::uint64_t offset : {std::uint64_t{0}, file_size - kSectorSize}) {
+    if (file.read_at(offset, sector) != kSectorSize) break;
+    if (const auto header = decode_segment_header(sector)) return header;
+  }
+  return {};
+}
+
+// The sectors of one segment, without the trailing header copy.
+struct SectorView {
+  ByteView bytes;
+  std::uint64_t salt;
+
+  std::optional<BatchHeader> find_header(std::uint64_t offset) const {
+    if (offset >= bytes.size()) return {};
+    return decode_batch_header(bytes.subspan(offset), salt, offset);
+  }
+
+  std::optional<Batch> find_batch(std::uint64_t offset) const {
+    const auto header = find_header(offset);
+    if (!header || get_batch_size(*header) > bytes.size() - offset) return {};
+    const ByteView body = bytes.subspan(offset + sizeof(BatchHeader), header->body_size);
+    if (!is_body_valid(*header, body)) return {};
+    return Batch{*header, offset, body};
+  }
+
+  std::uint64_t get_filler_size(std::uint64_t begin, std::uint64_t end) const {
+    std::uint64_t size = 0;
+    for (std::uint64_t offset = begin; offset < end; offset += kSectorSize) {
+      if (is_filler(bytes.subspan(offset, kSectorSize), salt, offset)) size += kSectorSize;
+    }
+    return size;
+  }
+
+  // A batch with a sector that is still filler was never synced, so it was never acknowledged. A batch starts
+  // only after the previous one is synced, so nothing can follow a torn one.
+  bool is_unwritten_or_torn(std::uint64_t offset) const {
+    if (offset >= bytes.size()) return true;
+    if (const auto header = find_header(offset)) {
+      const std::uint64_t end = offset + get_batch_size(*header);
+      return end <= bytes.size() && get_filler_size(offset, end) > 0 &&
+             get_filler_size(end, bytes.size()) == bytes.size() - end;
+    }
+    for (std::uint64_t later_offset = offset; later_offset < bytes.size(); later_offset += kSectorSize) {
+      if (find_header(later_offset)) return false;
+    }
+    return get_filler_size(offset, offset + kSectorSize) > 0;
+  }
+};
+
+}  // namespace
+
+std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer) {
+  const FileStatus status = file.get_status();
+  const auto header = read_header(file, status.size);
+  if (!header) return {};
+  if (header->version != kFormatVersion) {
+    throw Error(
+        ErrorKind::kStorage,
+        fmt::format("delivery log: {} has format version {}, and this build reads version {}; use the "
+                    "release that wrote it",
+                    get_segment_name(number), header->version, kFormatVersion));
+  }
+  if (header->number != number || header->size < kSegmentOverhead) return {};
+
+  buffer.resize(std::min(status.size, header->size - kSectorSize));
+  const std::size_t read_size = file.read_at(0, buffer);
+  const SectorView sectors{ByteView(buffer).first(read_size - read_size % kSectorSize), header->salt};
+
+  Segment segment{.header = *header, .status = status};
+  std::uint64_t tail_offset = kSectorSize;
+  for (std::uint64_t offset = kSectorSize; offset < sectors.bytes.size();) {
+    if (const auto batch = sectors.find_batch(offset)) {
+      segment.batches.push_back(*batch);
+      segment.last_write_time = batch->header.time;
+      offset += get_batch_size(batch->header);
+      tail_offset = offset;
+    } else {
+      offset += kSectorSize;
+    }
+  }
+  if (const auto torn_header = sectors.find_header(tail_offset)) segment.last_write_time = torn_header->time;
+  segment.is_tail_corrupt = status.size != header->size || !sectors.is_unwritten_or_torn(tail_offset);
+  return segment;
+}
+
+}  // namespace hst::storage
