@@ -57,7 +57,8 @@ ClusterConfig load_cluster_file(const std::filesystem::path& path);
 ClusterNode make_cluster_node(NodeRole role, std::size_t index, const SocketAddress& address);
 // Validates, writes and returns a cluster file. `settings_toml` is the body of its [node] table.
 ClusterConfig write_cluster_file(const std::filesystem::path& path, const std::vector<ClusterNode>& nodes,
-                                 std::string_view settings_toml);
+                                 std::string_view settings_toml,
+                                 const std::filesystem::path& credentials_directory = "credentials");
 
 // The [[nodes]] tables alone.
 std::string format_cluster_nodes(const std::vector<ClusterNode>& nodes);

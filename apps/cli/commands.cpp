@@ -1,0 +1,15 @@
+#include "apps/cli/commands.h"
+
+#include "apps/cluster/init_command.h"
+#include "apps/cluster/up_command.h"
+
+namespace hst {
+
+std::vector<Command> make_commands() {
+  std::vector<Command> commands;
+  commands.push_back(make_up_command());
+  commands.push_back(make_init_command());
+  return commands;
+}
+
+}  // namespace hst

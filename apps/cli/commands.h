@@ -1,0 +1,12 @@
+#pragma once
+
+#include <vector>
+
+#include "apps/common/command.h"
+
+namespace hst {
+
+// The subcommands of `hst`, in the order of --help.
+std::vector<Command> make_commands();
+
+}  // namespace hst

@@ -1,0 +1,35 @@
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "apps/cli/command_line.h"
+#include "apps/cli/commands.h"
+#include "apps/common/errors.h"
+
+namespace {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  try {
+    const int exit_status = hst::run_command_line(hst::make_commands(), argument_count, arguments);
+    if (exit_status == hst::kExitSuccess && std::fflush(stdout) != 0)
+      hst::throw_from_errno("cannot write to stdout");
+    return exit_status;
+  } catch (const std::exception& exception) {
+    std::fprintf(stderr, "hst: %s\n", exception.what());
+    const auto* error = dynamic_cast<const hst::Error*>(&exception);
+    const bool is_invalid_input = error != nullptr && error->get_kind() == hst::ErrorKind::kInvalidArgument;
+    return is_invalid_input ? hst::kExitInvalidInput : hst::kExitFailure;
+  }
+}

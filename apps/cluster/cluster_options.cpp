@@ -1,0 +1,81 @@
+#include "apps/cluster/cluster_options.h"
+
+#include "apps/common/errors.h"
+#include "apps/common/units.h"
+
+namespace hst {
+namespace {
+
+constexpr std::uint64_t kMaxNodesPerRole = 10'000;
+
+void check_node_count(std::string_view option, std::optional<std::uint64_t> count) {
+  if (count && (*count == 0 || *count > kMaxNodesPerRole)) {
+    throw_invalid_input("{} must be from 1 to {}, found {}", option, kMaxNodesPerRole, *count);
+  }
+}
+
+void check_options(const ClusterOptions& options) {
+  if (options.directory.empty()) throw_invalid_input("--directory must not be empty");
+  check_node_count("--admissions", options.admission_count);
+  check_node_count("--gateways", options.gateway_count);
+  if (!options.application.empty() && options.application != "orders" && options.application != "echo") {
+    throw_invalid_input("--application must be orders or echo, found {:?}", options.application);
+  }
+}
+
+void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster) {
+  const auto check_option = [&](std::string_view option, const auto& requested, const auto& actual) {
+    if (!requested || *requested == actual) return;
+    throw_invalid_input(
+        "{} differs from the existing {}; edit that file, omit the option or use another --directory", option,
+        cluster.path.string());
+  };
+  check_option("--admissions", options.admission_count, cluster.get_nodes(NodeRole::kAdmission).size());
+  check_option("--gateways", options.gateway_count, cluster.get_nodes(NodeRole::kGateway).size());
+  check_option("--liveness-timeout", options.liveness_timeout, cluster.settings.endpoint.liveness_timeout);
+  if (!options.application.empty()) {
+    const std::optional application{options.application == "echo" ? ApplicationKind::kEcho
+                                                                  : ApplicationKind::kOrders};
+    check_option("--application", application, cluster.settings.application);
+  }
+}
+
+}  // namespace
+
+std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<CommandOption>& other_options) {
+  std::vector<CommandOption> options{
+      {"--directory", &directory, "Directory of cluster.toml, the credentials and the logs",
+       Presence::kRequired},
+      {"--gateways", &gateway_count, "Number of gateways (default 3)"},
+      {"--admissions", &admission_count, "Number of admission nodes (default 1)"},
+      {"--application", &application, "Gateway application: orders (default) or echo"},
+      {"--liveness-timeout", &liveness_timeout, "Silence after which a connection ends (default 30s)"}};
+  options.insert(options.end(), other_options.begin(), other_options.end());
+  return options;
+}
+
+ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_node) const {
+  check_options(*this);
+  if (std::filesystem::exists(get_cluster_path())) {
+    ClusterConfig cluster = load_cluster_file(get_cluster_path());
+    check_agreement(*this, cluster);
+    return cluster;
+  }
+  std::vector<ClusterNode> nodes;
+  for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, admission_count.value_or(1)},
+                                    std::pair{NodeRole::kGateway, gateway_count.value_or(3)}}) {
+    for (std::size_t index = 0; index < count; ++index) nodes.push_back(make_node(role, index));
+  }
+  const std::string settings = fmt::format(
+      "application = \"{}\"\nliveness_timeout = \"{}\"\n", application.empty() ? "orders" : application,
+      format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
+  return write_cluster_file(get_cluster_path(), nodes, settings);
+}
+
+ClusterNode make_node_with_metrics(NodeRole role, std::size_t index, const SocketAddress& address) {
+  ClusterNode node = make_cluster_node(role, index, address);
+  node.metrics_address = parse_address(fmt::format("127.0.0.1:{}", address.port));
+  return node;
+}
+
+}  // namespace hst

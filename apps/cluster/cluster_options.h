@@ -1,0 +1,30 @@
+// The options with which `hst init` and `hst up` create a cluster file.
+#pragma once
+
+#include <functional>
+
+#include "apps/cluster/cluster_file.h"
+#include "apps/common/command.h"
+
+namespace hst {
+
+struct ClusterOptions {
+  using NodeFactory = std::function<ClusterNode(NodeRole role, std::size_t index)>;
+
+  std::filesystem::path directory;
+  std::optional<std::uint64_t> admission_count;
+  std::optional<std::uint64_t> gateway_count;
+  std::string application;
+  std::optional<Duration> liveness_timeout;
+
+  // Options that are bound to these fields, followed by `other_options`.
+  std::vector<CommandOption> bind_options(const std::vector<CommandOption>& other_options);
+  std::filesystem::path get_cluster_path() const { return directory / "cluster.toml"; }
+  // Throws Error if an option contradicts an existing file, which is never changed.
+  ClusterConfig load_or_create_cluster(const NodeFactory& make_node) const;
+};
+
+// A node whose metrics are on loopback, at the TCP port with the number of its UDP port.
+ClusterNode make_node_with_metrics(NodeRole role, std::size_t index, const SocketAddress& address);
+
+}  // namespace hst

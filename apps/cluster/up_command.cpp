@@ -1,0 +1,166 @@
+#include "apps/cluster/up_command.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <list>
+
+#include "apps/cluster/cluster_credentials.h"
+#include "apps/cluster/cluster_options.h"
+#include "apps/cluster/port_reservation.h"
+#include "apps/common/child_process.h"
+#include "apps/common/errors.h"
+#include "apps/common/logging.h"
+#include "apps/common/signal_watcher.h"
+#include "apps/common/units.h"
+
+namespace hst {
+namespace {
+
+constexpr Duration kReadinessPollInterval = std::chrono::milliseconds{10};
+constexpr Duration kStopTimeout = std::chrono::seconds{3};
+
+struct UpOptions {
+  ClusterOptions cluster;
+  double loss = 0;
+  Duration rtt{};
+
+  bool needs_proxy() const { return loss > 0 || rtt > Duration::zero(); }
+};
+
+// The child processes of a local cluster. Destruction stops them.
+class ClusterProcesses {
+ public:
+  explicit ClusterProcesses(std::filesystem::path cluster_path) : cluster_path_(std::move(cluster_path)) {}
+
+  // SIGINT, because SIGTERM would make the nodes try to drain into each other.
+  ~ClusterProcesses() {
+    for (Child& child : children_) {
+      child.process.send_signal(SIGINT);
+      child.process.send_signal(SIGCONT);
+    }
+    const TimePoint deadline = read_clock() + kStopTimeout;
+    for (Child& child : children_) child.process.wait_for_exit(deadline - read_clock());
+  }
+
+  void start_process(const std::string& name, std::vector<std::string> arguments) {
+    const std::filesystem::path output_path = cluster_path_.parent_path() / "stdout" / name;
+    std::filesystem::create_directories(output_path.parent_path());
+    std::filesystem::remove(output_path);
+    arguments.insert(arguments.begin(), get_program_path());
+    arguments.insert(arguments.end(), {"--cluster", cluster_path_});
+    children_.emplace_back(name,
+                           ProcessOptions{.arguments = std::move(arguments), .output_path = output_path});
+  }
+
+  // Throws Error if a process has exited.
+  bool poll_readiness() {
+    for (Child& child : children_) {
+      if (const auto exit_status = child.process.poll_exit()) {
+        throw Error(*exit_status == kExitInvalidInput ? ErrorKind::kInvalidArgument : ErrorKind::kSystem,
+                    fmt::format("{} exited with status {} during startup", child.name, *exit_status));
+      }
+      child.is_ready = child.is_ready || read_file(child.output_path).starts_with("ready");
+    }
+    return std::ranges::all_of(children_, &Child::is_ready);
+  }
+
+  void collect_exits() {
+    children_.remove_if([](Child& child) {
+      const auto exit_status = child.process.poll_exit();
+      if (exit_status)
+        log_warning("process exited and is not restarted", {{"name", child.name}, {"status", *exit_status}});
+      return exit_status.has_value();
+    });
+  }
+
+ private:
+  struct Child {
+    Child(std::string child_name, const ProcessOptions& options)
+        : name(std::move(child_name)), output_path(options.output_path), process(options) {}
+
+    std::string name;
+    std::filesystem::path output_path;
+    ChildProcess process;
+    bool is_ready = false;
+  };
+
+  std::filesystem::path cluster_path_;
+  std::list<Child> children_;
+};
+
+bool has_proxy_addresses(const ClusterConfig& cluster) {
+  return std::ranges::all_of(cluster.nodes, [](const ClusterNode& node) {
+    return node.public_address != node.control_address && node.peer_address != node.control_address;
+  });
+}
+
+ClusterConfig prepare_cluster(const UpOptions& options, PortReservation& ports) {
+  if (options.loss < 0 || options.loss >= 1) {
+    throw_invalid_input("--loss must be a fraction from 0 to below 1, such as 0.3; found {}", options.loss);
+  }
+  ClusterConfig cluster = options.cluster.load_or_create_cluster([&](NodeRole role, std::size_t index) {
+    ClusterNode node = make_node_with_metrics(role, index, ports.reserve_address());
+    if (options.needs_proxy()) {
+      node.public_address = ports.reserve_address();
+      node.peer_address = ports.reserve_address();
+    }
+    return node;
+  });
+  if (options.needs_proxy() && !has_proxy_addresses(cluster)) {
+    throw_invalid_input(
+        "--loss and --rtt need a public_address and a peer_address for the proxy in each node of {}; "
+        "add them or use another --directory",
+        cluster.path.string());
+  }
+  create_missing_credentials(cluster);
+  return cluster;
+}
+
+int run_up(const UpOptions& options) {
+  set_log_source("up");
+  PortReservation ports;
+  const ClusterConfig cluster = prepare_cluster(options, ports);
+
+  EventLoop loop;
+  bool is_stopping = false;
+  const SignalWatcher signals{
+      loop, {SIGINT, SIGTERM, SIGCHLD}, [&](int signal) { is_stopping |= signal != SIGCHLD; }};
+  ClusterProcesses processes{cluster.path};
+  if (has_proxy_addresses(cluster)) {
+    processes.start_process(
+        "proxy", {"proxy", "--loss", fmt::format("{}", options.loss), "--rtt", format_duration(options.rtt)});
+  }
+  for (const ClusterNode& node : cluster.nodes)
+    processes.start_process(node.name, {"node", "--name", node.name});
+
+  while (!processes.poll_readiness()) {
+    loop.run_once(read_clock() + kReadinessPollInterval);
+    if (is_stopping) return kExitSuccess;
+  }
+  fmt::print("ready\n");
+  std::fflush(stdout);
+  while (!is_stopping) {
+    loop.run_once(kNever);
+    processes.collect_exits();
+  }
+  return kExitSuccess;
+}
+
+}  // namespace
+
+Command make_up_command() {
+  const auto options = std::make_shared<UpOptions>();
+  return {.name = "up",
+          .summary = "Run a local cluster in the foreground",
+          .details =
+              "Creates cluster.toml and the credentials if they are absent, and prints \"ready\" when every "
+              "node\n"
+              "serves. Ctrl-C stops the cluster. Restart a killed node with \"hst node\".\n\n"
+              "Example:\n  hst up --directory /tmp/venue --application echo --loss 0.3 --rtt 30ms",
+          .options = options->cluster.bind_options(
+              {{"--loss", &options->loss, "Fraction of packets to drop in each direction of every link"},
+               {"--rtt", &options->rtt, "Round-trip time of terminal links"}}),
+          .run = [options] { return run_up(*options); }};
+}
+
+}  // namespace hst

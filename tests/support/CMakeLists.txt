@@ -1,0 +1,7 @@
+add_library(hst_test_support STATIC assertions.cpp temporary_directory.cpp)
+target_link_libraries(hst_test_support PUBLIC hst_common)
+
+add_library(hst_program_support STATIC program.cpp)
+target_link_libraries(hst_program_support PUBLIC hst_test_support)
+target_compile_definitions(hst_program_support PUBLIC HST_PROGRAM_PATH="$<TARGET_FILE:hst_program>")
+add_dependencies(hst_program_support hst_program)
