@@ -20,6 +20,7 @@ struct Readiness {
 
 // Each iteration waits, receives datagrams, runs callbacks and event handlers, runs the batch callback, and
 // then sends. Its cost is proportional to the drivers that have work. Only post() and stop() are thread-safe.
+// Requires Linux 5.11, and sets the timer slack of the thread that runs it to the minimum.
 class EventLoop {
  public:
   EventLoop();
@@ -31,6 +32,7 @@ class EventLoop {
   void run();
   // One iteration, which waits no longer than until `deadline`.
   void run_once(TimePoint deadline);
+  // Makes the current or next run() return, after the current iteration has sent its datagrams.
   void stop();
   void post(std::function<void()> callback);
 
@@ -41,8 +43,11 @@ class EventLoop {
   void cancel_timer(TimerId timer);
   // Level-triggered. Replaces an earlier watch of `descriptor`. Throws Error, also for a regular file.
   void watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback);
+  // Call it before closing `descriptor`. Has no effect if that is not watched.
   void unwatch_descriptor(int descriptor);
   // `callback` runs once per iteration, between event handling and sending: the point for a group commit.
+  // Nothing that an event handler wrote or consumed is sent or acknowledged before it has run. Events that it
+  // raises are handled in the next iteration, which does not wait.
   void set_batch_callback(std::function<void()> callback);
 
  private:
@@ -52,17 +57,22 @@ class EventLoop {
 };
 
 struct SocketConfig {
-  SocketAddress bind_address;                      // Port 0 selects a free port.
-  std::size_t buffer_size = std::size_t{4} << 20;  // Requested from the kernel for each direction.
-  std::function<void(std::string_view)> warning_callback;
+  // Port 0 selects a free port. The default, [::], carries IPv4 and IPv6. With a wildcard, the routing table
+  // selects the source address of replies, so a server with several addresses must bind the one that its
+  // peers use.
+  SocketAddress bind_address;
+  std::size_t buffer_size = std::size_t{4} << 20;          // Requested from the kernel for each direction.
+  std::function<void(std::string_view)> warning_callback;  // Must not call the driver or the Endpoint.
 };
 
 struct SocketStatistics {
   std::uint64_t receive_drops = 0;  // Datagrams that the kernel dropped because the buffer was full.
-  std::uint64_t send_errors = 0;
+  std::uint64_t send_errors =
+      0;  // Datagrams that the kernel refused, including MTU probes that are too large.
 };
 
-// Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint.
+// Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint or destroy the driver.
+// Destruction sends nothing: run one more iteration first if the peer is to receive a final abort().
 class UdpDriver {
  public:
   using EventHandler = std::function<void(Event&)>;

@@ -1,0 +1,65 @@
+#include "io/datagram_batch.h"
+
+#include <netinet/udp.h>
+
+#include <cstring>
+
+#include "io/descriptor.h"
+
+namespace hst::io {
+namespace {
+
+std::size_t get_segment_size(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  if (!control || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return message.msg_len;
+  int segment_size = 0;
+  std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
+  return static_cast<std::size_t>(segment_size);
+}
+
+}  // namespace
+
+ReceiveBatch::ReceiveBatch()
+    : buffer_(std::make_unique_for_overwrite<std::uint8_t[]>(kMaxMessageCount * kMessageCapacity)) {
+  for (int index = 0; index < kMaxMessageCount; ++index) reset_message(index);
+}
+
+void ReceiveBatch::reset_message(int index) {
+  MessageStorage& storage = storage_[index];
+  storage.payload = {&buffer_[index * kMessageCapacity], kMessageCapacity};
+  messages_[index].msg_hdr = {.msg_name = &storage.address,
+                              .msg_namelen = sizeof storage.address,
+                              .msg_iov = &storage.payload,
+                              .msg_iovlen = 1,
+                              .msg_control = storage.control,
+                              .msg_controllen = sizeof storage.control};
+}
+
+std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor) {
+  datagrams_.clear();
+  // An unconnected socket without IP_RECVERR reports no ICMP errors, so a peer cannot cause a failure here.
+  message_count_ = recvmmsg(descriptor, messages_.data(), kMaxMessageCount, MSG_DONTWAIT, nullptr);
+  if (message_count_ < 0 && errno != EAGAIN && errno != EINTR) throw_system_error(errno, "receive datagrams");
+
+  for (int index = 0; index < message_count_; ++index) {
+    const SocketAddress source = from_sockaddr(reinterpret_cast<const sockaddr&>(storage_[index].address));
+    ByteView remainder{&buffer_[index * kMessageCapacity], messages_[index].msg_len};
+    const std::size_t segment_size = get_segment_size(messages_[index]);
+    do {  // An empty datagram is returned too, so that it counts toward the caller's work limit.
+      datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size()))});
+      remainder = remainder.subspan(datagrams_.back().payload.size());
+    } while (!remainder.empty());
+    reset_message(index);
+  }
+  return datagrams_;
+}
+
+DatagramSequence DatagramSequence::take_prefix(std::size_t datagram_count) {
+  std::size_t size = 0;
+  for (const Transmit& transmit : transmits.first(datagram_count)) size += transmit.size;
+  const DatagramSequence prefix{transmits.first(datagram_count), payloads.first(size)};
+  *this = {transmits.subspan(datagram_count), payloads.subspan(size)};
+  return prefix;
+}
+
+}  // namespace hst::io

@@ -1,0 +1,84 @@
+// Buffers for recvmmsg and sendmmsg. All sockets of a loop share one of each.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "hst/endpoint.h"
+
+namespace hst::io {
+
+// What one mmsghdr points to. Each direction has at most one control message: the segment size.
+struct MessageStorage {
+  sockaddr_storage address;
+  iovec payload;
+  alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(int))];
+};
+
+struct ReceivedDatagram {
+  SocketAddress source;
+  ByteView payload;
+};
+
+class ReceiveBatch {
+ public:
+  ReceiveBatch();
+  ReceiveBatch(const ReceiveBatch&) = delete;
+  ReceiveBatch& operator=(const ReceiveBatch&) = delete;
+
+  // Calls recvmmsg once and splits coalesced messages. The result is valid until the next call.
+  std::span<const ReceivedDatagram> receive_datagrams(int descriptor);
+  // Whether the last call filled every message, so that the socket may have more.
+  bool is_full() const { return message_count_ == kMaxMessageCount; }
+
+ private:
+  static constexpr int kMaxMessageCount = 32;
+  // Receive offload coalesces up to 64 KiB. The excess maps the messages to different cache sets.
+  static constexpr std::size_t kMessageCapacity = (64 << 10) + 320;
+
+  void reset_message(int index);
+
+  std::unique_ptr<std::uint8_t[]> buffer_;
+  std::array<mmsghdr, kMaxMessageCount> messages_;
+  std::array<MessageStorage, kMaxMessageCount> storage_;
+  int message_count_ = 0;
+  std::vector<ReceivedDatagram> datagrams_;
+};
+
+// Datagrams whose payloads are adjacent in memory.
+struct DatagramSequence {
+  std::span<const Transmit> transmits;
+  ByteView payloads;
+
+  bool is_empty() const { return transmits.empty(); }
+  // Removes the first `datagram_count` datagrams and returns them.
+  DatagramSequence take_prefix(std::size_t datagram_count);
+};
+
+class SendBatch {
+ public:
+  // Also the kernel's limit on the segments of one message (UDP_MAX_SEGMENTS).
+  static constexpr std::size_t kMaxDatagramCount = 64;
+
+  // Calls `poll_transmit` like Endpoint::poll_transmit until it is empty or the batch has kMaxDatagramCount
+  // datagrams. The result is valid until the next call.
+  template <typename Function>
+  DatagramSequence collect_datagrams(Function poll_transmit) {
+    std::size_t count = 0;
+    std::size_t size = 0;
+    while (count < kMaxDatagramCount) {
+      const std::optional<Transmit> transmit =
+          poll_transmit(MutableByteView{&buffer_[size], kMaxDatagramSize});
+      if (!transmit) break;
+      transmits_[count++] = *transmit;
+      size += transmit->size;
+    }
+    return {{transmits_.data(), count}, {buffer_.get(), size}};
+  }
+
+ private:
+  std::unique_ptr<std::uint8_t[]> buffer_ =
+      std::make_unique_for_overwrite<std::uint8_t[]>(kMaxDatagramCount * kMaxDatagramSize);
+  std::array<Transmit, kMaxDatagramCount> transmits_;
+};
+
+}  // namespace hst::io

@@ -1,0 +1,99 @@
+#include "hst/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "io/loop_implementation.h"
+
+namespace hst {
+namespace {
+
+// An epoll timeout does not advance while the machine is suspended. This limits how late the deadlines that
+// expired during a suspension are applied.
+constexpr Duration kMaxWait = std::chrono::seconds{1};
+
+}  // namespace
+
+TimePoint read_clock() {
+  timespec time;
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return TimePoint{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec}};
+}
+
+EventLoop::Implementation::Implementation()
+    : interrupt_event_(io::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")) {
+  poller.watch_descriptor(interrupt_event_.get(), {.is_readable = true},
+                          [this](Readiness) { schedule_posted_callbacks(); });
+}
+
+void EventLoop::Implementation::run_iteration(TimePoint deadline) {
+  const TimePoint now = read_clock();
+  const TimePoint wait_end = tasks.is_empty() ? std::min(deadline, timers.get_next_deadline()) : now;
+  poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time);
+  timers.run_due_timers(wakeup_time);
+  tasks.dispatch_events();
+  if (batch_callback) batch_callback();
+  tasks.send_datagrams();
+}
+
+void EventLoop::Implementation::post_callback(std::function<void()> callback) {
+  const std::lock_guard lock(mutex_);
+  posted_callbacks_.push_back(std::move(callback));
+  if (posted_callbacks_.size() == 1) eventfd_write(interrupt_event_.get(), 1);
+}
+
+void EventLoop::Implementation::request_stop() {
+  const std::lock_guard lock(mutex_);
+  is_stop_requested_ = true;
+  eventfd_write(interrupt_event_.get(), 1);
+}
+
+bool EventLoop::Implementation::take_stop_request() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(is_stop_requested_, false);
+}
+
+void EventLoop::Implementation::schedule_posted_callbacks() {
+  eventfd_t interrupt_count = 0;
+  eventfd_read(interrupt_event_.get(), &interrupt_count);
+  const std::lock_guard lock(mutex_);
+  // As due timers they run in order in this iteration, and an exception from one does not discard the others.
+  for (std::function<void()>& callback : posted_callbacks_)
+    timers.add_timer(wakeup_time, std::move(callback));
+  posted_callbacks_.clear();
+}
+
+EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+EventLoop::~EventLoop() = default;
+
+void EventLoop::run() {
+  while (!implementation_->take_stop_request()) run_once(kNever);
+}
+
+void EventLoop::run_once(TimePoint deadline) { implementation_->run_iteration(deadline); }
+
+void EventLoop::stop() { implementation_->request_stop(); }
+
+void EventLoop::post(std::function<void()> callback) { implementation_->post_callback(std::move(callback)); }
+
+TimePoint EventLoop::get_time() const { return implementation_->wakeup_time; }
+
+TimerId EventLoop::add_timer(TimePoint deadline, std::function<void()> callback) {
+  return implementation_->timers.add_timer(deadline, std::move(callback));
+}
+
+void EventLoop::cancel_timer(TimerId timer) { implementation_->timers.remove_timer(timer); }
+
+void EventLoop::watch_descriptor(int descriptor, Readiness interest,
+                                 std::function<void(Readiness)> callback) {
+  implementation_->poller.watch_descriptor(descriptor, interest, std::move(callback));
+}
+
+void EventLoop::unwatch_descriptor(int descriptor) { implementation_->poller.unwatch_descriptor(descriptor); }
+
+void EventLoop::set_batch_callback(std::function<void()> callback) {
+  implementation_->batch_callback = std::move(callback);
+}
+
+}  // namespace hst

@@ -1,0 +1,42 @@
+// The part of EventLoop that UdpDriver uses.
+#pragma once
+
+#include <mutex>
+
+#include "hst/event_loop.h"
+#include "io/datagram_batch.h"
+#include "io/poller.h"
+#include "io/task_list.h"
+#include "io/timer_queue.h"
+
+namespace hst {
+
+class EventLoop::Implementation {
+ public:
+  Implementation();
+
+  void run_iteration(TimePoint deadline);
+  // These three are thread-safe.
+  void post_callback(std::function<void()> callback);
+  void request_stop();
+  bool take_stop_request();
+
+  io::Poller poller;
+  io::TimerQueue timers;
+  io::TaskList tasks;
+  io::ReceiveBatch receive_batch;
+  io::SendBatch send_batch;
+  std::function<void()> batch_callback;
+  TimePoint wakeup_time = read_clock();
+
+ private:
+  void schedule_posted_callbacks();
+
+  io::Descriptor interrupt_event_;
+  // Also held while signalling interrupt_event_, so that the loop can be destroyed as soon as run() returns.
+  std::mutex mutex_;
+  bool is_stop_requested_ = false;
+  std::vector<std::function<void()>> posted_callbacks_;
+};
+
+}  // namespace hst

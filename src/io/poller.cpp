@@ -1,0 +1,68 @@
+#include "io/poller.h"
+
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+
+namespace hst::io {
+namespace {
+
+// epoll rotates through the ready descriptors, so those beyond the limit are first in the next call.
+constexpr int kMaxReadyCount = 256;
+
+// The kernel's default slack of 50 us would delay pacing and retransmission on sub-millisecond paths.
+void minimize_timer_slack() {
+  thread_local bool is_minimized = false;
+  if (!std::exchange(is_minimized, true)) prctl(PR_SET_TIMERSLACK, 1UL);
+}
+
+}  // namespace
+
+Poller::Poller() : epoll_(check_result(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
+
+void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callback) {
+  if (descriptor < 0) throw_system_error(EBADF, fmt::format("watch descriptor {}", descriptor));
+  const auto index = static_cast<std::uint32_t>(descriptor);
+  if (index >= watches_.size()) watches_.resize(index + 1);
+  Watch& watch = watches_[index];
+  epoll_event event{.data = {.u64 = std::uint64_t{watch.generation} << 32 | index}};
+  if (interest.is_readable) event.events |= EPOLLIN;
+  if (interest.is_writable) event.events |= EPOLLOUT;
+  if (epoll_ctl(epoll_.get(), watch.callback ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) != 0) {
+    const int error = errno;
+    throw_system_error(error, fmt::format("watch descriptor {}", descriptor));
+  }
+  watch.interest = interest;
+  watch.callback = std::make_shared<Callback>(std::move(callback));
+}
+
+void Poller::unwatch_descriptor(int descriptor) {
+  const auto index = static_cast<std::size_t>(descriptor);
+  if (index >= watches_.size() || !watches_[index].callback) return;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  ++watches_[index].generation;
+  watches_[index].callback.reset();
+}
+
+void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
+  minimize_timer_slack();
+  constexpr std::chrono::seconds kSecond{1};
+  const timespec relative_timeout{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
+  epoll_event events[kMaxReadyCount];
+  const int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
+  if (ready_count < 0 && errno != EINTR) throw_system_error(errno, "call epoll_pwait2 (Linux 5.11 or later)");
+  wakeup_time = read_clock();
+
+  for (int index = 0; index < ready_count; ++index) {
+    const epoll_event& event = events[index];
+    // The copy keeps the callback alive while it runs.
+    const Watch watch = watches_[static_cast<std::uint32_t>(event.data.u64)];
+    if (watch.generation != event.data.u64 >> 32) continue;
+    const bool has_error = event.events & (EPOLLERR | EPOLLHUP);
+    const Readiness readiness{
+        .is_readable = has_error || (watch.interest.is_readable && event.events & EPOLLIN),
+        .is_writable = watch.interest.is_writable && (has_error || event.events & EPOLLOUT)};
+    if (readiness.is_readable || readiness.is_writable) (*watch.callback)(readiness);
+  }
+}
+
+}  // namespace hst::io

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "hst/event_loop.h"
+#include "io/descriptor.h"
+
+namespace hst::io {
+
+// Level-triggered epoll. A callback may watch or unwatch any descriptor, including its own.
+class Poller {
+ public:
+  using Callback = std::function<void(Readiness)>;
+
+  Poller();
+
+  void watch_descriptor(int descriptor, Readiness interest, Callback callback);
+  void unwatch_descriptor(int descriptor);
+  // Waits at most `timeout`, stores the time in `wakeup_time`, and runs a bounded number of callbacks.
+  void poll_descriptors(Duration timeout, TimePoint& wakeup_time);
+
+ private:
+  struct Watch {
+    std::shared_ptr<Callback> callback;  // Null if the descriptor is not watched.
+    Readiness interest;
+    // Distinguishes a descriptor from one with the same number that an earlier callback has closed.
+    std::uint32_t generation = 0;
+  };
+
+  Descriptor epoll_;
+  std::vector<Watch> watches_;  // Indexed by descriptor.
+};
+
+}  // namespace hst::io

@@ -1,0 +1,38 @@
+#include "io/task_list.h"
+
+namespace hst::io {
+
+void TaskList::add_task(Task& task) {
+  if (task.list_index_) return;
+  tasks_.push_back(&task);
+  task.list_index_ = tasks_.size() - 1;
+}
+
+void TaskList::remove_task(Task& task) {
+  if (!task.list_index_) return;
+  tasks_[*task.list_index_] = nullptr;
+  task.list_index_.reset();
+}
+
+void TaskList::dispatch_events() {
+  // Handlers can raise events and add tasks without end. What exceeds these bounds runs in the next
+  // iteration.
+  constexpr int kMaxEventCount = 4096;
+  const std::size_t task_count = tasks_.size();
+  for (std::size_t index = 0; index < task_count; ++index) {
+    for (int event_count = 0; event_count < kMaxEventCount; ++event_count) {
+      if (!tasks_[index] || !tasks_[index]->dispatch_event()) break;
+    }
+  }
+}
+
+void TaskList::send_datagrams() {
+  for (Task* task : tasks_) {
+    if (!task) continue;
+    task->send_datagrams();
+    remove_task(*task);
+  }
+  tasks_.clear();
+}
+
+}  // namespace hst::io

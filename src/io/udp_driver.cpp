@@ -1,0 +1,139 @@
+#include "io/datagram_sender.h"
+#include "io/loop_implementation.h"
+#include "io/udp_socket.h"
+
+namespace hst {
+namespace {
+
+// Datagrams per driver and iteration, after which no further batch is started. The send limit is higher so
+// that replies and retransmissions keep up with a saturated receive path.
+constexpr std::size_t kReceiveLimit = 512;
+constexpr std::size_t kSendLimit = 1024;
+
+// While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
+// nor new events. It is polled at this interval instead.
+constexpr Duration kBlockedPollInterval = std::chrono::milliseconds{1};
+
+}  // namespace
+
+class UdpDriver::Implementation final : public io::Task {
+ public:
+  Implementation(EventLoop::Implementation& loop, Endpoint& endpoint, const SocketConfig& config,
+                 EventHandler handler)
+      : loop_(loop),
+        endpoint_(endpoint),
+        handler_(std::make_shared<EventHandler>(std::move(handler))),
+        buffer_size_(config.buffer_size),
+        socket_(config.bind_address, buffer_size_),
+        sender_(socket_.supports_segmentation_offload(), config.warning_callback) {
+    if (config.warning_callback) {
+      if (const auto warning = socket_.check_buffer_sizes(buffer_size_)) config.warning_callback(*warning);
+    }
+    watch_socket(socket_);
+    endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
+    set_deadline(endpoint_.get_next_deadline());
+  }
+
+  ~Implementation() {
+    endpoint_.set_wakeup_callback([] {});
+    loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    loop_.timers.remove_timer(timer_);
+    loop_.tasks.remove_task(*this);
+  }
+
+  const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
+
+  SocketStatistics get_statistics() const {
+    return {.receive_drops = replaced_socket_drops_ + socket_.read_drop_count(),
+            .send_errors = sender_.get_error_count()};
+  }
+
+  void replace_socket(const SocketAddress& bind_address) {
+    io::UdpSocket socket(bind_address, buffer_size_);
+    watch_socket(socket);
+    loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    replaced_socket_drops_ += socket_.read_drop_count();
+    socket_ = std::move(socket);
+  }
+
+  bool dispatch_event() override {
+    std::optional<Event> event = endpoint_.poll_event();
+    if (!event) return false;
+    const std::shared_ptr<EventHandler> handler =
+        handler_;  // Outlives the driver if the handler destroys it.
+    (*handler)(*event);
+    return true;
+  }
+
+  void send_datagrams() override {
+    const bool was_blocked = sender_.is_blocked();
+    sender_.send_backlog(socket_.get_descriptor());
+    for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
+      // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
+      endpoint_.advance_time(read_clock());
+      const io::DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
+          [this](MutableByteView buffer) { return endpoint_.poll_transmit(buffer); });
+      sender_.send_datagrams(socket_.get_descriptor(), datagrams);
+      if (datagrams.transmits.size() < io::SendBatch::kMaxDatagramCount) break;
+      count += datagrams.transmits.size();
+    }
+    if (sender_.is_blocked() != was_blocked) watch_socket(socket_);
+    // If events or datagrams remain, the deadline is due and the next iteration does not wait.
+    set_deadline(sender_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
+  }
+
+ private:
+  void watch_socket(const io::UdpSocket& socket) {
+    const Readiness interest{.is_readable = true, .is_writable = sender_.is_blocked()};
+    loop_.poller.watch_descriptor(socket.get_descriptor(), interest, [this](Readiness readiness) {
+      loop_.tasks.add_task(*this);
+      if (readiness.is_readable) receive_datagrams();
+    });
+  }
+
+  void receive_datagrams() {
+    std::size_t count = 0;
+    do {
+      const auto datagrams = loop_.receive_batch.receive_datagrams(socket_.get_descriptor());
+      // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
+      endpoint_.advance_time(read_clock());
+      for (const auto& [source, payload] : datagrams) endpoint_.handle_datagram(source, payload);
+      count += datagrams.size();
+    } while (loop_.receive_batch.is_full() && count < kReceiveLimit);
+  }
+
+  void set_deadline(TimePoint deadline) {
+    if (std::exchange(deadline_, deadline) == deadline) return;
+    loop_.timers.remove_timer(timer_);
+    if (deadline == kNever) return;
+    timer_ = loop_.timers.add_timer(deadline, [this] {
+      deadline_ = kNever;
+      loop_.tasks.add_task(*this);
+      endpoint_.advance_time(read_clock());
+    });
+  }
+
+  EventLoop::Implementation& loop_;
+  Endpoint& endpoint_;
+  std::shared_ptr<EventHandler> handler_;
+  std::size_t buffer_size_;
+  io::UdpSocket socket_;
+  io::DatagramSender sender_;
+  std::uint64_t replaced_socket_drops_ = 0;
+  TimerId timer_;
+  TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.
+};
+
+UdpDriver::UdpDriver(EventLoop& loop, Endpoint& endpoint, const SocketConfig& config, EventHandler handler)
+    : implementation_(
+          std::make_unique<Implementation>(*loop.implementation_, endpoint, config, std::move(handler))) {}
+
+UdpDriver::~UdpDriver() = default;
+
+SocketAddress UdpDriver::get_local_address() const { return implementation_->get_local_address(); }
+
+void UdpDriver::rebind(const SocketAddress& bind_address) { implementation_->replace_socket(bind_address); }
+
+SocketStatistics UdpDriver::get_statistics() const { return implementation_->get_statistics(); }
+
+}  // namespace hst
