@@ -1,0 +1,62 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "sim/cli/sweep.h"
+
+namespace hst::sim {
+namespace {
+
+bool report_sweep(const SweepConfig& config, bool is_coverage_required) {
+  const SweepResult result = run_sweep(config);
+  if (is_coverage_required) {
+    for (const auto& [name, count] : result.coverage) fmt::print("{:>12} {}\n", count, name);
+  }
+  fmt::print("{} seeds, {} failed\n", result.seed_count, result.failure_count);
+  if (result.failure_count > 0) fmt::print("Replay one with: hst_sim --seed N --trace\n");
+  return result.failure_count == 0;
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("Runs the HST core and delivery log under seeded faults in virtual time.", "hst_sim");
+  std::uint64_t seed = 0;
+  std::pair<std::uint32_t, std::uint32_t> seeds{1, 1000};
+  SweepConfig sweep{.job_count = std::max(1U, std::thread::hardware_concurrency())};
+  bool is_tracing = false;
+  bool is_coverage_required = false;
+  CLI::Option* seed_option = app.add_option("--seed", seed, "Run one seed in this process");
+  app.add_flag("--trace", is_tracing, "Print every datagram, event, transition and fault")
+      ->needs(seed_option);
+  app.add_option("--seeds", seeds, "Run a range of seeds (default: 1-1000)")
+      ->delimiter('-')
+      ->type_name("FIRST-LAST")
+      ->excludes(seed_option);
+  app.add_option("--jobs", sweep.job_count, "Parallel processes")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--max-failures", sweep.max_failure_count, "Stop after about this many failed seeds")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_flag("--coverage", is_coverage_required,
+               "Print what the seeds reached, and fail if a handoff transition is missing")
+      ->excludes(seed_option);
+  app.callback([&] {
+    if (seeds.first > seeds.second) throw CLI::ValidationError("--seeds", "FIRST must not exceed LAST");
+  });
+  CLI11_PARSE(app, argument_count, arguments);
+
+  if (*seed_option) {
+    Coverage coverage;
+    if (!check_seed(seed, is_tracing, coverage)) return EXIT_FAILURE;
+    fmt::print("seed {}: passed\n", seed);
+    return EXIT_SUCCESS;
+  }
+  std::tie(sweep.first_seed, sweep.last_seed) = seeds;
+  return report_sweep(sweep, is_coverage_required) ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace hst::sim
+
+int main(int argument_count, char** arguments) { return hst::sim::run_program(argument_count, arguments); }

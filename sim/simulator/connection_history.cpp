@@ -1,0 +1,253 @@
+#include "sim/simulator/connection_history.h"
+
+#include "sim/simulator/payload.h"
+#include "sim/simulator/violation.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr std::uint64_t kFirstAttemptEpoch = 2;
+
+}  // namespace
+
+const Ownership* ConnectionHistory::find_active_owner() const {
+  const bool is_active = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kActive;
+  return is_active ? &ownerships_.back() : nullptr;
+}
+
+Bytes ConnectionHistory::generate_stream_bytes(Side writer, std::uint64_t offset, std::size_t size) const {
+  return generate_payload(index_ << 32 | static_cast<std::uint64_t>(writer), offset, size);
+}
+
+Bytes ConnectionHistory::generate_application_state(std::size_t size) const {
+  return generate_payload(index_ << 32 | (attempts_.size() + 1), 0, size);
+}
+
+void ConnectionHistory::record_delivery(Side reader, const ConnectionInfo& info, ByteView bytes) {
+  verify_offsets(reader, info);
+  StreamHistory& stream = get_mutable_stream(get_peer(reader));
+  const std::uint64_t end_offset = stream.consumed_offset + bytes.size();
+  SIM_REQUIRE(end_offset <= stream.written_offset &&
+                  to_text(bytes) ==
+                      to_text(generate_stream_bytes(get_peer(reader), stream.consumed_offset, bytes.size())),
+              "P1: connection {}: the {} read bytes [{}, {}) that differ from those written", index_,
+              to_string(reader), stream.consumed_offset, end_offset);
+  SIM_REQUIRE(!stream.closed || end_offset <= stream.closed->sent_offset.get_value(),
+              "P2: connection {}: the {} read up to {}, beyond the sent_offset of the peer's Closed event",
+              index_, to_string(reader), end_offset);
+  stream.consumed_offset = end_offset;
+  if (reader == Side::kClient) return;
+  ownerships_.back().end_offset = end_offset;
+  verify_final_offset();
+}
+
+void ConnectionHistory::record_acknowledgement(Side reader, std::uint64_t offset) {
+  get_mutable_stream(get_peer(reader)).acknowledged_offset = offset;
+}
+
+void ConnectionHistory::record_finish_received(Side reader, std::size_t unread_size) {
+  StreamHistory& stream = get_mutable_stream(get_peer(reader));
+  // `unread_size` is also 0 while delivery is stopped.
+  SIM_REQUIRE(stream.is_finished &&
+                  (unread_size == 0 || stream.consumed_offset + unread_size == stream.written_offset),
+              "P1: connection {}: the {} saw the stream end at {}, but written_offset={} and is_finished={}",
+              index_, to_string(reader), stream.consumed_offset + unread_size, stream.written_offset,
+              stream.is_finished);
+  stream.is_finish_received = true;
+}
+
+void ConnectionHistory::verify_offsets(Side side, const ConnectionInfo& info) const {
+  const StreamHistory& outgoing = get_stream(side);
+  const StreamHistory& incoming = get_stream(get_peer(side));
+  SIM_REQUIRE(side == Side::kClient || (find_active_owner() && ownerships_.back().epoch == info.epoch),
+              "P3: connection {}: the server of epoch {} acts as the owner, but is not", index_,
+              info.epoch.get_value());
+  SIM_REQUIRE(info.written_offset.get_value() == outgoing.written_offset &&
+                  info.consumed_offset.get_value() == incoming.consumed_offset,
+              "P1: connection {}: the {} has written_offset={} and consumed_offset={}, expected {} and {}",
+              index_, to_string(side), info.written_offset.get_value(), info.consumed_offset.get_value(),
+              outgoing.written_offset, incoming.consumed_offset);
+  SIM_REQUIRE(info.saved_offset.get_value() <= outgoing.acknowledged_offset,
+              "P2: connection {}: the {} has saved_offset={}, but its peer has acknowledged only {}", index_,
+              to_string(side), info.saved_offset.get_value(), outgoing.acknowledged_offset);
+  SIM_REQUIRE(
+      outgoing.consumed_offset <= info.sent_offset.get_value() && info.sent_offset <= info.written_offset,
+      "P2: connection {}: the {} has sent_offset={}, outside [{}, {}]", index_, to_string(side),
+      info.sent_offset.get_value(), outgoing.consumed_offset, outgoing.written_offset);
+}
+
+void ConnectionHistory::record_closed(Side side, const Closed& closed) {
+  StreamHistory& outgoing = get_mutable_stream(side);
+  SIM_REQUIRE(closed.saved_offset.get_value() <= outgoing.acknowledged_offset &&
+                  outgoing.consumed_offset <= closed.sent_offset.get_value(),
+              "P2: connection {}: the {} closed with saved_offset={} and sent_offset={}, but its peer "
+              "acknowledged {} and consumed {}",
+              index_, to_string(side), closed.saved_offset.get_value(), closed.sent_offset.get_value(),
+              outgoing.acknowledged_offset, outgoing.consumed_offset);
+  verify_close_cause(side, closed);
+  outgoing.closed = closed;
+  if (side == Side::kServer) ownerships_.back().state = Ownership::State::kEnded;
+}
+
+bool ConnectionHistory::is_ended_by(Side side) const {
+  return get_stream(side).is_aborted || get_stream(side).close_time != kNever;
+}
+
+void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) const {
+  const auto is_complete = [](const StreamHistory& stream) {
+    return stream.is_finished && stream.acknowledged_offset == stream.written_offset;
+  };
+  bool is_justified = may_fail_;
+  if (closed.cause == CloseCause::kCompleted) {
+    is_justified = std::ranges::all_of(streams_, is_complete) &&
+                   closed.saved_offset.get_value() == get_stream(side).written_offset;
+  } else if (closed.cause == CloseCause::kClosedLocally) {
+    is_justified = is_ended_by(side);
+  } else if (closed.cause == CloseCause::kClosedByPeer && closed.reason == kCloseReason) {
+    is_justified = is_ended_by(get_peer(side));
+  }
+  SIM_REQUIRE(is_justified, "availability: connection {}: nothing justifies that the {} closed with {} ({})",
+              index_, to_string(side), to_string(closed.cause), closed.reason);
+}
+
+void ConnectionHistory::record_resolution(const FinalOffsetResolved& resolution) {
+  SIM_REQUIRE(resolution.final_offset || may_lack_final_offset_,
+              "final offset: connection {}: it is unknown, although every owner could answer", index_);
+  resolution_ = resolution;
+  verify_final_offset();
+}
+
+void ConnectionHistory::verify_final_offset() const {
+  if (!resolution_ || !resolution_->final_offset) return;
+  const std::uint64_t final_offset = resolution_->final_offset->get_value();
+  const std::uint64_t saved_offset = get_stream(Side::kClient).closed->saved_offset.get_value();
+  const std::uint64_t delivered_offset = ownerships_.empty() ? 0 : ownerships_.back().end_offset;
+  SIM_REQUIRE(
+      final_offset >= saved_offset &&
+          (final_offset == delivered_offset || std::ranges::count(rolled_back_offsets_, final_offset) > 0),
+      "final offset: connection {}: final_offset={}, but the servers have {} bytes and saved_offset={}",
+      index_, final_offset, delivered_offset, saved_offset);
+}
+
+void ConnectionHistory::record_accept(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info) {
+  SIM_REQUIRE(ownerships_.empty() && host == first_server_, "P3: connection {}: it was accepted twice",
+              index_);
+  ownerships_.push_back({host, handle, Epoch{1}});
+  verify_offsets(Side::kServer, info);
+}
+
+Epoch ConnectionHistory::record_handoff_start(HostIndex target, TimePoint now) {
+  attempts_.push_back({.source = ownerships_.back().host, .target = target, .start_time = now});
+  return Epoch{kFirstAttemptEpoch + attempts_.size() - 1};
+}
+
+void ConnectionHistory::record_freeze(std::size_t state_size, TimePoint now) {
+  const StreamHistory& stream = get_stream(Side::kClient);
+  SIM_REQUIRE(stream.acknowledged_offset == stream.consumed_offset,
+              "P2: connection {}: freeze() succeeded with acknowledged_offset={} and consumed_offset={}",
+              index_, stream.acknowledged_offset, stream.consumed_offset);
+  ownerships_.back().state = Ownership::State::kFrozen;
+  attempts_.back().freeze_time = now;
+  attempts_.back().state_size = state_size;
+}
+
+HandoffAttempt& ConnectionHistory::get_attempt(Epoch epoch) {
+  const std::uint64_t attempt_index = epoch.get_value() - kFirstAttemptEpoch;
+  SIM_REQUIRE(attempt_index < attempts_.size(), "P4: connection {}: no attempt has epoch {}", index_,
+              epoch.get_value());
+  return attempts_[attempt_index];
+}
+
+void ConnectionHistory::record_decision(Epoch epoch, bool is_committed, std::string_view party) {
+  HandoffAttempt& attempt = get_attempt(epoch);
+  SIM_REQUIRE(
+      attempt.is_committed.value_or(is_committed) == is_committed,
+      "P4: connection {}: the {} reports is_committed={} for epoch {}, but another party the opposite",
+      index_, party, is_committed, epoch.get_value());
+  SIM_REQUIRE(!is_committed || attempt.freeze_time != kNever,
+              "P3: connection {}: the {} committed epoch {} before the source froze", index_, party,
+              epoch.get_value());
+  attempt.is_committed = is_committed;
+}
+
+void ConnectionHistory::record_activation(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info,
+                                          ByteView state, TimePoint now) {
+  record_decision(info.epoch, true, "target");
+  HandoffAttempt& attempt = get_attempt(info.epoch);
+  SIM_REQUIRE(attempt.target == host && attempt.activation_time == kNever &&
+                  ownerships_.back().state == Ownership::State::kFrozen,
+              "P3: connection {}: epoch {} activated beside another owner", index_, info.epoch.get_value());
+  SIM_REQUIRE(
+      to_text(state) == to_text(generate_application_state(attempt.state_size)),
+      "P4: connection {}: epoch {} received {} bytes of application state that differ from the {} frozen",
+      index_, info.epoch.get_value(), state.size(), attempt.state_size);
+  attempt.activation_time = now;
+  const std::uint64_t offset = get_stream(Side::kClient).consumed_offset;
+  ownerships_.push_back(
+      {.host = host, .handle = handle, .epoch = info.epoch, .begin_offset = offset, .end_offset = offset});
+  verify_offsets(Side::kServer, info);
+}
+
+void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finished) {
+  if (side == Side::kServer) get_attempt(finished.epoch).source_outcome = finished.outcome;
+  if (finished.outcome == HandoffOutcome::kUnknown) return;
+  const bool is_committed = finished.outcome == HandoffOutcome::kCommitted;
+  record_decision(finished.epoch, is_committed, to_string(side));
+  if (side == Side::kServer && !is_committed) ownerships_.back().state = Ownership::State::kActive;
+}
+
+void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now) {
+  HandoffAttempt& attempt = get_attempt(attempt_epoch);
+  const bool is_justified =
+      attempt.source_outcome == HandoffOutcome::kCommitted
+          ? cause == CloseCause::kHandedOff || (cause == CloseCause::kHandedOffUnconfirmed && may_fail_)
+          : cause == CloseCause::kOutcomeUnknown && (may_fail_ || is_ended_by(Side::kClient));
+  SIM_REQUIRE(is_justified,
+              "P4: connection {}: nothing justifies that the frozen source of epoch {} closed with {}",
+              index_, attempt_epoch.get_value(), to_string(cause));
+  if (cause == CloseCause::kHandedOff) attempt.confirmation_time = now;
+}
+
+bool ConnectionHistory::has_involved(HostIndex server) const {
+  return server == first_server_ || std::ranges::count(attempts_, server, &HandoffAttempt::target) > 0;
+}
+
+// The crash of a former owner, or of a target that cannot have voted to commit, justifies no failure.
+void ConnectionHistory::record_crash(HostIndex host, bool has_log) {
+  const bool is_owner = host == (ownerships_.empty() ? first_server_ : ownerships_.back().host);
+  const bool may_have_voted = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kFrozen &&
+                              host == attempts_.back().target;
+  has_client_crashed_ |= host == client_;
+  may_fail_ |= host == client_ || is_owner || may_have_voted;
+  may_lack_final_offset_ |= !has_log && has_involved(host);
+  if (is_owner && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
+}
+
+void ConnectionHistory::record_disk_damage(HostIndex host) { may_lack_final_offset_ |= has_involved(host); }
+
+void ConnectionHistory::record_recovered_log(Epoch epoch, std::uint64_t end_offset, bool is_damaged) {
+  Ownership& ownership = *std::ranges::find(ownerships_, epoch, &Ownership::epoch);
+  end_offset = std::max(end_offset, ownership.begin_offset);
+  if (is_damaged) {
+    rolled_back_offsets_.push_back(end_offset);
+    return;
+  }
+  const std::uint64_t acknowledged_offset =
+      std::min(ownership.end_offset, get_stream(Side::kClient).acknowledged_offset);
+  SIM_REQUIRE(acknowledged_offset <= end_offset && end_offset <= ownership.end_offset,
+              "P2: connection {}: the recovered log of epoch {} ends at {}, outside [{}, {}]", index_,
+              epoch.get_value(), end_offset, acknowledged_offset, ownership.end_offset);
+  ownership.end_offset = end_offset;
+  verify_final_offset();
+}
+
+void ConnectionHistory::verify_termination() const {
+  const std::optional<Closed>& closed = get_stream(Side::kClient).closed;
+  SIM_REQUIRE(has_client_crashed_ || (closed && (closed->cause == CloseCause::kCompleted || resolution_)),
+              "events: connection {}: the client has neither completed nor resolved its final offset",
+              index_);
+  if (may_fail_ || is_ended_by(Side::kClient)) return;
+  SIM_REQUIRE(get_stream(Side::kServer).closed, "P4: connection {}: it was lost between two owners", index_);
+}
+
+}  // namespace hst::sim

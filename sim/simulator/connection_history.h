@@ -1,0 +1,137 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "hst/endpoint.h"
+#include "sim/simulator/network.h"
+#include "sim/simulator/workload.h"
+
+namespace hst::sim {
+
+// One direction, as its two applications saw it.
+struct StreamHistory {
+  std::uint64_t written_offset = 0;
+  std::uint64_t consumed_offset = 0;
+  std::uint64_t acknowledged_offset = 0;
+  bool is_finished = false;
+  bool is_finish_received = false;
+  bool is_aborted = false;
+  TimePoint close_time = kNever;  // Of the writer's close().
+  std::optional<Closed> closed;   // The writer's event, unless it only ended a handoff.
+};
+
+struct Ownership {
+  enum class State : std::uint8_t { kActive, kFrozen, kEnded };
+
+  HostIndex host;
+  ConnectionHandle handle;
+  Epoch epoch;
+  State state = State::kActive;
+  // The consumed range. Recovery moves `end_offset` back to the end of the log.
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = 0;
+};
+
+struct HandoffAttempt {
+  HostIndex source;
+  HostIndex target;
+  TimePoint start_time;
+  TimePoint freeze_time = kNever;
+  TimePoint activation_time = kNever;
+  TimePoint confirmation_time = kNever;  // When the source's handle closed with kHandedOff.
+  std::size_t state_size = 0;
+  std::optional<HandoffOutcome> source_outcome;
+  std::optional<bool> is_committed;  // According to the first party that reported an outcome.
+};
+
+// The ground truth about one connection on all hosts. Each record_ and verify_ method throws Violation if its
+// observation contradicts P1 to P4 or an earlier observation.
+class ConnectionHistory {
+ public:
+  ConnectionHistory(std::size_t index, HostIndex client, HostIndex server, const Workload& workload,
+                    TimePoint now)
+      : index_(index), client_(client), first_server_(server), workload_(workload), start_time_(now) {}
+
+  std::size_t get_index() const { return index_; }
+  HostIndex get_client() const { return client_; }
+  HostIndex get_first_server() const { return first_server_; }
+  TimePoint get_start_time() const { return start_time_; }
+  const SideWorkload& get_workload(Side side) const {
+    return side == Side::kClient ? workload_.client : workload_.server;
+  }
+  const StreamHistory& get_stream(Side writer) const { return streams_[static_cast<std::size_t>(writer)]; }
+  const std::vector<Ownership>& get_ownerships() const { return ownerships_; }
+  const std::vector<HandoffAttempt>& get_attempts() const { return attempts_; }
+  const std::optional<FinalOffsetResolved>& get_resolution() const { return resolution_; }
+  // Whether the application of `side` has called close() or abort().
+  bool is_ended_by(Side side) const;
+  // Null before the connection is accepted, while it is frozen and after it has ended.
+  const Ownership* find_active_owner() const;
+  Bytes generate_stream_bytes(Side writer, std::uint64_t offset, std::size_t size) const;
+  // The application state of the latest attempt.
+  Bytes generate_application_state(std::size_t size) const;
+
+  // --- Stream: P1 and P2 ---
+  void record_write(Side writer, std::size_t size) { get_mutable_stream(writer).written_offset += size; }
+  void record_finish(Side writer) { get_mutable_stream(writer).is_finished = true; }
+  void record_abort(Side writer) { get_mutable_stream(writer).is_aborted = true; }
+  void record_close(Side writer, TimePoint now) { get_mutable_stream(writer).close_time = now; }
+  void record_delivery(Side reader, const ConnectionInfo& info, ByteView bytes);
+  void record_acknowledgement(Side reader, std::uint64_t offset);
+  void record_finish_received(Side reader, std::size_t unread_size);
+  void verify_offsets(Side side, const ConnectionInfo& info) const;
+  // For the client and for a server that has not frozen.
+  void record_closed(Side side, const Closed& closed);
+  void record_resolution(const FinalOffsetResolved& resolution);
+
+  // --- Ownership: P3 and P4 ---
+  void record_accept(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info);
+  // Returns the epoch of the attempt.
+  Epoch record_handoff_start(HostIndex target, TimePoint now);
+  void record_freeze(std::size_t state_size, TimePoint now);
+  void record_activation(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info, ByteView state,
+                         TimePoint now);
+  void record_outcome(Side side, const HandoffFinished& finished);
+  void record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now);
+
+  // --- Faults ---
+  void record_crash(HostIndex host, bool has_log);
+  // `end_offset` is the end of the epoch's last record in the recovered log, or 0.
+  void record_recovered_log(Epoch epoch, std::uint64_t end_offset, bool is_damaged);
+  void record_disk_damage(HostIndex host);
+  void allow_failure() { may_fail_ = true; }
+  void allow_unknown_final_offset() { may_lack_final_offset_ = true; }
+
+  // Requires that no host has a handle for the connection.
+  void verify_termination() const;
+
+ private:
+  StreamHistory& get_mutable_stream(Side writer) { return streams_[static_cast<std::size_t>(writer)]; }
+  HandoffAttempt& get_attempt(Epoch epoch);
+  bool has_involved(HostIndex server) const;
+
+  void record_decision(Epoch epoch, bool is_committed, std::string_view party);
+  void verify_close_cause(Side side, const Closed& closed) const;
+  void verify_final_offset() const;
+
+  std::size_t index_;
+  HostIndex client_;
+  HostIndex first_server_;
+  Workload workload_;
+  TimePoint start_time_;
+  std::array<StreamHistory, 2> streams_;
+  std::vector<Ownership> ownerships_;
+  std::vector<HandoffAttempt> attempts_;  // The first has epoch 2.
+  std::optional<FinalOffsetResolved> resolution_;
+  // A log that was rolled back to a state that the client cannot tell from the latest is the application's
+  // record all the same, so its end is a correct final offset.
+  std::vector<std::uint64_t> rolled_back_offsets_;
+  bool has_client_crashed_ = false;
+  bool may_fail_ = false;
+  bool may_lack_final_offset_ = false;
+};
+
+inline constexpr std::string_view kCloseReason = "ended by the model application";
+
+}  // namespace hst::sim

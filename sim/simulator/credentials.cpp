@@ -1,0 +1,138 @@
+#include "sim/simulator/credentials.h"
+
+#include <optional>
+
+#include "crypto/handshake.h"
+#include "sim/simulator/payload.h"
+
+namespace hst::sim {
+namespace {
+
+// A flight is this header followed by a payload derived from the header, so any modification is detected.
+struct FlightHeader {
+  std::uint64_t nonce;
+  std::uint64_t transcript_hash;  // Of the earlier flights.
+  std::uint16_t flight_size;
+  PeerRole role;
+  std::array<char, 21> name;
+};
+static_assert(std::has_unique_object_representations_v<FlightHeader>);
+
+constexpr std::uint16_t kClientHelloSize = 230;
+constexpr std::uint16_t kFinishedSize = 90;
+// A certificate flight takes one, two or three datagrams.
+constexpr std::uint16_t kMinCertificateSize = 800;
+constexpr std::uint16_t kMaxCertificateSize = 2600;
+
+std::uint64_t hash_bytes(ByteView bytes) {
+  std::uint64_t hash = 0;
+  for (const std::uint8_t byte : bytes) hash = mix_bits(hash + byte + 1);
+  return hash;
+}
+
+std::uint64_t hash_header(const FlightHeader& header) {
+  return hash_bytes(std::bit_cast<std::array<std::uint8_t, sizeof header>>(header));
+}
+
+Bytes encode_flight(const FlightHeader& header) {
+  Bytes flight = generate_payload(hash_header(header), 0, std::max(header.flight_size, kFinishedSize));
+  std::memcpy(flight.data(), &header, sizeof header);
+  return flight;
+}
+
+Secret expand_secret(std::uint64_t seed) {
+  Secret secret;
+  Random(seed).fill_bytes(secret);
+  return secret;
+}
+
+class SimulatedHandshake final : public Handshake {
+ public:
+  // `server_name` is empty on the server side.
+  SimulatedHandshake(PeerIdentity identity, std::optional<std::string> server_name, std::uint64_t nonce)
+      : identity_(std::move(identity)), server_name_(std::move(server_name)), nonce_(nonce) {}
+
+  Progress advance(ByteView input, Bytes& output) override {
+    const bool is_first_flight = transcript_hash_ == 0;
+    if (server_name_ && is_first_flight) send_flight(kClientHelloSize, output);
+    received_.insert(received_.end(), input.begin(), input.end());
+    if (received_.size() < sizeof(FlightHeader)) return Incomplete{};
+    FlightHeader header;
+    std::memcpy(&header, received_.data(), sizeof header);
+    if (received_.size() < header.flight_size) return Incomplete{};
+    if (header.transcript_hash != transcript_hash_ || received_ != encode_flight(header)) {
+      return Failed{"the handshake transcripts differ"};
+    }
+    received_.clear();
+    transcript_hash_ = hash_header(header);
+
+    PeerIdentity peer{header.role, header.name.data()};
+    if (server_name_) {
+      if (peer.role != PeerRole::kServer || (!server_name_->empty() && peer.name != *server_name_)) {
+        return Failed{"the peer '" + peer.name + "' is not the expected server"};
+      }
+      send_flight(get_authentication_size(), output);
+    } else if (is_first_flight) {
+      send_flight(get_authentication_size(), output);
+      return Incomplete{};
+    }
+    return Complete{expand_secret(transcript_hash_), std::move(peer)};
+  }
+
+ private:
+  std::uint16_t get_authentication_size() const {
+    if (identity_.role == PeerRole::kAnonymous) return kFinishedSize;
+    return Random(nonce_).draw_log_uniform(kMinCertificateSize, kMaxCertificateSize);
+  }
+
+  void send_flight(std::uint16_t flight_size, Bytes& output) {
+    FlightHeader header{nonce_, transcript_hash_, flight_size, identity_.role, {}};
+    identity_.name.copy(header.name.data(), header.name.size() - 1);
+    const Bytes flight = encode_flight(header);
+    output.insert(output.end(), flight.begin(), flight.end());
+    transcript_hash_ = hash_header(header);
+  }
+
+  PeerIdentity identity_;
+  std::optional<std::string> server_name_;
+  std::uint64_t nonce_;
+  std::uint64_t transcript_hash_ = 0;
+  Bytes received_;
+};
+
+class SimulatedCredentials final : public Credentials {
+ public:
+  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed)
+      : identity_(std::move(identity)), random_(seed) {}
+
+  std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const override {
+    return std::make_unique<SimulatedHandshake>(identity_, server_name, random_.draw_bits());
+  }
+  std::unique_ptr<Handshake> create_server_handshake() const override {
+    return std::make_unique<SimulatedHandshake>(identity_, std::nullopt, random_.draw_bits());
+  }
+  PeerIdentity get_identity() const override { return identity_; }
+  Secret derive_status_secret() const override { return expand_secret(hash_bytes(to_bytes(identity_.name))); }
+
+ private:
+  PeerIdentity identity_;
+  mutable Random random_;  // A simulation has one thread.
+};
+
+}  // namespace
+
+std::shared_ptr<const Credentials> create_simulated_credentials(const PeerIdentity& identity,
+                                                                std::uint64_t seed) {
+  return std::make_shared<SimulatedCredentials>(identity, seed);
+}
+
+std::shared_ptr<const Credentials> issue_tls_credentials(const PeerIdentity& identity) {
+  constexpr std::chrono::hours kValidity{24};
+  static const CertifiedKey authority = create_authority("simulator", kValidity);
+  const CertifiedKey key = identity.role == PeerRole::kAnonymous
+                               ? CertifiedKey{}
+                               : issue_certificate(authority, identity, kValidity);
+  return create_tls_credentials({authority.certificate_pem, key.certificate_pem, key.private_key_pem});
+}
+
+}  // namespace hst::sim

@@ -1,0 +1,136 @@
+#include "sim/simulator/random_run.h"
+
+#include "sim/simulator/fault_injector.h"
+#include "sim/simulator/random_configuration.h"
+
+namespace hst::sim {
+namespace {
+
+class RandomRun {
+ public:
+  RandomRun(std::uint64_t seed, bool is_tracing, Coverage& coverage)
+      : simulation_(seed, is_tracing), coverage_(coverage) {
+    simulation_.get_observers().on_transition = [this](HostIndex, const TraceRecord& record) {
+      handle_transition(record);
+    };
+    simulation_.get_observers().on_event = std::bind_front(&RandomRun::handle_event, this);
+  }
+
+  void run_phases() {
+    add_hosts();
+    for (std::uint64_t count = random_.draw_log_uniform(1, 4); count > 0; --count) {
+      scheduler_.schedule_after(random_.draw_duration(duration_ / 2), [this] { open_connection(); });
+    }
+    simulation_.run_for(2 * duration_);
+    while (simulation_.get_time() < faults_.get_recovery_time()) {
+      simulation_.run_for(faults_.get_recovery_time() - simulation_.get_time() + duration_);
+    }
+    is_healed_ = true;
+    simulation_.get_network().heal_links();
+    simulation_.run_to_completion();
+    coverage_["total connections"] += simulation_.get_histories().size();
+    coverage_["total datagrams"] += simulation_.get_network().get_statistics().datagram_count;
+    coverage_["total steps"] += scheduler_.get_step_count();
+  }
+
+ private:
+  void add_hosts() {
+    const LinkConditions server_link =
+        draw_link_conditions(random_, 50us, random_.draw_bool(0.2) ? 50ms : 1ms);
+    SIM_TRACE(scheduler_, "network", "server link: {}", describe_link(server_link));
+    simulation_.get_network().get_server_link() = server_link;
+    for (std::uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
+      Host& server =
+          *servers_.emplace_back(&simulation_.add_server(draw_host_config(random_, Side::kServer)));
+      SIM_TRACE(scheduler_, server.get_name(), "{}", describe_host(server.get_config()));
+    }
+    Duration max_delay = server_link.delay;
+    for (std::uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
+      const LinkConditions link = draw_link_conditions(random_, 100us, 115ms);
+      Host& client =
+          *clients_.emplace_back(&simulation_.add_client(draw_host_config(random_, Side::kClient), link));
+      SIM_TRACE(scheduler_, client.get_name(), "{}; {}", describe_host(client.get_config()),
+                describe_link(link));
+      max_delay = std::max(max_delay, link.delay);
+    }
+    duration_ = random_.draw_bool(0.03) ? 40s : random_.draw_log_uniform(20 * max_delay, 200 * max_delay);
+  }
+
+  Host& draw_host(const std::vector<Host*>& hosts) { return *hosts[random_.draw_index(hosts.size())]; }
+
+  void open_connection() {
+    Host& client = draw_host(clients_);
+    if (!client.is_running()) return;
+    const Workload workload = draw_workload(random_, simulation_.get_time(), duration_);
+    ConnectionHistory& history = simulation_.open_connection(client, draw_host(servers_), workload);
+    SIM_TRACE(scheduler_, client.get_name(), "connection {}: client {}; server {}", history.get_index(),
+              describe_workload(workload.client), describe_workload(workload.server));
+    faults_.register_connection(history);
+    for (std::uint64_t count = random_.draw_integer(0, 6); count > 0; --count)
+      schedule_handoff(history, duration_);
+    for (std::uint64_t count = random_.draw_integer(0, 1); count > 0; --count)
+      schedule_fault(history, duration_);
+  }
+
+  void schedule_handoff(ConnectionHistory& history, Duration max_delay) {
+    scheduler_.schedule_after(random_.draw_duration(max_delay), [this, &history] {
+      if (history.get_attempts().size() < kMaxAttemptCount)
+        simulation_.start_handoff(history, draw_host(servers_));
+    });
+  }
+
+  void schedule_fault(ConnectionHistory& history, Duration max_delay) {
+    scheduler_.schedule_after(random_.draw_duration(max_delay), [this, &history] {
+      if (!is_healed_) faults_.inject_fault(history);
+    });
+  }
+
+  // Most handoff states last microseconds, so a fault at a uniformly random time would rarely hit them.
+  void handle_transition(const TraceRecord& record) {
+    ++coverage_[fmt::format("transition {}: {} -> {} on {}", record.machine, record.from_state,
+                            record.to_state, record.trigger)];
+    ConnectionHistory* history = simulation_.find_history(record.connection);
+    if (!history || !random_.draw_bool(transition_fault_probability_)) return;
+    do {
+      schedule_fault(*history, random_.draw_choice<Duration>({0us, 0us, 500us}));
+    } while (random_.draw_bool(0.4));
+  }
+
+  void handle_event(HostIndex host, ConnectionHistory& history, const Event::Details& details) {
+    const std::string_view side = to_string(host == history.get_client() ? Side::kClient : Side::kServer);
+    if (const auto* closed = std::get_if<Closed>(&details)) {
+      ++coverage_[fmt::format("event {}: Closed({})", side, to_string(closed->cause))];
+    } else if (const auto* finished = std::get_if<HandoffFinished>(&details)) {
+      ++coverage_[fmt::format("event {}: HandoffFinished({})", side, to_string(finished->outcome))];
+    } else if (const auto* resolved = std::get_if<FinalOffsetResolved>(&details)) {
+      ++coverage_[fmt::format("event {}: FinalOffsetResolved({})", side,
+                              resolved->final_offset ? "known" : "unknown")];
+    }
+    const bool may_start_attempt =
+        std::holds_alternative<Accepted>(details) || std::holds_alternative<HandoffActivated>(details) ||
+        (std::holds_alternative<HandoffFinished>(details) && host != history.get_client());
+    if (may_start_attempt && random_.draw_bool(chain_probability_)) schedule_handoff(history, {});
+  }
+
+  static constexpr std::size_t kMaxAttemptCount = 10;
+
+  Simulation simulation_;
+  Coverage& coverage_;
+  Scheduler& scheduler_ = simulation_.get_scheduler();
+  Random& random_ = scheduler_.get_random();
+  FaultInjector faults_{simulation_};
+  double chain_probability_ = random_.draw_choice({0.0, 0.5, 0.9});
+  double transition_fault_probability_ = random_.draw_choice({0.0, 0.02, 0.05, 0.15});
+  std::vector<Host*> servers_;
+  std::vector<Host*> clients_;
+  Duration duration_{};  // Of one connection's workload.
+  bool is_healed_ = false;
+};
+
+}  // namespace
+
+void run_seed(std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+  RandomRun(seed, is_tracing, coverage).run_phases();
+}
+
+}  // namespace hst::sim

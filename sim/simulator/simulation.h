@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sim/simulator/host.h"
+
+namespace hst::sim {
+
+// Hosts, their network and the checkers. Every run_ method throws Violation when a checker fails.
+class Simulation {
+ public:
+  explicit Simulation(std::uint64_t seed, bool is_tracing = false) : environment_(seed, is_tracing) {}
+
+  Scheduler& get_scheduler() { return environment_.scheduler; }
+  Network& get_network() { return environment_.network; }
+  Observers& get_observers() { return environment_.observers; }
+  TimePoint get_time() const { return environment_.scheduler.get_time(); }
+  Host& get_host(HostIndex index) { return hosts_[index]; }
+  std::deque<ConnectionHistory>& get_histories() { return environment_.histories; }
+  // Null for a peer link.
+  ConnectionHistory* find_history(ConnectionId id);
+
+  Host& add_server(const HostConfig& config);
+  Host& add_client(const HostConfig& config, const LinkConditions& access_link);
+
+  // The next four act in the responsible host's next step. `client` must be running.
+  ConnectionHistory& open_connection(Host& client, const Host& server, const Workload& workload);
+  // Does nothing unless another server owns the connection and has no attempt running.
+  void start_handoff(ConnectionHistory& history, const Host& target);
+  void cancel_handoff(ConnectionHistory& history);
+  void abort_connection(ConnectionHistory& history, Host& host);
+
+  void run_for(Duration duration);
+  // Evaluates `condition` after each step. Returns false if `timeout` expires first.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
+  // Requires that every connection ends and that every Endpoint then releases all its state.
+  void run_to_completion();
+
+ private:
+  bool has_sessions();
+  std::uint64_t sum_acknowledged_bytes() const;
+  std::string describe_open_connections() const;
+  void verify_no_leaks();
+
+  Environment environment_;
+  std::deque<Host> hosts_;
+};
+
+}  // namespace hst::sim

@@ -1,0 +1,38 @@
+// What the model applications do with one connection.
+#pragma once
+
+#include "hst/types.h"
+
+namespace hst::sim {
+
+enum class Side : std::uint8_t { kClient, kServer };
+
+constexpr Side get_peer(Side side) { return side == Side::kClient ? Side::kServer : Side::kClient; }
+
+constexpr std::string_view to_string(Side side) { return side == Side::kClient ? "client" : "server"; }
+
+// What a side does once it has written everything and `end_time` has passed.
+enum class Ending : std::uint8_t { kFinish, kFinishAfterPeer, kClose };
+
+struct SideWorkload {
+  std::uint64_t total_size = 0;
+  // Open loop: `write_size` more bytes become due each `write_interval`. With a zero interval all are due.
+  std::uint64_t write_size = 1 << 20;
+  Duration write_interval{};
+  bool is_replying = false;  // Writes only as many bytes as it has acknowledged.
+
+  std::uint64_t message_size = 1;  // Only whole messages are consumed. At most the receive buffer size.
+  std::uint64_t max_read_size = 1 << 30;  // At least `message_size`.
+  Duration max_read_delay{};              // A random delay before each read.
+  TimePoint read_start_time;
+
+  Ending ending = Ending::kFinish;
+  TimePoint end_time;
+};
+
+struct Workload {
+  SideWorkload client;
+  SideWorkload server;
+};
+
+}  // namespace hst::sim
