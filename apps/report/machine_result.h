@@ -44,6 +44,8 @@ struct MachineResult {
   std::uint64_t machine_count = 1;
   bool is_log_enabled = true;       // If false, the history is not compared with delivery logs.
   std::vector<std::string> errors;  // Each fails the run, for example the unexpected exit of a node.
+  // Nodes that crashed through a deliberate fault outside the scenario, such as a power cut.
+  std::vector<std::string> crashed_nodes;
 
   std::map<std::string, ClassHandoffs> handoffs;  // By terminal class name.
   std::vector<DrainResult> drains;
