@@ -6,18 +6,26 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 
+#include "apps/venue/little_endian.h"
 #include "hst/error.h"
 
 namespace hst::venue {
 namespace {
 
-std::string compute_signature(const TokenKey& key, std::string_view claims) {
-  std::array<std::uint8_t, 32> digest{};
-  if (HMAC(EVP_sha256(), key.secret.data(), static_cast<int>(key.secret.size()), to_bytes(claims).data(),
-           claims.size(), digest.data(), nullptr) == nullptr) {
+std::uint32_t compute_key_id(const Secret& key) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(key.data(), key.size(), digest.data());
+  return load_integer<std::uint32_t>(digest.data());
+}
+
+std::string compute_signature(const Secret& key, std::string_view claims) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  if (HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), to_bytes(claims).data(), claims.size(),
+           digest.data(), nullptr) == nullptr) {
     throw Error(ErrorKind::kSystem, "OpenSSL could not compute HMAC-SHA-256");
   }
   return fmt::format("{:02x}", fmt::join(digest, ""));
@@ -34,14 +42,14 @@ bool is_valid_account(std::string_view account) {
          std::ranges::none_of(account, absl::ascii_iscntrl);
 }
 
-std::string sign_token(const TokenKey& key, std::string_view account,
+std::string sign_token(const Secret& key, std::string_view account,
                        std::chrono::system_clock::time_point expiry) {
   if (!is_valid_account(account)) {
     throw Error(ErrorKind::kInvalidArgument,
                 fmt::format("account name {:?} must have 1 to {} bytes and no control character", account,
                             kMaxAccountSize));
   }
-  const std::string claims = fmt::format("{}.{}.{}", key.id, to_unix_seconds(expiry), account);
+  const std::string claims = fmt::format("{}.{}.{}", compute_key_id(key), to_unix_seconds(expiry), account);
   return fmt::format("{}.{}", compute_signature(key, claims), claims);
 }
 
@@ -59,7 +67,7 @@ std::string_view to_string(TokenError error) {
   return {};
 }
 
-std::variant<std::string, TokenError> verify_token(std::span<const TokenKey> keys, std::string_view token,
+std::variant<std::string, TokenError> verify_token(std::span<const Secret> keys, std::string_view token,
                                                    std::chrono::system_clock::time_point now) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(token), absl::MaxSplits('.', 3));
   std::uint32_t key_id = 0;
@@ -68,7 +76,7 @@ std::variant<std::string, TokenError> verify_token(std::span<const TokenKey> key
       !is_valid_account(fields[3])) {
     return TokenError::kMalformed;
   }
-  const auto key = std::ranges::find(keys, key_id, &TokenKey::id);
+  const auto key = std::ranges::find(keys, key_id, compute_key_id);
   if (key == keys.end()) return TokenError::kUnknownKey;
   const std::string& signature = fields[0];
   const std::string expected = compute_signature(*key, token.substr(signature.size() + 1));

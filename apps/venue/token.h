@@ -15,13 +15,8 @@ inline constexpr std::size_t kMaxAccountSize = 64;
 // An account name has 1 to kMaxAccountSize bytes and no ASCII control character.
 bool is_valid_account(std::string_view account);
 
-struct TokenKey {
-  std::uint32_t id = 0;
-  Secret secret{};
-};
-
 // Returns one line of text. Throws Error if `account` is not valid.
-std::string sign_token(const TokenKey& key, std::string_view account,
+std::string sign_token(const Secret& key, std::string_view account,
                        std::chrono::system_clock::time_point expiry);
 
 enum class TokenError : std::uint8_t { kMalformed, kUnknownKey, kInvalidSignature, kExpired };
@@ -29,7 +24,7 @@ enum class TokenError : std::uint8_t { kMalformed, kUnknownKey, kInvalidSignatur
 std::string_view to_string(TokenError error);
 
 // Returns the account if one of `keys` signed `token` and it expires after `now`.
-std::variant<std::string, TokenError> verify_token(std::span<const TokenKey> keys, std::string_view token,
+std::variant<std::string, TokenError> verify_token(std::span<const Secret> keys, std::string_view token,
                                                    std::chrono::system_clock::time_point now);
 
 }  // namespace hst::venue
