@@ -37,37 +37,63 @@ class ClusterController {
   // A node that sends no first reply within `reply_timeout` is unreachable.
   ClusterController(EventLoop& loop, const ClusterConfig& cluster,
                     Duration reply_timeout = kDefaultReplyTimeout);
-  ~ClusterController();
+  ClusterController(const ClusterController&) = delete;
+  ClusterController& operator=(const ClusterController&) = delete;
 
   const Placement& get_placement() const { return placement_; }
   NodeNames get_node_names(std::optional<NodeRole> role = {}) const;
   // `callback` receives the partial result of an operation that moves connections.
   void set_progress_callback(Callback callback) { progress_callback_ = std::move(callback); }
+  // For one controller per machine. Operations then contact and report only `nodes`, which get their share of
+  // a rate by node count. Directory changes are still saved in full.
+  void restrict_to_nodes(const NodeNames& nodes) { scope_.emplace(nodes.begin(), nodes.end()); }
+  // Throws Error unless each of `nodes` is a member and has `role`.
+  void check_nodes(const NodeNames& nodes, std::optional<NodeRole> role = {}) const;
 
   // Sends the same request to each of `nodes`: status, locate, refuse_handoffs or pause_reader.
-  void send_request(const NodeNames& nodes, const ControlRequest::Body& request, Callback callback);
+  void send_request(const NodeNames& nodes, const ControlRequest::Body& request, const Callback& callback);
   // Sets the drain marks and moves every connection away.
-  void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, Callback callback);
+  void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback);
   // Clears the drain marks and moves the nodes' accounts back. The policy's targets default to `nodes`.
-  void undrain_nodes(const NodeNames& nodes, const MovePolicy& policy, Callback callback);
+  void undrain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback);
   // Moves connections off `nodes`, and leaves the directory unchanged.
-  void move_connections(const NodeNames& nodes, const MoveRequest& request, Callback callback);
-  // Sets an override for each account, and moves its connections to that gateway.
-  void move_accounts(const std::map<std::string, std::string>& gateway_by_account, const MovePolicy& policy,
-                     Callback callback);
+  void move_connections(const NodeNames& nodes, const MoveRequest& request, const Callback& callback);
+  // Sets an override for `account`, and moves its connections from the other gateways.
+  void move_account(const std::string& account, const std::string& gateway, Duration timeout,
+                    const Callback& callback);
   // Moves every connection to its account's placement.
-  void rebalance_connections(const RebalanceRequest& request, Callback callback);
-  // Saves `change` and also sends it to every node, because a node may not share the store.
-  void update_directory(const DirectoryChange& change, Callback callback);
+  void rebalance_connections(const RebalanceRequest& request, const Callback& callback);
+
+  // Saves `change`, which blocks, and sends it to every node ahead of later requests, because a node may not
+  // share the store. If the store fails, it logs an error and still sends the change.
+  void update_directory(const DirectoryChange& change);
+  bool has_unsaved_change() const { return has_unsaved_change_; }
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
   void disconnect_node(const std::string& name);
+  // Runs the loop until every request has ended, and then disconnects. Call it outside the loop's callbacks.
+  void close_connections();
 
  private:
+  using RequestFactory = std::function<ControlRequest::Body(const std::string& name)>;
+
+  bool is_in_scope(const std::string& name) const { return !scope_ || scope_->contains(name); }
+  std::size_t count_in_scope(const NodeNames& nodes) const;
+  void send_change(const std::string& name, const DirectoryChange& change);
+  // `start_callback` runs when each node has sent a first reply or failed.
+  void send_requests(const NodeNames& nodes, const RequestFactory& make_request, const Callback& callback,
+                     const std::function<void()>& start_callback = {});
+  template <typename Request>
+  void send_paced_request(const NodeNames& nodes, const Request& request,
+                          const ControlRequest::Body& count_request, const Callback& callback,
+                          const std::function<void()>& start_callback = {});
+
   EventLoop& loop_;
   std::unique_ptr<DirectoryStore> store_;
   Placement placement_;
-  std::unique_ptr<ControlClient> client_;
+  std::shared_ptr<ControlClient> client_;  // Posted callbacks hold weak references, to detect destruction.
+  std::optional<std::set<std::string>> scope_;
   Callback progress_callback_;
+  bool has_unsaved_change_ = false;
 };
 
 }  // namespace hst

@@ -40,6 +40,9 @@ struct MoveRequest {
   // instead moves a random one of its current matching connections at that rate, for that duration.
   double fraction = 1;
   std::uint64_t hop_count = 1;  // Each further hop starts when the previous target activates.
+  // With a rate and a duration: if nonzero, the rate applies to this many matching connections and scales
+  // with the node's current number, so that the cluster's total rate stays constant while connections move.
+  std::uint64_t reference_connection_count = 0;
   MovePolicy policy;
 };
 

@@ -19,14 +19,17 @@ class Directory {
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Placement& get_placement() const { return view_->placement; }
-  // Changes only this view, until the store next changes. For UpdateDirectoryRequest.
+  // Changes only this view, until the store's marks or overrides are next written. For
+  // UpdateDirectoryRequest.
   void apply_change(const DirectoryChange& change);
 
  private:
   struct View {
+    DirectoryState stored_state;
     Placement placement;
     std::function<void()> change_callback;
 
+    void handle_stored_state(const DirectoryState& state);
     void set_state(DirectoryState state);
   };
 

@@ -17,7 +17,11 @@ class DirectoryStore {
   virtual DirectoryState load_state() = 0;
   virtual void save_change(const DirectoryChange& change) = 0;
   // Reports the current state and each later one until `stop` is requested. Logs failures and retries.
-  virtual void watch_state(std::stop_token stop, const StateCallback& callback) = 0;
+  virtual void watch_state(const std::stop_token& stop, const StateCallback& callback) = 0;
+
+ protected:
+  // Returns whether `stop` was requested within `timeout`.
+  static bool wait_for_stop(const std::stop_token& stop, Duration timeout);
 };
 
 // etcd if `cluster` configures it; otherwise the cluster file and the directory file.

@@ -48,6 +48,8 @@ class Placement {
     std::size_t member_index;
   };
 
+  bool is_candidate(const ClusterNode& node) const;
+
   DirectoryState state_;
   std::map<std::string, std::size_t, std::less<>> member_indexes_;
   std::vector<Candidate> candidates_;

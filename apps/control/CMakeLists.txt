@@ -1,0 +1,1 @@
+hst_add_module(hst_control hst_directory hst_venue)

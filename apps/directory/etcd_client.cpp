@@ -1,0 +1,166 @@
+#include "apps/directory/etcd_client.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+namespace hst {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::chrono::seconds kRequestTimeout{2};
+// An idle watch is reopened after this long, because a silent network failure looks the same.
+constexpr std::chrono::seconds kWatchIdleTimeout{30};
+constexpr std::size_t kMaxTransactionSize = 128;
+constexpr int kHttpOk = 200;
+
+[[noreturn]] void throw_etcd_error(std::string_view problem) {
+  throw Error(ErrorKind::kSystem, fmt::format("etcd: {}", problem));
+}
+
+httplib::Client create_http_client(const EtcdConfig& config, const std::string& endpoint) {
+  httplib::Client client{endpoint, config.certificate_file.string(), config.key_file.string()};
+  if (!client.is_valid()) {
+    throw_etcd_error(fmt::format("cannot use certificate_file={} and key_file={} for {}",
+                                 config.certificate_file.string(), config.key_file.string(), endpoint));
+  }
+  if (!config.authority_file.empty()) client.set_ca_cert_path(config.authority_file);
+  client.set_connection_timeout(kRequestTimeout);
+  client.set_read_timeout(kRequestTimeout);
+  client.set_write_timeout(kRequestTimeout);
+  client.set_tcp_nodelay(true);
+  // Makes a member that is cut off from its leader fail instead of serving a watch without events.
+  client.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
+  return client;
+}
+
+std::string describe_failure(const std::string& endpoint, const httplib::Result& result) {
+  if (!result) return fmt::format("{}: request failed ({})", endpoint, to_string(result.error()));
+  return fmt::format("{}: HTTP status {}: {:.200}", endpoint, result->status, result->body);
+}
+
+// The gateway encodes bytes as Base64 and 64-bit integers as strings, and omits empty and zero fields.
+std::string decode_bytes(const Json& object, const char* field) {
+  std::string bytes;
+  if (!absl::Base64Unescape(object.value(field, ""), &bytes))
+    throw_etcd_error("invalid Base64 in a response");
+  return bytes;
+}
+
+std::int64_t decode_integer(const Json& object, const char* field) {
+  return std::stoll(object.value(field, "0"));
+}
+
+// Requires `prefix` to end with '/'.
+Json make_key_range(const std::string& prefix) {
+  std::string end = prefix;
+  ++end.back();
+  return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
+}
+
+// Returns whether `snapshot` changed.
+bool apply_watch_response(const Json& response, std::size_t prefix_size, EtcdSnapshot& snapshot) {
+  // etcd cancels a watch whose start revision it has compacted.
+  if (!response.contains("result") || response["result"].value("canceled", false)) {
+    throw_etcd_error("watch ended: " + response.dump());
+  }
+  const Json& result = response["result"];
+  if (result.value("created", false) && decode_integer(result.at("header"), "revision") < snapshot.revision) {
+    throw_etcd_error(fmt::format("the member is behind revision {}, as after a restore", snapshot.revision));
+  }
+  if (!result.contains("events")) return false;
+  for (const Json& event : result["events"]) {
+    const Json& entry = event.at("kv");
+    const std::string key = decode_bytes(entry, "key").substr(prefix_size);
+    if (event.value("type", "PUT") == "DELETE") {
+      snapshot.values.erase(key);
+    } else {
+      snapshot.values[key] = decode_bytes(entry, "value");
+    }
+    snapshot.revision = decode_integer(entry, "mod_revision");
+  }
+  return true;
+}
+
+}  // namespace
+
+// A random first endpoint spreads the nodes' watches over the members.
+EtcdClient::EtcdClient(EtcdConfig config)
+    : config_(std::move(config)), endpoint_index_(std::random_device{}()) {}
+
+std::string EtcdClient::post_request(const std::string& path, const std::string& body) {
+  std::string failures;
+  for (std::size_t attempt = 0; attempt < config_.endpoints.size(); ++attempt, ++endpoint_index_) {
+    httplib::Result result = create_http_client(config_, get_endpoint()).Post(path, body, "application/json");
+    if (result && result->status == kHttpOk) return std::move(result->body);
+    failures += (failures.empty() ? "" : "; ") + describe_failure(get_endpoint(), result);
+  }
+  throw_etcd_error(failures);
+}
+
+EtcdSnapshot EtcdClient::read_snapshot() {
+  Json response = Json::parse(post_request("/v3/kv/range", make_key_range(config_.prefix).dump()));
+  EtcdSnapshot snapshot{.revision = decode_integer(response.at("header"), "revision")};
+  for (const Json& entry : response["kvs"]) {
+    snapshot.values[decode_bytes(entry, "key").substr(config_.prefix.size())] = decode_bytes(entry, "value");
+  }
+  return snapshot;
+}
+
+void EtcdClient::write_values(const std::map<std::string, std::string>& values) {
+  for (auto entry = values.begin(); entry != values.end();) {
+    Json operations = Json::array();
+    for (; entry != values.end() && operations.size() < kMaxTransactionSize; ++entry) {
+      const auto& [key, value] = *entry;
+      Json operation{{"key", absl::Base64Escape(config_.prefix + key)}};
+      if (!value.empty()) operation["value"] = absl::Base64Escape(value);
+      operations.push_back({{value.empty() ? "request_delete_range" : "request_put", operation}});
+    }
+    post_request("/v3/kv/txn", Json{{"success", operations}}.dump());
+  }
+}
+
+void EtcdClient::watch_changes(EtcdSnapshot& snapshot, const std::stop_token& stop,
+                               const std::function<void()>& change_callback) {
+  Json range = make_key_range(config_.prefix);
+  range["start_revision"] = std::to_string(snapshot.revision + 1);
+  httplib::Request request;
+  request.method = "POST";
+  request.path = "/v3/watch";
+  request.body = Json{{"create_request", range}}.dump();
+
+  std::string buffer;
+  bool has_response = false;
+  std::exception_ptr failure;  // cpp-httplib does not release its socket if a callback throws.
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    try {
+      for (const char character : std::string_view{data, size}) {
+        buffer += character;
+        if (character != '\n') continue;
+        if (apply_watch_response(Json::parse(buffer), config_.prefix.size(), snapshot)) change_callback();
+        buffer.clear();
+        has_response = true;
+      }
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    return !failure && !stop.stop_requested();
+  };
+
+  const std::string endpoint = get_endpoint();
+  httplib::Client client = create_http_client(config_, endpoint);
+  client.set_read_timeout(kWatchIdleTimeout);
+  const std::stop_callback interruption{stop, [&] { client.stop(); }};
+  if (stop.stop_requested()) return;
+  const httplib::Result result = client.send(request);
+  if (stop.stop_requested() || (has_response && !failure)) return;
+  ++endpoint_index_;
+  if (failure) std::rethrow_exception(failure);
+  throw_etcd_error(describe_failure(endpoint, result));
+}
+
+}  // namespace hst
