@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -116,6 +117,7 @@ using Action = std::variant<Drain, Undrain, Move, Kill, Restart, Pause, RefuseHa
 struct Event {
   Duration at{};  // Since the start time.
   Action action;
+  std::string label;  // The action and its subject, such as "drain gateway-[0-1]".
 };
 
 }  // namespace hst::scenario

@@ -30,6 +30,8 @@ std::string Scenario::get_account_prefix(ClassIndex class_index) const {
   return classes[class_index].name + '.';
 }
 
+std::string get_class_name(const std::string& account) { return account.substr(0, account.find('.')); }
+
 std::vector<LinkPeriod> get_link_periods(const Scenario& scenario, std::optional<ClassIndex> class_index) {
   struct TimedUpdate {
     Duration begin;

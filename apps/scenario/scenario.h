@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -61,6 +62,9 @@ struct Scenario {
   std::string get_account_prefix(ClassIndex class_index) const;
 };
 
+// The inverse of Scenario::get_account_prefix().
+std::string get_class_name(const std::string& account);
+
 // A link's values from `begin` until the next period's `begin`.
 struct LinkPeriod {
   Duration begin;
@@ -72,7 +76,10 @@ struct LinkPeriod {
 std::vector<LinkPeriod> get_link_periods(const Scenario& scenario, std::optional<ClassIndex> class_index);
 const Link& find_link(const std::vector<LinkPeriod>& periods, Duration time);
 
-// Throws Error(kInvalidArgument) with a message that names the file, line and key.
-Scenario load_scenario(const std::filesystem::path& path);
+using ReportFieldLister = std::function<std::vector<std::string>(const Scenario&)>;
+
+// Throws Error(kInvalidArgument) with a message that names the file, line and key. If `list_report_fields` is
+// set, each expectation must name one of the fields that it returns.
+Scenario load_scenario(const std::filesystem::path& path, const ReportFieldLister& list_report_fields = {});
 
 }  // namespace hst::scenario
