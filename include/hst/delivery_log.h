@@ -20,6 +20,9 @@ struct DeliveryLogConfig {
   // is older than `retention_age`. The segment being written is never removed.
   std::uint64_t retention_size = std::uint64_t{4} << 30;
   Duration retention_age = std::chrono::hours(7 * 24);
+  // If set, retention moves segments into this directory, which replay_delivery_log() can read. It must be on
+  // the log's file system and belong to this log alone. A custom LogFileSystem decides this itself.
+  std::string archive_directory;
 };
 
 // The owner of `epoch` consumed the stream bytes [begin_offset, end_offset).

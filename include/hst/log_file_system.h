@@ -57,6 +57,9 @@ class LogFileSystem {
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
   // Succeeds if the file does not exist.
   virtual void remove_file(const std::string& name) = 0;
+  // Removes a file that retention no longer needs, or moves it to an archive.
+  virtual void expire_file(const std::string& name) { remove_file(name); }
+  virtual std::vector<std::string> list_archived_files() const { return {}; }
   // Makes every earlier creation, rename and removal durable.
   virtual void sync_directory() = 0;
 

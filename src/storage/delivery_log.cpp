@@ -41,6 +41,10 @@ std::uint64_t get_max_segment_size(const DeliveryLogConfig& config) {
   return std::clamp(config.retention_size / 4, kMinSegmentSize, config.segment_size);
 }
 
+std::uint64_t get_next_number(const std::vector<std::uint64_t>& numbers) {
+  return numbers.empty() ? 1 : numbers.back() + 1;
+}
+
 }  // namespace
 
 class DeliveryLog::Implementation {
@@ -50,16 +54,20 @@ class DeliveryLog::Implementation {
         config_(validate_config(config)),
         directory_lock_(file_system.lock_directory()),
         incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)) {
-    const std::vector<std::uint64_t> numbers = storage::list_segment_numbers(file_system_);
+    const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(file_system_.list_files());
     const LogSummary log = recover_segments(numbers);
 
     // Before anything is written, so that lowering the retention settings lets a node start on a full disk.
-    remove_segments(take_expired_segments());
-    writer_.emplace(file_system_, incarnation_, numbers.empty() ? 1 : numbers.back() + 1,
+    expire_segments(take_expired_segments());
+    const auto archived_numbers = storage::parse_segment_numbers(file_system_.list_archived_files());
+    writer_.emplace(file_system_, incarnation_,
+                    std::max(get_next_number(numbers), get_next_number(archived_numbers)),
                     get_max_segment_size(config_));
     record_verdict(log);
     // Only now: until the verdict is durable, a spare is evidence of the segments that preceded it.
-    remove_segments(log.unused_segment_numbers);
+    for (const std::uint64_t number : log.unused_segment_numbers) {
+      file_system_.remove_file(storage::get_segment_name(number));
+    }
   }
 
   void append(const DeliveryRecord& record) {
@@ -177,7 +185,7 @@ class DeliveryLog::Implementation {
       removal_task_.get();
     }
     removal_task_ =
-        file_system_.start_task([this, numbers = take_expired_segments()] { remove_segments(numbers); });
+        file_system_.start_task([this, numbers = take_expired_segments()] { expire_segments(numbers); });
   }
 
   std::vector<std::uint64_t> take_expired_segments() {
@@ -198,9 +206,9 @@ class DeliveryLog::Implementation {
   }
 
   // Each removal is durable before the next, so that a power loss leaves no gap.
-  void remove_segments(const std::vector<std::uint64_t>& numbers) const {
+  void expire_segments(const std::vector<std::uint64_t>& numbers) const {
     for (const std::uint64_t number : numbers) {
-      file_system_.remove_file(storage::get_segment_name(number));
+      file_system_.expire_file(storage::get_segment_name(number));
       file_system_.sync_directory();
     }
   }
@@ -221,7 +229,7 @@ class DeliveryLog::Implementation {
 };
 
 DeliveryLog::DeliveryLog(const std::string& directory, const DeliveryLogConfig& config)
-    : owned_file_system_(make_posix_file_system(directory)),
+    : owned_file_system_(make_posix_file_system(directory, config.archive_directory)),
       implementation_(std::make_unique<Implementation>(*owned_file_system_, config)) {}
 DeliveryLog::DeliveryLog(LogFileSystem& file_system, const DeliveryLogConfig& config)
     : implementation_(std::make_unique<Implementation>(file_system, config)) {}

@@ -46,9 +46,9 @@ void store_value(const Value& value, MutableByteView output) {
 
 std::string get_segment_name(std::uint64_t number) { return fmt::format("{:012}.segment", number); }
 
-std::vector<std::uint64_t> list_segment_numbers(const LogFileSystem& file_system) {
+std::vector<std::uint64_t> parse_segment_numbers(const std::vector<std::string>& names) {
   std::vector<std::uint64_t> numbers;
-  for (const std::string& name : file_system.list_files()) {
+  for (const std::string& name : names) {
     std::uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number);
     if (name == get_segment_name(number)) numbers.push_back(number);

@@ -82,7 +82,7 @@ constexpr std::uint64_t get_batch_size(const BatchHeader& header) {
 
 std::string get_segment_name(std::uint64_t number);
 // In ascending order. Other files are ignored.
-std::vector<std::uint64_t> list_segment_numbers(const LogFileSystem& file_system);
+std::vector<std::uint64_t> parse_segment_numbers(const std::vector<std::string>& names);
 
 // Writes the sectors that a new segment has at `offset`: header copies and filler.
 void encode_new_segment(const SegmentHeader& header, std::uint64_t offset, MutableByteView sectors);

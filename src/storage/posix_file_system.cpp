@@ -111,18 +111,31 @@ std::unique_ptr<PosixFile> open_path(const Path& path, int flags) {
   return file;
 }
 
+std::vector<std::string> list_directory(const Path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) throw_storage_error("list", path, error.value());
+  return names;
+}
+
+void sync_directory_at(const Path& path) { open_path(path, O_RDONLY | O_DIRECTORY)->sync_all(); }
+
 // A new directory survives a power loss only after its parent is synced.
 void create_durable_directories(const Path& path) {
   if (::access(path.c_str(), F_OK) == 0) return;
   const Path parent = path.has_parent_path() ? path.parent_path() : ".";
   if (parent != path) create_durable_directories(parent);
   if (::mkdir(path.c_str(), 0750) != 0 && errno != EEXIST) throw_storage_error("create", path);
-  open_path(parent, O_RDONLY | O_DIRECTORY)->sync_all();
+  sync_directory_at(parent);
 }
 
 class PosixFileSystem final : public LogFileSystem {
  public:
-  explicit PosixFileSystem(Path path) : path_(std::move(path)), lock_path_(path_ / "lock") {}
+  PosixFileSystem(Path path, Path archive_path)
+      : path_(std::move(path)), lock_path_(path_ / "lock"), archive_path_(std::move(archive_path)) {}
 
   std::unique_ptr<LogFile> lock_directory() override {
     create_durable_directories(path_);
@@ -133,6 +146,7 @@ class PosixFileSystem final : public LogFileSystem {
           fmt::format("delivery log: {} is locked by a running node; stop it or use another directory",
                       path_.native()));
     }
+    if (!archive_path_.empty()) prepare_archive();
     return file;
   }
 
@@ -143,14 +157,10 @@ class PosixFileSystem final : public LogFileSystem {
 
   std::string get_path() const override { return path_; }
 
-  std::vector<std::string> list_files() const override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error) throw_storage_error("list", path_, error.value());
-    return names;
+  std::vector<std::string> list_files() const override { return list_directory(path_); }
+
+  std::vector<std::string> list_archived_files() const override {
+    return archive_path_.empty() ? std::vector<std::string>{} : list_directory(archive_path_);
   }
 
   std::unique_ptr<LogFile> open_file(const std::string& name) override {
@@ -173,7 +183,17 @@ class PosixFileSystem final : public LogFileSystem {
     if (error) throw_storage_error("remove", path_ / name, error.value());
   }
 
-  void sync_directory() override { open_path(path_, O_RDONLY | O_DIRECTORY)->sync_all(); }
+  void expire_file(const std::string& name) override {
+    if (archive_path_.empty()) return remove_file(name);
+    // A restored log expires its segments a second time, and must not replace the archived originals.
+    Path destination = archive_path_ / name;
+    while (::access(destination.c_str(), F_OK) == 0) destination += ".duplicate";
+    if (::rename((path_ / name).c_str(), destination.c_str()) != 0)
+      throw_storage_error("archive", path_ / name);
+    sync_directory_at(archive_path_);
+  }
+
+  void sync_directory() override { sync_directory_at(path_); }
 
   // The thread inherits a full signal mask, so that it never takes a signal meant for the application.
   std::future<void> start_task(std::function<void()> task) override {
@@ -194,14 +214,27 @@ class PosixFileSystem final : public LogFileSystem {
   }
 
  private:
+  // An unusable archive must fail at start, not at the first expiry.
+  void prepare_archive() {
+    create_durable_directories(archive_path_);
+    const std::string name = "archive-probe";
+    create_file(name);
+    if (::rename((path_ / name).c_str(), (archive_path_ / name).c_str()) != 0) {
+      throw_storage_error("move files to archive_directory", archive_path_);
+    }
+    ::unlink((archive_path_ / name).c_str());
+  }
+
   Path path_;
   Path lock_path_;
+  Path archive_path_;
 };
 
 }  // namespace
 
-std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path) {
-  return std::make_unique<PosixFileSystem>(path);
+std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path,
+                                                      const std::string& archive_path) {
+  return std::make_unique<PosixFileSystem>(path, archive_path);
 }
 
 }  // namespace hst

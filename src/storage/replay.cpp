@@ -6,7 +6,7 @@ namespace hst {
 
 ReplaySummary replay_delivery_log(LogFileSystem& file_system, const ReplayCallback& callback) {
   // A writer that takes the lock after this test writes only to segments that are not in the earlier listing.
-  const std::vector<std::uint64_t> numbers = storage::list_segment_numbers(file_system);
+  const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(file_system.list_files());
   const bool is_live = file_system.is_locked();
 
   std::uint64_t record_count = 0;
