@@ -16,6 +16,8 @@ using TimerId = StrongInteger<struct TimerIdTag>;
 struct Readiness {
   bool is_readable = false;  // Also set on error and hang-up.
   bool is_writable = false;
+
+  bool operator==(const Readiness&) const = default;
 };
 
 // Each iteration waits, receives datagrams, runs callbacks and event handlers, runs the batch callback, and

@@ -1,0 +1,108 @@
+#include "apps/connect/bridge_listener.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "apps/common/errors.h"
+#include "apps/common/logging.h"
+
+namespace hst {
+namespace {
+
+constexpr std::chrono::milliseconds kAcceptRetryInterval{100};
+
+OwnedDescriptor create_listening_socket(const SocketAddress& address) {
+  sockaddr_storage storage;
+  const socklen_t size = to_sockaddr(address, storage);
+  const std::string error_message = fmt::format("cannot listen on TCP address {}", to_string(address));
+  OwnedDescriptor result{socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  const int is_enabled = 1;
+  // Accepted sockets inherit TCP_NODELAY.
+  if (result.get() < 0 ||
+      setsockopt(result.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
+      setsockopt(result.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) != 0 ||
+      bind(result.get(), reinterpret_cast<sockaddr*>(&storage), size) != 0 ||
+      listen(result.get(), SOMAXCONN) != 0) {
+    throw_from_errno(error_message);
+  }
+  return result;
+}
+
+}  // namespace
+
+BridgeListener::BridgeListener(VenueClient& client, const SocketAddress& address)
+    : client_(client), socket_(create_listening_socket(address)) {
+  watch_socket();
+}
+
+BridgeListener::~BridgeListener() { close_socket(); }
+
+SocketAddress BridgeListener::get_local_address() const {
+  sockaddr_storage storage;
+  socklen_t size = sizeof storage;
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  if (getsockname(socket_.get(), address, &size) != 0) throw_from_errno("cannot read the listening address");
+  return from_sockaddr(*address);
+}
+
+void BridgeListener::shut_down(const std::string& reason) {
+  close_socket();
+  for (auto& [bridge_id, bridge] : bridges_) bridge.abort(reason);
+  stop_loop_if_finished();
+}
+
+void BridgeListener::watch_socket() {
+  client_.get_loop().watch_descriptor(socket_.get(), {.is_readable = true},
+                                      [this](Readiness) { accept_connection(); });
+}
+
+void BridgeListener::close_socket() {
+  client_.get_loop().cancel_timer(retry_timer_);
+  client_.get_loop().unwatch_descriptor(socket_.get());
+  socket_ = OwnedDescriptor{};
+}
+
+void BridgeListener::accept_connection() {
+  sockaddr_storage storage;
+  socklen_t size = sizeof storage;
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  OwnedDescriptor connection{accept4(socket_.get(), address, &size, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  if (connection.get() < 0) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    // At the descriptor limit the socket stays readable, so watching it would spin.
+    log_warning("cannot accept a TCP connection", {{"cause", std::strerror(errno)}});
+    client_.get_loop().unwatch_descriptor(socket_.get());
+    retry_timer_ =
+        client_.get_loop().add_timer(read_clock() + kAcceptRetryInterval, [this] { watch_socket(); });
+    return;
+  }
+  const std::string peer = to_string(from_sockaddr(*address));
+  const std::uint64_t bridge_id = ++last_bridge_id_;
+  try {
+    bridges_.try_emplace(bridge_id, client_, std::move(connection),
+                         [=, this](const BridgeResult& result) { finish_bridge(bridge_id, peer, result); });
+    log_info("TCP connection accepted", {{"peer", peer}});
+  } catch (const Error& error) {
+    log_error("TCP connection refused", {{"peer", peer}, {"cause", error.what()}});
+  }
+}
+
+void BridgeListener::finish_bridge(std::uint64_t bridge_id, const std::string& peer,
+                                   const BridgeResult& result) {
+  if (result.failure) {
+    // The log is rate-limited, and a gateway crash fails many connections whose offsets are all needed.
+    fmt::print(stderr, "hst connect: TCP peer {}: {}\n", peer, format_failure(result));
+  } else {
+    log_info("TCP connection completed", {{"peer", peer}});
+  }
+  bridges_.erase(bridge_id);
+  stop_loop_if_finished();
+}
+
+void BridgeListener::stop_loop_if_finished() {
+  if (socket_.get() < 0 && bridges_.empty()) client_.get_loop().stop();
+}
+
+}  // namespace hst

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "apps/connect/bridge.h"
+
+namespace hst {
+
+// Accepts TCP connections, gives each a Bridge, and logs its result.
+class BridgeListener {
+ public:
+  // Throws Error if `address` cannot be bound.
+  BridgeListener(VenueClient& client, const SocketAddress& address);
+  ~BridgeListener();
+  BridgeListener(const BridgeListener&) = delete;
+  BridgeListener& operator=(const BridgeListener&) = delete;
+
+  SocketAddress get_local_address() const;
+  // Stops accepting, aborts every bridge, and stops the loop when all have their results.
+  void shut_down(const std::string& reason);
+
+ private:
+  void watch_socket();
+  void close_socket();
+  void accept_connection();
+  void finish_bridge(std::uint64_t bridge_id, const std::string& peer, const BridgeResult& result);
+  void stop_loop_if_finished();
+
+  VenueClient& client_;
+  OwnedDescriptor socket_;
+  TimerId retry_timer_;
+  std::uint64_t last_bridge_id_ = 0;
+  std::map<std::uint64_t, Bridge> bridges_;
+};
+
+}  // namespace hst

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <optional>
+
+#include "apps/common/files.h"
+
+namespace hst {
+
+// Presents stdin and stdout as one non-blocking socket, by copying on two threads. epoll cannot watch a
+// regular file, a write to one can block, and O_NONBLOCK would also affect other processes that share a
+// terminal or pipe.
+class StandardStreams {
+ public:
+  // `error_callback` runs on either thread. A read error is never passed on as an EOF.
+  explicit StandardStreams(const std::function<void(const std::string&)>& error_callback);
+
+  // Call it once. The threads end after the socket is closed, and the destructor waits for them.
+  OwnedDescriptor take_socket() { return std::move(loop_socket_); }
+  // After the socket is closed: waits until stdout has taken all of its bytes, and returns any write error.
+  std::optional<std::string> wait_for_output() { return output_error_.get(); }
+
+ private:
+  OwnedDescriptor thread_socket_;
+  std::future<std::optional<std::string>> input_error_;
+  std::future<std::optional<std::string>> output_error_;
+  OwnedDescriptor loop_socket_;
+};
+
+}  // namespace hst

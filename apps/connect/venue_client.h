@@ -1,0 +1,40 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "apps/cluster/cluster_file.h"
+#include "hst/event_loop.h"
+
+namespace hst {
+
+// The endpoint that carries all connections of one account, with an event handler for each connection.
+class VenueClient {
+ public:
+  // `cluster` must outlive the client. Throws Error.
+  VenueClient(EventLoop& loop, const ClusterConfig& cluster, std::string account);
+
+  EventLoop& get_loop() { return loop_; }
+  Endpoint& get_endpoint() { return endpoint_; }
+  // In random order, and never empty.
+  std::vector<ClusterNode> list_admission_nodes() const;
+  // Reads the signing key anew, so that a long-running process follows a key rotation. Throws Error.
+  Bytes create_logon_request() const;
+
+  ConnectionHandle open_connection(const ClusterNode& node, UdpDriver::EventHandler handler);
+  // Aborts the connection unless it has ended, and ignores its further events.
+  void release_connection(ConnectionHandle handle);
+  // Runs the loop briefly, so that servers receive the last packets of ended connections.
+  void flush_packets();
+
+ private:
+  void dispatch_event(Event& event);
+
+  EventLoop& loop_;
+  const ClusterConfig& cluster_;
+  std::string account_;
+  std::unordered_map<ConnectionHandle, UdpDriver::EventHandler> handlers_;
+  Endpoint endpoint_;
+  UdpDriver driver_;
+};
+
+}  // namespace hst
