@@ -1,0 +1,1 @@
+hst_add_test(proxy_test hst_proxy)
