@@ -1,0 +1,1 @@
+hst_add_test(scenario_test hst_scenario hst_test_support)
