@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-add_executable(hst_sim main.cpp sweep.cpp)
+add_executable(hst_sim main.cpp scale.cpp sweep.cpp)
 set_target_properties(hst_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_simulator)
 

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "sim/cli/scale.h"
 #include "sim/cli/sweep.h"
 
 namespace hst::sim {
@@ -41,11 +42,24 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--coverage", is_coverage_required,
                "Print what the seeds reached, and fail if a handoff transition is missing")
       ->excludes(seed_option);
+  ScaleConfig scale;
+  CLI::App* scale_command = app.add_subcommand("scale", "Measure a venue of a given size on a clean network");
+  scale_command->add_option("--nodes", scale.node_count, "Servers")
+      ->check(CLI::Range(2, 100'000))
+      ->capture_default_str();
+  scale_command
+      ->add_option("--connections", scale.connection_count, "Connections, with 5 orders/s on average")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   app.callback([&] {
     if (seeds.first > seeds.second) throw CLI::ValidationError("--seeds", "FIRST must not exceed LAST");
   });
   CLI11_PARSE(app, argument_count, arguments);
 
+  if (*scale_command) {
+    measure_scale(scale);
+    return EXIT_SUCCESS;
+  }
   if (*seed_option) {
     Coverage coverage;
     if (!check_seed(seed, is_tracing, coverage)) return EXIT_FAILURE;

@@ -23,7 +23,7 @@ Host::Host(Environment& environment, const PeerIdentity& identity, std::string n
                      ? issue_tls_credentials(identity)
                      : create_simulated_credentials(identity, environment.scheduler.get_random().draw_bits());
   if (is_server && config_.endpoint.defer_acknowledgement) {
-    storage_ = std::make_unique<LogStorage>(environment, index_, config_.log_segment_size);
+    storage_ = std::make_unique<LogStorage>(environment, index_, config_.log);
   }
   start_process(DiskFault::kNone);
 }
@@ -113,7 +113,9 @@ void Host::schedule_step(TimePoint time) {
   environment_.scheduler.schedule_at(time, [this] {
     if (step_time_ != environment_.scheduler.get_time()) return;
     try {
+      const auto start_time = std::chrono::steady_clock::now();
       run_step();
+      busy_time_ += std::chrono::steady_clock::now() - start_time;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kStorage) throw;
       SIM_TRACE(environment_.scheduler, name_, "storage failure: {}", error.what());

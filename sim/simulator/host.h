@@ -21,6 +21,8 @@ class Host {
   HandoffTarget get_target() const;
   // Null unless the host has a delivery log.
   LogStorage* get_storage() { return storage_.get(); }
+  // The real time that the host's steps took, including its application and the checkers.
+  Duration get_busy_time() const { return busy_time_; }
   bool is_running() const { return endpoint_ != nullptr; }
   // The next three require is_running().
   Endpoint& get_endpoint() { return *endpoint_; }
@@ -53,6 +55,7 @@ class Host {
   std::shared_ptr<const Credentials> credentials_;
   std::unique_ptr<LogStorage> storage_;
 
+  Duration busy_time_{};
   std::uint64_t crash_count_ = 0;
   Duration clock_offset_{};  // Differs for each process, so that a transferred timestamp is wrong.
   std::unique_ptr<DeliveryLog> log_;

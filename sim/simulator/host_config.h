@@ -1,5 +1,6 @@
 #pragma once
 
+#include "hst/delivery_log.h"
 #include "hst/endpoint_config.h"
 #include "sim/simulator/scheduler.h"
 
@@ -17,7 +18,7 @@ struct HostConfig {
   Duration max_freeze_delay{};      // From FreezeRequested to freeze(), if everything is acknowledged.
   double refusal_probability = 0;
   std::size_t max_state_size = 64;
-  std::uint64_t log_segment_size = 16 << 10;
+  DeliveryLogConfig log{.segment_size = 16 << 10};
 };
 
 }  // namespace hst::sim

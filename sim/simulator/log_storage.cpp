@@ -4,10 +4,10 @@
 
 namespace hst::sim {
 
-LogStorage::LogStorage(Environment& environment, HostIndex host, std::uint64_t segment_size)
+LogStorage::LogStorage(Environment& environment, HostIndex host, const DeliveryLogConfig& config)
     : environment_(environment),
       host_(host),
-      config_{.segment_size = segment_size},
+      config_(config),
       disk_(environment.scheduler.get_random().draw_bits(),
             [&environment] { return environment.scheduler.get_time(); }) {}
 

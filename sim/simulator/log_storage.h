@@ -14,7 +14,7 @@ enum class DiskFault : std::uint8_t { kNone, kPowerLoss, kErased, kStaleCopy, kS
 // A server's disk. It reports what each recovered log contains to the connection histories.
 class LogStorage {
  public:
-  LogStorage(Environment& environment, HostIndex host, std::uint64_t segment_size);
+  LogStorage(Environment& environment, HostIndex host, const DeliveryLogConfig& config);
 
   MemoryDisk& get_disk() { return disk_; }
   // Sets the state that kStaleCopy and kStaleImage restore, which is initially an empty disk.

@@ -70,7 +70,7 @@ HostConfig draw_host_config(Random& random, Side side) {
   if (random.draw_bool(0.3)) config.max_freeze_delay = random.draw_log_uniform(100us, 3s);
   if (random.draw_bool(0.15)) config.refusal_probability = 0.4;
   if (random.draw_bool(0.2)) config.max_state_size = random.draw_log_uniform(500, 100'000);
-  config.log_segment_size = random.draw_choice({4 << 10, 16 << 10});
+  config.log.segment_size = random.draw_choice({4 << 10, 16 << 10});
   return config;
 }
 

@@ -35,4 +35,21 @@ struct Workload {
   SideWorkload server;
 };
 
+inline constexpr std::uint64_t kOrderSize = 100;
+
+// The server answers each order with as many bytes, and the client reads one reply at a time.
+constexpr Workload make_order_workload(std::uint64_t order_count, Duration interval) {
+  const std::uint64_t total_size = order_count * kOrderSize;
+  return {.client = {.total_size = total_size,
+                     .write_size = kOrderSize,
+                     .write_interval = interval,
+                     .message_size = kOrderSize,
+                     .max_read_size = kOrderSize},
+          .server = {.total_size = total_size, .is_replying = true, .message_size = kOrderSize}};
+}
+
+constexpr Workload make_bulk_workload(std::uint64_t client_size, std::uint64_t server_size) {
+  return {.client = {.total_size = client_size}, .server = {.total_size = server_size}};
+}
+
 }  // namespace hst::sim

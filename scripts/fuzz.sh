@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Usage: fuzz.sh [LIBFUZZER_OPTION...]
+# Builds the fuzzers in tests/fuzz with AddressSanitizer and UndefinedBehaviorSanitizer, and runs each from a
+# fixed seed for 5 s. Options override that, for example: fuzz.sh -seed=0 -max_total_time=600
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh build test fuzz
+cmake -S . -B build/fuzz -G Ninja -DHST_BUILD_TESTS=ON -DCMAKE_CXX_COMPILER=clang++-19 \
+  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+  -DCMAKE_CXX_FLAGS="-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=fuzzer-no-link,address,undefined -fno-sanitize-recover=all" \
+  >/dev/null
+cmake --build build/fuzz --target fuzzers
+
+for source in tests/fuzz/*_fuzzer.cpp; do
+  fuzzer=build/fuzz/${source%.cpp}
+  if ! "$fuzzer" -seed=1 -max_total_time=5 -artifact_prefix="$fuzzer-" "$@" 2>"$fuzzer.log"; then
+    tail -n 60 "$fuzzer.log"
+    exit 1
+  fi
+  echo "${fuzzer##*/}: $(grep DONE "$fuzzer.log")"
+done

@@ -1,0 +1,162 @@
+// All durations and rates are in virtual time, so the results do not depend on the machine.
+#include "sim/simulator/measurement.h"
+#include "tests/simulation/testbed.h"
+
+namespace hst::sim {
+namespace {
+
+// From the request to the confirmation. An attempt that is never confirmed has an unbounded duration.
+std::vector<Duration> measure_handoff_durations(const TestbedConfig& config) {
+  Testbed bed(config);
+  Workload workload = make_order_workload(10, 200ms);
+  workload.client.end_time = TimePoint{20s};
+  ConnectionHistory& history = bed.establish_connection(workload);
+  for (const Host* next_owner : {&bed.target, &bed.source, &bed.target}) {
+    bed.complete_handoff(history, *next_owner);
+    bed.wait_until([&] { return history.get_attempts().back().confirmation_time != kNever; });
+  }
+  bed.expect_exact_streams(history);
+  std::vector<Duration> durations;
+  for (const HandoffAttempt& attempt : history.get_attempts())
+    durations.push_back(attempt.confirmation_time - attempt.start_time);
+  return durations;
+}
+
+// The first handoff of each connection follows its handshake at once, and has to open the peer link.
+TEST(PerformanceTest, P5HoldsAtThirtyPercentLoss) {
+  for (const Duration rtt : {30ms, 230ms}) {
+    for (const double mean_burst_length : {1, 3}) {
+      TestbedConfig config;
+      config.server_link = {.loss_probability = 0.3, .mean_burst_length = mean_burst_length};
+      config.access_link = config.server_link;
+      config.access_link.delay = rtt / 2;
+      std::vector<Duration> durations;
+      for (config.seed = 1; config.seed <= 400; ++config.seed) {
+        ASSERT_NO_THROW(std::ranges::copy(measure_handoff_durations(config), std::back_inserter(durations)))
+            << "seed " << config.seed;
+      }
+      const double p99_seconds = to_seconds(compute_percentile(durations, 99));
+      fmt::print("rtt={} s mean_burst_length={}: p99 handoff duration {:.3f} s\n", to_seconds(rtt),
+                 mean_burst_length, p99_seconds);
+      EXPECT_LE(p99_seconds, 2.0);
+    }
+  }
+}
+
+constexpr std::uint64_t kBitsPerSecond = 50'000'000;
+
+// Fractions of kBitsPerSecond.
+struct Rates {
+  double sent;
+  double delivered;
+};
+
+Rates measure_rates(Testbed& bed, const ConnectionHistory& history, Side writer) {
+  constexpr Duration kInterval = 3s;
+  const Endpoint& endpoint = (writer == Side::kClient ? bed.client : bed.source).get_endpoint();
+  bed.run_for(2s);
+  const std::uint64_t sent_size = endpoint.get_statistics().bytes_sent;
+  const std::uint64_t delivered_size = history.get_stream(writer).consumed_offset;
+  bed.run_for(kInterval);
+  const double capacity = to_seconds(kInterval) * kBitsPerSecond / 8;
+  return {(endpoint.get_statistics().bytes_sent - sent_size) / capacity,
+          (history.get_stream(writer).consumed_offset - delivered_size) / capacity};
+}
+
+Workload make_endless_workload(Side writer) {
+  constexpr std::uint64_t kSize = std::uint64_t{1} << 40;
+  return writer == Side::kClient ? make_bulk_workload(kSize, 0) : make_bulk_workload(0, kSize);
+}
+
+TEST(PerformanceTest, BulkTransferFillsTheLinkWithoutOverloadingIt) {
+  struct TestCase {
+    const char* name;
+    double loss_probability;
+    std::size_t queue_size;
+    double min_delivered_rate;
+  };
+  const TestCase test_cases[] = {
+      {"clean", 0, 200'000, 0.85},
+      {"30% loss", 0.3, 200'000, 0.5},
+      {"short queue", 0, 16'000, 0.75},
+  };
+  for (const TestCase& test_case : test_cases) {
+    for (const Side writer : {Side::kClient, Side::kServer}) {
+      Testbed bed({.access_link = {.delay = kRtt / 2,
+                                   .loss_probability = test_case.loss_probability,
+                                   .bits_per_second = kBitsPerSecond,
+                                   .queue_size = test_case.queue_size}});
+      const Rates rates = measure_rates(bed, bed.establish_connection(make_endless_workload(writer)), writer);
+      fmt::print("{}, from the {}: sent {:.2f} and delivered {:.2f} of the link rate\n", test_case.name,
+                 to_string(writer), rates.sent, rates.delivered);
+      EXPECT_GE(rates.delivered, test_case.min_delivered_rate);
+      EXPECT_LE(rates.sent, 1.1);
+    }
+  }
+}
+
+TEST(PerformanceTest, QueueOverflowReducesTheSendRate) {
+  for (const bool is_thin : {false, true}) {
+    SCOPED_TRACE(is_thin ? "thin stream" : "bulk");
+    Testbed bed(
+        {.access_link = {.delay = kRtt / 2, .bits_per_second = kBitsPerSecond, .queue_size = 16'000}});
+    const ConnectionHistory& history = bed.establish_connection(
+        is_thin ? make_order_workload(1'000'000, 1ms) : make_endless_workload(Side::kClient));
+    const Rates before = measure_rates(bed, history, Side::kClient);
+    const std::uint64_t overflow_count = bed.get_network().get_statistics().overflow_count;
+    const double reduced_rate = before.delivered / 2;
+    LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+    link.bits_per_second = reduced_rate * kBitsPerSecond;
+    link.queue_size = 4000;
+    const Rates after = measure_rates(bed, history, Side::kClient);
+    EXPECT_GT(bed.get_network().get_statistics().overflow_count, overflow_count);
+    EXPECT_LE(after.sent, 1.2 * reduced_rate);
+    EXPECT_GE(after.delivered, 0.5 * reduced_rate);
+  }
+}
+
+TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
+  Testbed bed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
+  Workload workload = make_order_workload(24h / 1s, 1s);
+  workload.server = {.ending = Ending::kFinishAfterPeer};
+  const ConnectionHistory& history = bed.establish_connection(workload);
+  bed.run_for(1h);
+  std::size_t max_acknowledgement_size = 0;
+  bed.get_network().set_filter([&](const Datagram& datagram) {
+    if (datagram.sender == bed.source.get_index())
+      max_acknowledgement_size = std::max(max_acknowledgement_size, datagram.bytes.size());
+    return true;
+  });
+  const std::int64_t heap_size = get_heap_size();
+  bed.run_for(23h - 1min);
+  EXPECT_LT(get_heap_size() - heap_size, 64 << 10);
+  EXPECT_LT(max_acknowledgement_size, 200U);
+  bed.expect_exact_streams(history);
+}
+
+TEST(PerformanceTest, IdleConnectionsCostOnlyTheirKeepalives) {
+  constexpr std::uint64_t kConnectionCount = 100'000;
+  Testbed bed;
+  for (std::uint64_t index = 0; index < kConnectionCount; ++index) {
+    bed.open_connection(bed.client, bed.source,
+                        {.client = {.end_time = kNever}, .server = {.end_time = kNever}});
+    bed.run_for(50us);
+  }
+  bed.run_for(1s);
+  Endpoint& endpoint = bed.source.get_endpoint();
+  ASSERT_EQ(endpoint.get_statistics().connection_count, kConnectionCount);
+  EXPECT_EQ(endpoint.get_statistics().buffered_bytes, 0U);
+
+  // If a poll visited every connection, these would be 5e10 visits, and the test would time out.
+  const std::uint64_t datagram_count = bed.get_network().get_statistics().datagram_count;
+  const TimePoint end_time = bed.get_time() + EndpointConfig{}.liveness_timeout / 6;
+  while (bed.get_time() < end_time) {
+    bed.source.schedule_task(bed.get_time(), [] {});
+    bed.run_for(10us);
+  }
+  EXPECT_NEAR(bed.get_network().get_statistics().datagram_count - datagram_count, 2 * kConnectionCount,
+              0.3 * kConnectionCount);
+}
+
+}  // namespace
+}  // namespace hst::sim
