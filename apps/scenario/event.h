@@ -29,6 +29,7 @@ struct Drain {
 
 struct Undrain {
   NodeSet nodes;
+  NodeSet targets;  // The gateways whose accounts move back. Empty selects `nodes`.
   Duration duration{};
 };
 

@@ -67,7 +67,7 @@ class EventParser {
     return drain;
   }
 
-  Action parse_undrain() { return Undrain{parse_nodes("nodes"), parse_optional_duration()}; }
+  Action parse_undrain() { return Undrain{parse_nodes("nodes"), parse_targets(), parse_optional_duration()}; }
 
   Action parse_move() {
     Move move;

@@ -103,7 +103,7 @@ TEST(ScenarioTest, ParsesNodeEvents) {
           "action='drain', nodes='gateway-[0-1]', targets=['gateway-3'], duration='2s', restart_after='1s'"),
       VariantWith<Drain>(FieldsAre(NodeSet{2, 3}, NodeSet{5}, 2s, Duration{1s})));
   EXPECT_THAT(load_action("action='undrain', nodes=['gateway-1', 'admission-1']"),
-              VariantWith<Undrain>(FieldsAre(NodeSet{1, 3}, 0s)));
+              VariantWith<Undrain>(FieldsAre(NodeSet{1, 3}, NodeSet{}, 0s)));
   EXPECT_THAT(load_action("action='move', class='retail', rate=50, hop_count=2"),
               VariantWith<Move>(FieldsAre(VariantWith<ClassIndex>(0), 50, std::nullopt, 15s, NodeSet{}, 2)));
   EXPECT_THAT(
