@@ -7,5 +7,6 @@ target_link_libraries(hst_program PRIVATE
   CLI11::CLI11
   hst_cluster
   hst_common
+  hst_control
   hst_proxy
 )

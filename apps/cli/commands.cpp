@@ -2,6 +2,7 @@
 
 #include "apps/cluster/init_command.h"
 #include "apps/cluster/up_command.h"
+#include "apps/control/ctl_command.h"
 #include "apps/proxy/proxy_command.h"
 
 namespace hst {
@@ -10,6 +11,7 @@ std::vector<Command> make_commands() {
   std::vector<Command> commands;
   commands.push_back(make_up_command());
   commands.push_back(make_init_command());
+  commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());
   return commands;
 }

@@ -55,22 +55,28 @@ std::optional<Duration> LatencyHistogram::get_percentile(double fraction) const 
   return std::nullopt;
 }
 
+// "buckets" has two numbers for each nonzero bucket: its distance from the previous one, and its count.
 void to_json(nlohmann::json& json, const LatencyHistogram& histogram) {
-  const auto& buckets = histogram.buckets_;
-  const auto first_bucket = std::ranges::find_if(buckets, [](std::uint64_t count) { return count > 0; });
-  json = {{"first_bucket", first_bucket - buckets.begin()},
-          {"counts", std::vector(first_bucket, buckets.end())},
+  std::vector<std::uint64_t> numbers;
+  std::size_t previous_index = 0;
+  for (std::size_t index = 0; index < histogram.buckets_.size(); ++index) {
+    if (histogram.buckets_[index] == 0) continue;
+    numbers.push_back(index - std::exchange(previous_index, index));
+    numbers.push_back(histogram.buckets_[index]);
+  }
+  json = {{"buckets", numbers},
           {"infinite_count", histogram.infinite_count_},
           {"max_ns", histogram.max_.count()}};
 }
 
 void from_json(const nlohmann::json& json, LatencyHistogram& histogram) {
   histogram = {};
-  auto index = json.at("first_bucket").get<std::size_t>();
-  for (const nlohmann::json& count : json.at("counts")) {
-    if (index > to_bucket_index(Duration::max()))
-      throw_invalid_input("histogram bucket {} is out of range", index);
-    histogram.record(get_bucket_max(index++), count.get<std::uint64_t>());
+  const nlohmann::json& numbers = json.at("buckets");
+  std::size_t index = 0;
+  for (std::size_t position = 0; position < numbers.size(); position += 2) {
+    index += numbers.at(position).get<std::size_t>();
+    if (index > to_bucket_index(Duration::max())) throw_invalid_input("invalid histogram bucket {}", index);
+    histogram.record(get_bucket_max(index), numbers.at(position + 1).get<std::uint64_t>());
   }
   json.at("infinite_count").get_to(histogram.infinite_count_);
   histogram.max_ = Duration{json.at("max_ns").get<std::int64_t>()};

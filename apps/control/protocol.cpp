@@ -6,14 +6,17 @@
 #include "apps/cluster/cluster_credentials.h"
 #include "apps/common/errors.h"
 
+constexpr std::chrono::days kMaxDuration{365};
+
 // Nanoseconds.
 template <>
 struct nlohmann::adl_serializer<hst::Duration> {
   static void to_json(json& value, hst::Duration duration) { value = duration.count(); }
   static void from_json(const json& value, hst::Duration& duration) {
     duration = hst::Duration{value.is_number_integer() ? value.get<std::int64_t>() : -1};
-    if (duration < hst::Duration::zero() || duration > std::chrono::days{365}) {
-      hst::throw_invalid_input("a duration must be from 0 to 365d, found {}ns", value.dump());
+    if (duration < hst::Duration::zero() || duration > kMaxDuration) {
+      hst::throw_invalid_input("a duration must be from 0 to {}d, found {}ns", kMaxDuration.count(),
+                               value.dump());
     }
   }
 };
@@ -113,9 +116,7 @@ void check_range(std::string_view field, Number value, Number min, Number max) {
 
 template <typename Request>
 void check_request(const Request& request) {
-  if constexpr (requires { request.policy; }) {
-    if (request.policy.rate != 0) check_range("rate", request.policy.rate, kMinRate, kMaxRate);
-  }
+  if constexpr (requires { request.policy; }) check_move_policy(request.policy);
   if constexpr (std::is_same_v<Request, MoveRequest>) {
     check_range("fraction", request.fraction, 0.0, 1.0);
     check_range("hop_count", request.hop_count, std::uint64_t{1}, kMaxHopCount);
@@ -136,6 +137,13 @@ std::string_view to_string(NodeState state) {
       break;
   }
   return "unreachable";
+}
+
+void check_move_policy(const MovePolicy& policy) {
+  if (policy.rate != 0) check_range("rate", policy.rate, kMinRate, kMaxRate);
+  if (std::max(policy.duration, policy.timeout) > kMaxDuration) {
+    throw_invalid_input("duration and timeout must be at most {}d", kMaxDuration.count());
+  }
 }
 
 bool is_operator(const PeerIdentity& peer) {

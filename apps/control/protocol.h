@@ -144,6 +144,8 @@ struct ControlReply {
 };
 
 bool is_operator(const PeerIdentity& peer);
+// Throws Error if a value is out of range.
+void check_move_policy(const MovePolicy& policy);
 
 // Lines exclude the newline. The decoders throw Error, also for a value that is out of range.
 std::string encode_control_request(const ControlRequest& request);
