@@ -1,0 +1,33 @@
+// The container of every result file: one versioned CBOR document. For .cpp files only.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "apps/common/errors.h"
+#include "apps/common/files.h"
+
+namespace hst::history {
+
+inline constexpr int kResultFormatVersion = 1;
+
+template <typename Content>
+void write_result_file(const std::filesystem::path& path, const Content& content) {
+  const nlohmann::json document{{"version", kResultFormatVersion}, {"content", content}};
+  write_file_atomically(path, to_text(nlohmann::json::to_cbor(document)));
+}
+
+template <typename Content>
+Content read_result_file(const std::filesystem::path& path) {
+  try {
+    const nlohmann::json document = nlohmann::json::from_cbor(read_file(path));
+    if (const int version = document.at("version"); version != kResultFormatVersion) {
+      throw_invalid_input("{}: the result format version is {}, but this program reads version {}",
+                          path.string(), version, kResultFormatVersion);
+    }
+    return document.at("content").get<Content>();
+  } catch (const nlohmann::json::exception& error) {
+    throw_invalid_input("{}: the result file is truncated or corrupt: {}", path.string(), error.what());
+  }
+}
+
+}  // namespace hst::history

@@ -1,0 +1,1 @@
+hst_add_test(history_test hst_history hst_test_support)
