@@ -18,11 +18,15 @@ struct HandoffTotals {
   std::uint64_t unresolved = 0;
   std::uint64_t overlapped = 0;
   LatencyHistogram duration;
+
+  void merge(const HandoffTotals& other);
 };
 
 struct ClassHandoffs {
   HandoffTotals admission;
   HandoffTotals gateway;
+
+  void merge(const ClassHandoffs& other);
 };
 
 // One machine's part of one drain event.
@@ -59,6 +63,8 @@ struct MachineResult {
   std::uint64_t wire_dropped = 0;
   std::uint64_t wire_bytes = 0;
   std::uint64_t wire_overload_drops = 0;  // Datagrams that a proxy was too slow to relay.
+
+  void merge(const MachineResult& other);
 };
 
 // Writes machine-INDEX.result, and a copy of the scenario file as scenario.toml.

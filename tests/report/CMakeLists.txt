@@ -1,0 +1,1 @@
+hst_add_test(report_test hst_report hst_test_support)

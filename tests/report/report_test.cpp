@@ -1,0 +1,201 @@
+#include "apps/report/report.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "apps/common/files.h"
+#include "apps/history/history_file.h"
+#include "apps/report/machine_result.h"
+#include "apps/report/terminal_result.h"
+#include "tests/support/assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace hst::report {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::string_view kScenario = R"(
+duration = "10s"
+terminals = [{ name = "retail", count = 2 }, { name = "algorithmic", count = 2 }]
+events = [{ at = "5s", action = "drain", nodes = "gateway-0" }]
+[expect]
+)";
+
+// A run on two machines, each with one shard, that passes until a test changes it.
+struct RunFiles {
+  struct Machine {
+    MachineResult result;
+    TerminalResult terminals;
+    history::History history;
+  };
+  TemporaryDirectory directory;
+  std::array<Machine, 2> machines;
+  std::string expectations;
+
+  RunFiles() {
+    for (std::uint64_t index = 0; index < machines.size(); ++index) {
+      auto& [result, terminals, history] = machines[index];
+      result = {.scenario_name = "sample",
+                .machine_index = index,
+                .machine_count = 2,
+                .drains = {{10, 1.0 + index}},
+                .server_cpu_s = 1.5,
+                .peak_rss_bytes = 1000 * (index + 1),
+                .wire_datagrams = 100};
+      result.handoffs["retail"].gateway = {.committed = 3, .aborted = 1};
+      terminals = {.shard_index = index,
+                   .shard_count = 2,
+                   .classes = std::vector<ClassResult>(2),
+                   .intervals = std::vector<Interval>(kIntervalCount),
+                   .datagrams_sent = 10};
+      for (ClassResult& terminal_class : terminals.classes) {
+        terminal_class = {.orders = {.sent = 50, .answered = 50}, .answered_during_run = 50};
+        terminal_class.background_latency.record(index == 0 ? 1ms : 9ms, 50);
+      }
+    }
+  }
+
+  std::filesystem::path get_machine_directory(std::size_t index) const {
+    return directory.get_path() / fmt::format("host-{}", index);
+  }
+
+  void write_files() const {
+    const std::filesystem::path scenario_path =
+        directory.write_file("input.toml", std::string{kScenario} + expectations);
+    for (std::size_t index = 0; index < machines.size(); ++index) {
+      const std::filesystem::path output = get_machine_directory(index);
+      write_machine_result(output, scenario_path, machines[index].result);
+      write_terminal_result(output / fmt::format("terminals-{}.result", index), machines[index].terminals);
+      history::write_history(output / fmt::format("terminals-{}.history", index), machines[index].history);
+      history::write_history(output / fmt::format("logs-{}.history", index), {});
+    }
+  }
+
+  Report make_report() const {
+    write_files();
+    return write_report({directory.get_path()}, directory.get_path());
+  }
+};
+
+TEST(ReportTest, MergesMachines) {
+  const RunFiles run;
+  const Report report = run.make_report();
+  EXPECT_THAT(report.text, HasSubstr("PASSED sample"));
+  EXPECT_EQ(read_file(run.directory.get_path() / "report.json"), report.json);
+  nlohmann::json fields = nlohmann::json::parse(report.json);
+  EXPECT_EQ(fields["passed"], true);
+  EXPECT_EQ(fields["orders"]["sent"], 200);
+  EXPECT_EQ(fields["orders"]["rate"], 20);
+  EXPECT_EQ(fields["handoffs"]["requested"], 8);
+  EXPECT_EQ(fields["classes"]["retail"]["handoffs"]["committed"], 6);
+  EXPECT_EQ(fields["classes"]["algorithmic"]["handoffs"]["committed"], 0);
+  EXPECT_NEAR(fields["background_latency_ms"]["p50"], 1, 0.01);
+  EXPECT_EQ(fields["background_latency_ms"]["max"], 9);
+  EXPECT_EQ(fields["drains"], (nlohmann::json{{"connection_count", 20}, {"max_duration_s", 2}}));
+  EXPECT_EQ(fields["servers"]["cpu_s"], 3);
+  EXPECT_EQ(fields["servers"]["peak_rss_bytes"], 2000);
+  EXPECT_EQ(fields["wire"]["datagrams"], 220);
+}
+
+TEST(ReportTest, EvaluatesExpectations) {
+  const std::pair<const char*, bool> test_cases[] = {
+      {R"("orders.sent" = { min = 200, max = 200 })", true},
+      {R"("orders.sent" = { min = 201 })", false},
+      {R"("classes.retail.orders.sent" = { max = 99 })", false},
+      {R"("passed" = { min = 1 })", true},
+      {R"("handoffs.delay_ms.p99" = { max = 1000 })", false},  // No samples.
+      {R"("background_latency_ms.p99" = { max = 10 })", true},
+      {R"("background_latency_ms.max" = { min = 0 })", false},  // Infinite.
+  };
+  for (const auto& [expectation, expected_passed] : test_cases) {
+    RunFiles run;
+    run.machines[0].terminals.classes[0].background_latency.record_infinite();
+    run.expectations = expectation;
+    EXPECT_EQ(run.make_report().passed, expected_passed) << expectation;
+  }
+}
+
+TEST(ReportTest, FailsAndNamesTheCause) {
+  using Machine = RunFiles::Machine;
+  const std::pair<const char*, void (*)(Machine&)> test_cases[] = {
+      {"INVALID", [](Machine& machine) { machine.terminals.generator_lag.record(101ms); }},
+      {"3 orders were never answered",
+       [](Machine& machine) { machine.terminals.classes[1].orders.lost = 3; }},
+      {"stopped before the run ended", [](Machine& machine) { machine.terminals.is_interrupted = true; }},
+      {"2 connections to gateway-1 failed",
+       [](Machine& machine) { machine.terminals.unexplained_failure_counts["gateway-1"] = 2; }},
+      {"gateway-1 exited", [](Machine& machine) { machine.result.errors = {"gateway-1 exited"}; }},
+      {"invalid_reply",
+       [](Machine& machine) {
+         machine.history.violations.add_violation(history::ViolationKind::kInvalidReply, "");
+       }},
+      {"saved_not_logged (1 of 1): account algorithmic.1",
+       [](Machine& machine) {
+         machine.history.connections = {{.terminal_index = 3, .saved_offset = StreamOffset{10}}};
+       }},
+  };
+  for (const auto& [expected_text, modify] : test_cases) {
+    RunFiles run;
+    modify(run.machines[1]);
+    const Report report = run.make_report();
+    EXPECT_FALSE(report.passed) << expected_text;
+    EXPECT_THAT(report.text, HasSubstr(expected_text));
+  }
+}
+
+TEST(ReportTest, APowerCutExplainsFailuresOnOtherMachines) {
+  RunFiles run;
+  run.machines[0].terminals.unexplained_failure_counts["gateway-1"] = 2;
+  run.machines[1].result.crashed_nodes = {"gateway-1"};
+  EXPECT_TRUE(run.make_report().passed);
+}
+
+TEST(ReportTest, FailsWithoutOneMachine) {
+  const RunFiles run;
+  run.write_files();
+  for (const std::size_t index : {0, 1}) {
+    const Report report = write_report({run.get_machine_directory(index)}, run.directory.get_path());
+    EXPECT_FALSE(report.passed);
+    EXPECT_THAT(report.text, HasSubstr(fmt::format("machine-{}.result is missing", 1 - index)));
+    EXPECT_THAT(report.text, HasSubstr(fmt::format("terminals-{}.result is missing", 1 - index)));
+    EXPECT_EQ(nlohmann::json::parse(report.json)["orders"]["sent"], 100);
+  }
+}
+
+TEST(ReportTest, RejectsResultsOfDifferentRuns) {
+  RunFiles run;
+  run.machines[1].result.seed = 7;
+  EXPECT_THAT(get_error_message([&] { run.make_report(); }), HasSubstr("different seeds or scenarios"));
+}
+
+TEST(ReportTest, HtmlIsSelfContainedAndEscapesText) {
+  RunFiles run;
+  MachineResult& result = run.machines[0].result;
+  result.scenario_name = "<script>name";
+  result.errors = {"<script>error"};
+  result.connection_counts["<script>node"] = {{0, 5}, {5, 0}};
+  run.make_report();
+  const std::string html = read_file(run.directory.get_path() / "report.html");
+  for (const char* text :
+       {"&lt;script&gt;name", "&lt;script&gt;error", "&lt;script&gt;node", "5 s: drain gateway-0"}) {
+    EXPECT_THAT(html, HasSubstr(text));
+  }
+  for (const char* text : {"<script", "src=", "href=", "nan,", ",nan"})
+    EXPECT_THAT(html, Not(HasSubstr(text)));
+}
+
+TEST(ReportTest, ListsTheFieldsForExpectations) {
+  const std::vector<std::string> fields =
+      list_report_fields({.duration = 1s, .classes = {{.name = "retail"}}});
+  EXPECT_THAT(fields, testing::IsSupersetOf(
+                          {"passed", "drains.max_duration_s", "classes.retail.handoffs.delay_ms.p999"}));
+  EXPECT_THAT(fields, Not(testing::Contains("errors")));
+}
+
+}  // namespace
+}  // namespace hst::report
