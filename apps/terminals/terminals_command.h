@@ -1,0 +1,9 @@
+#pragma once
+
+#include "apps/common/command.h"
+
+namespace hst::terminals {
+
+Command make_terminals_command();
+
+}  // namespace hst::terminals
