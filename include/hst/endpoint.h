@@ -117,13 +117,17 @@ class Endpoint {
   Status refuse_handoff(ConnectionHandle handle, std::string_view reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
   void open_peer_link(const HandoffTarget& target);
+  // How long the peer link to `target` has been overdue for an answer; zero if it is not. It tells a dead
+  // target from a silent client.
+  Duration get_peer_silence(const HandoffTarget& target) const;
 
   // --- Endpoint ---
 
   // Replaces the credentials for later handshakes. The status secret stays.
   void set_credentials(std::shared_ptr<const Credentials> credentials);
-  // Whether the process can exit without harm: no handle is valid, and no peer is waiting for a last packet.
-  bool is_quiescent() const;
+  // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, and no peer
+  // is waiting for a last packet.
+  bool is_quiescent(std::size_t ignored_handle_count = 0) const;
   const EndpointStatistics& get_statistics() const;
 
  private:

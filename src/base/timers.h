@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "hst/types.h"
+
+namespace hst::core {
+
+using namespace std::chrono_literals;
+
+// The deadline of work that is due at any time.
+inline constexpr TimePoint kImmediately = TimePoint::min();
+
+// A timeout that starts to run at the next anchor(). The application may call an idle endpoint whose time is
+// stale, so a deadline computed during such a call would expire early.
+class Timeout {
+ public:
+  void start(Duration duration) {
+    deadline_ = kNever;
+    unanchored_duration_ = duration;
+  }
+  void stop() { *this = {}; }
+  void anchor(TimePoint now) {
+    if (unanchored_duration_ > 0s) deadline_ = now + std::exchange(unanchored_duration_, 0s);
+  }
+  TimePoint get_deadline() const { return deadline_; }
+  bool has_expired(TimePoint now) const { return now >= deadline_; }
+
+ private:
+  TimePoint deadline_ = kNever;
+  Duration unanchored_duration_{};
+};
+
+// Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").
+class RepeatTimer {
+ public:
+  void start() { deadline_ = kImmediately; }
+  void stop() { deadline_ = kNever; }
+  bool is_running() const { return deadline_ != kNever; }
+  TimePoint get_deadline() const { return deadline_; }
+
+  // Returns whether a transmission is due, and if so schedules the next one.
+  bool poll_due(TimePoint now, Duration rtt) {
+    if (now < deadline_) return false;
+    if (deadline_ == kImmediately) start_time_ = now;
+    // Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused
+    // or overloaded, and the interval grows with the time waited.
+    deadline_ = now + std::clamp<Duration>(std::max(rtt, now - start_time_ - 2 * rtt) / 4, 5ms, 500ms);
+    return true;
+  }
+
+ private:
+  TimePoint start_time_;
+  TimePoint deadline_ = kNever;
+};
+
+}  // namespace hst::core

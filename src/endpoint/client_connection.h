@@ -1,0 +1,73 @@
+#pragma once
+
+#include "endpoint/client_handshake.h"
+#include "endpoint/connection.h"
+#include "endpoint/status_query.h"
+#include "handoff/client.h"
+
+namespace hst::core {
+
+// A connection at its client, through all epochs.
+class ClientConnection final : public Connection {
+ public:
+  ClientConnection(EndpointContext& context, ConnectionHandle handle, const SocketAddress& address,
+                   const std::string& server_name, bool is_peer_link);
+
+  void handle_datagram(const SocketAddress& source, ByteView datagram) override;
+  void handle_cleartext_packet(const HandshakePacket& packet);
+  void handle_cleartext_packet(const RetryPacket& packet);
+  void handle_cleartext_packet(const StatusReplyPacket& packet);
+  std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
+  TimePoint get_deadline() const override;
+  bool is_finished() const override { return Connection::is_finished() && !resolver_; }
+
+ private:
+  // The target of the undecided attempt.
+  struct Candidate {
+    ClientHandoff handoff;
+    Channel channel;
+    PossibleOwner owner;
+    bool has_ended = false;  // At the target. This is not a vote.
+  };
+  // A former owner or an aborted target, which may still need to hear the outcome.
+  struct RetiredChannel {
+    Channel channel;
+    TimePoint expiry_time;
+  };
+
+  CloseCause handle_end(CloseCause cause) override;
+  bool defers_close() const override { return has_consented(); }
+
+  void apply_handoff_frames(Epoch epoch, const Packet& packet);
+  void handle_owner_packet(const Packet& packet);
+  void handle_other_packet(Epoch epoch, const Packet& packet);
+  void handle_welcome(const WelcomeFrame& welcome);
+  void handle_owner_verdict(const VerdictFrame& verdict);
+  void handle_prepare(const PrepareFrame& prepare);
+  void handle_owner_close(const CloseFrame& close);
+  Channel& get_channel(Epoch epoch);
+
+  bool has_consented() const {
+    return candidate_ && candidate_->handoff.get_state() == ClientHandoff::kConsented;
+  }
+  // Switches to the candidate, or retires it, if the attempt is decided.
+  void reconcile_candidate();
+  // For evidence of a later attempt, which the source starts only after the earlier one has aborted.
+  void abort_candidate();
+  // The highest epoch that the owner has mentioned.
+  Epoch get_last_epoch() const;
+  void end_if_no_owner_is_left();
+
+  void update_timers();
+  std::optional<Transmit> poll_other_channels(MutableByteView buffer);
+
+  std::unique_ptr<ClientHandshake> handshake_;
+  std::unique_ptr<Candidate> candidate_;
+  std::unique_ptr<FinalOffsetResolver> resolver_;
+  std::vector<RetiredChannel> retired_channels_;  // Oldest first.
+  std::unique_ptr<Closed> owner_end_;             // Why the current epoch has ended at its owner, if it has.
+  std::optional<PossibleOwner> owner_;
+  StreamOffset epoch_start_offset_;
+};
+
+}  // namespace hst::core

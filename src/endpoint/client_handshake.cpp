@@ -1,0 +1,53 @@
+#include "endpoint/client_handshake.h"
+
+namespace hst::core {
+namespace {
+
+// Assumed until the server answers.
+constexpr Duration kInitialRtt = 400ms;
+constexpr Duration kInitialPeerLinkRtt = 20ms;
+
+}  // namespace
+
+ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
+                                 const std::string& server_name, bool is_peer_link)
+    : context_(context),
+      address_(address),
+      stream_(context.config.credentials->create_client_handshake(server_name),
+              {.id = {route, context.generate_random<Token>()},
+               .is_from_client = true,
+               .is_peer_link = is_peer_link}) {
+  timer_.start();
+  timeout_.start(context.config.liveness_timeout);
+}
+
+void ClientHandshake::handle_packet(const HandshakePacket& packet) {
+  if (packet.id.token != stream_.get_identity().id.token) return;
+  const bool was_complete = is_complete();
+  cookie_ = packet.cookie;
+  stream_.handle_packet(context_.now, packet);
+  if (is_complete() && !was_complete) timer_.start();
+}
+
+void ClientHandshake::handle_packet(const RetryPacket& packet) {
+  if (packet.id.token == stream_.get_identity().id.token &&
+      std::exchange(cookie_, packet.cookie) != packet.cookie)
+    timer_.start();
+}
+
+void ClientHandshake::update() {
+  timeout_.anchor(context_.now);
+  if (timer_.poll_due(context_.now, get_rtt())) stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+}
+
+std::optional<std::string> ClientHandshake::get_failure() const {
+  if (const auto* failure = std::get_if<Handshake::Failed>(&stream_.get_progress())) return failure->reason;
+  if (!timeout_.has_expired(context_.now)) return std::nullopt;
+  return fmt::format("{} did not complete the handshake within liveness_timeout", to_string(address_));
+}
+
+Duration ClientHandshake::get_rtt() const {
+  return stream_.get_rtt().value_or(stream_.get_identity().is_peer_link ? kInitialPeerLinkRtt : kInitialRtt);
+}
+
+}  // namespace hst::core

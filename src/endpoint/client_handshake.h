@@ -1,0 +1,35 @@
+#pragma once
+
+#include "endpoint/handshake_stream.h"
+
+namespace hst::core {
+
+// The client's side of a handshake. It alone retransmits; the server only answers.
+class ClientHandshake {
+ public:
+  ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
+                  const std::string& server_name, bool is_peer_link);
+
+  void handle_packet(const HandshakePacket& packet);
+  void handle_packet(const RetryPacket& packet);
+  // Sends the packets that are due.
+  void update();
+
+  // Empty unless the handshake has failed or timed out.
+  std::optional<std::string> get_failure() const;
+  bool is_complete() const { return std::holds_alternative<Handshake::Complete>(stream_.get_progress()); }
+  KeyLogRecord derive_keys() const { return stream_.derive_keys(); }
+  const SocketAddress& get_address() const { return address_; }
+  Duration get_rtt() const;
+  TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), timer_.get_deadline()); }
+
+ private:
+  EndpointContext& context_;
+  SocketAddress address_;
+  HandshakeStream stream_;
+  MacField cookie_{};
+  RepeatTimer timer_;
+  Timeout timeout_;
+};
+
+}  // namespace hst::core

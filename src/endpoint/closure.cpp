@@ -1,0 +1,66 @@
+#include "endpoint/closure.h"
+
+namespace hst::core {
+namespace {
+
+// Long enough for a repeated message to get through 30% loss at the longest round-trip times. A client that
+// misses all of them learns of the end through a status query.
+constexpr Duration kCloseTimeout = 3s;
+
+}  // namespace
+
+Closure::Closure(EndpointContext& context, std::string_view reason)
+    : context_(context), reason_(reason.substr(0, kMaxReasonSize)) {
+  timeout_.start(context_.config.liveness_timeout);
+}
+
+void Closure::start_settling(CloseCause cause, std::string_view reason) {
+  cause_ = cause;
+  reason_ = std::string(reason.substr(0, kMaxReasonSize));
+  enter_phase(Phase::kSettling);
+}
+
+void Closure::finish_settling(bool can_send) {
+  enter_phase(can_send && is_deliberate() && !has_peer_closed_ ? Phase::kClosing : Phase::kLingering);
+}
+
+void Closure::handle_packet(const Packet& packet) {
+  const auto* close = packet.find_frame<CloseFrame>();
+  if (close == nullptr) {
+    // The client of a finished handoff has moved on, and its late packets need no answer.
+    is_reply_due_ |= !has_peer_closed_ && cause_ != CloseCause::kHandedOff;
+    return;
+  }
+  has_peer_closed_ = true;
+  is_reply_due_ |= close->requests_reply;
+  if (phase_ == Phase::kClosing) enter_phase(Phase::kLingering);
+}
+
+void Closure::update() {
+  if (phase_ == Phase::kLingering && has_phase_expired()) enter_phase(Phase::kExpired);
+  if (phase_ == Phase::kClosing && has_phase_expired()) enter_phase(Phase::kLingering);
+  timeout_.anchor(context_.now);
+}
+
+void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Writer& frames) {
+  if (phase_ < Phase::kClosing) return;
+  if (close_timer_.poll_due(context_.now, rtt) || is_reply_due_) {
+    frames.write_tagged(
+        CloseFrame{saved_offset, is_deliberate(), /*requests_reply=*/phase_ == Phase::kClosing, reason_});
+  }
+  is_reply_due_ = false;
+}
+
+void Closure::enter_phase(Phase phase) {
+  if (phase_ == Phase::kClosing) --context_.closing_count;
+  phase_ = phase;
+  close_timer_.stop();
+  timeout_.stop();
+  if (phase == Phase::kClosing || phase == Phase::kLingering) timeout_.start(kCloseTimeout);
+  if (phase == Phase::kClosing) {
+    ++context_.closing_count;
+    close_timer_.start();
+  }
+}
+
+}  // namespace hst::core

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/timers.h"
+#include "endpoint/endpoint_context.h"
+
+namespace hst::core {
+
+// The end of a connection at one side (protocol.md, "Closing"). Delivery has stopped in every phase.
+class Closure {
+ public:
+  enum class Phase : std::uint8_t {
+    kFlushing,   // After close(): the written bytes are still being sent.
+    kSettling,   // The application has yet to acknowledge what it consumed.
+    kClosing,    // CLOSE is repeated until the peer answers.
+    kLingering,  // CLOSE answers late packets.
+    kExpired,
+  };
+
+  Closure(EndpointContext& context, std::string_view reason);
+  ~Closure() { enter_phase(Phase::kExpired); }
+  Closure(const Closure&) = delete;
+  Closure& operator=(const Closure&) = delete;
+
+  // Leaves kFlushing.
+  void start_settling(CloseCause cause, std::string_view reason);
+  // Leaves kSettling.
+  void finish_settling(bool can_send);
+  void handle_packet(const Packet& packet);
+  // Applies the timeout of kClosing or kLingering.
+  void update();
+  void write_frames(Duration rtt, StreamOffset saved_offset, Writer& frames);
+
+  Phase get_phase() const { return phase_; }
+  CloseCause get_cause() const { return cause_; }
+  const std::string& get_reason() const { return reason_; }
+  bool has_phase_expired() const { return timeout_.has_expired(context_.now); }
+  TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), close_timer_.get_deadline()); }
+
+ private:
+  bool is_deliberate() const {
+    return cause_ == CloseCause::kCompleted || cause_ == CloseCause::kClosedLocally;
+  }
+  void enter_phase(Phase phase);
+
+  EndpointContext& context_;
+  Phase phase_ = Phase::kFlushing;
+  CloseCause cause_ = CloseCause::kClosedLocally;
+  bool has_peer_closed_ = false;
+  bool is_reply_due_ = false;
+  std::string reason_;
+  Timeout timeout_;
+  RepeatTimer close_timer_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,288 @@
+#include "endpoint/connection.h"
+
+namespace hst::core {
+namespace {
+
+// Holds the largest message, with room for the traffic before it.
+constexpr std::size_t kLinkBufferSize = 4 * kMaxApplicationStateSize;
+// More datagram messages than this get packets of their own.
+constexpr std::size_t kMaxAttachedDatagramSize = 256;
+
+Stream make_stream(EndpointContext& context, Side side, bool is_peer_link) {
+  if (is_peer_link)
+    return {StreamRole::kPeerLink, {kLinkBufferSize, kLinkBufferSize, context.link_buffer_budget}};
+  return {side == Side::kClient ? StreamRole::kClient : StreamRole::kServer,
+          {context.config.send_buffer_size, context.config.receive_buffer_size, context.buffer_budget}};
+}
+
+}  // namespace
+
+Connection::Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link)
+    : context_(context),
+      handle_(handle),
+      stream_(make_stream(context, side, is_peer_link)),
+      side_(side),
+      datagrams_(is_peer_link ? std::make_unique<DatagramQueue>() : nullptr) {
+  ++(is_peer_link ? context_.statistics.peer_link_count : context_.statistics.connection_count);
+}
+
+// --- The application's calls ---
+
+Status Connection::check_owner() const {
+  if (access_ == Access::kFrozen) return Status::kFrozen;
+  if (has_ended()) return Status::kClosed;
+  return access_ == Access::kNone && side_ == Side::kServer ? Status::kInvalidState : Status::kOk;
+}
+
+Status Connection::check_writable() const {
+  const Status status = check_owner();
+  return status == Status::kOk && (closure_ || stream_.get_send_buffer().is_finished()) ? Status::kClosed
+                                                                                        : status;
+}
+
+WriteResult Connection::write(ByteView data) {
+  if (const Status status = check_writable(); status != Status::kOk) return {status};
+  SendBuffer& buffer = stream_.get_send_buffer();
+  const std::size_t size = std::min(data.size(), buffer.get_free_size());
+  buffer.write(data.first(size));
+  return {size < data.size() ? request_writable() : Status::kOk, size};
+}
+
+Status Connection::request_writable() {
+  blocked_saved_offset_ = stream_.get_send_buffer().get_saved_offset();
+  return Status::kOk;
+}
+
+Status Connection::consume(std::size_t size) {
+  if (size > peek().size())
+    return closure_ ? Status::kClosed : is_delivering() ? Status::kInvalidArgument : Status::kFrozen;
+  ReceiveBuffer& buffer = stream_.get_receive_buffer();
+  buffer.consume(size);
+  if (!context_.config.defer_acknowledgement || is_peer_link())
+    buffer.acknowledge(buffer.get_consumed_offset());
+  return Status::kOk;
+}
+
+Status Connection::acknowledge(StreamOffset offset) {
+  if (offset > stream_.get_receive_buffer().get_consumed_offset()) return Status::kInvalidArgument;
+  stream_.get_receive_buffer().acknowledge(offset);
+  close_if_settled();
+  return Status::kOk;
+}
+
+bool Connection::is_peer_finished() const {
+  const ReceiveBuffer& buffer = stream_.get_receive_buffer();
+  return buffer.has_fin_at(buffer.get_consumed_offset() + peek().size());
+}
+
+Status Connection::finish() {
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  stream_.get_send_buffer().finish();
+  return Status::kOk;
+}
+
+Status Connection::close(std::string_view reason) {
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  if (closure_) return Status::kClosed;
+  closure_ = std::make_unique<Closure>(context_, reason);
+  return Status::kOk;
+}
+
+Status Connection::abort(std::string_view reason) {
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  end_connection(CloseCause::kClosedLocally, reason);
+  return Status::kOk;
+}
+
+ConnectionInfo Connection::get_info() const {
+  const SendBuffer& send_buffer = stream_.get_send_buffer();
+  return {
+      .id = id_,
+      .epoch = channel_ ? channel_->get_epoch() : Epoch{},
+      .peer_address = channel_ ? channel_->get_peer_address() : SocketAddress{},
+      .smoothed_rtt = stream_.get_rtt(),
+      .saved_offset = send_buffer.exclude_fin(send_buffer.get_saved_offset()),
+      .sent_offset = send_buffer.exclude_fin(send_buffer.get_sent_offset()),
+      .written_offset = send_buffer.get_written_offset(),
+      .acknowledged_offset = stream_.get_receive_buffer().get_acknowledged_offset(),
+      .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
+  };
+}
+
+// --- Events ---
+
+void Connection::emit_event(Event::Details details) {
+  (is_peer_link() ? context_.link_events : context_.events).push_back({handle_, std::move(details)});
+}
+
+void Connection::trace_transition(TraceRecord record) {
+  if (!context_.config.trace_callback || is_peer_link()) return;
+  record.time = context_.now;
+  record.connection = id_;
+  context_.config.trace_callback(record);
+}
+
+void Connection::notify_application() {
+  const StreamOffset readable_end = stream_.get_receive_buffer().get_readable_end();
+  if (readable_end > notified_readable_end_ && is_delivering()) {
+    notified_readable_end_ = readable_end;
+    if (!std::exchange(is_readable_queued_, true)) emit_event(Readable{});
+  }
+  if (blocked_saved_offset_ && stream_.get_send_buffer().get_saved_offset() > *blocked_saved_offset_ &&
+      is_sending()) {
+    blocked_saved_offset_.reset();
+    emit_event(Writable{});
+  }
+}
+
+void Connection::handle_polled_event(const Event& event) {
+  if (std::holds_alternative<Readable>(event.details)) is_readable_queued_ = false;
+  if (!std::holds_alternative<Closed>(event.details)) return;
+  is_handle_valid_ = false;
+  --(is_peer_link() ? context_.statistics.peer_link_count : context_.statistics.connection_count);
+  stream_.get_send_buffer().discard();
+  stream_.get_receive_buffer().discard();
+}
+
+void Connection::set_access(Access access) {
+  if (std::exchange(access_, access) == access || access != Access::kFull) return;
+  // Bytes that arrived while delivery was stopped are announced after the event that resumes it.
+  notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();
+  is_readable_queued_ = false;
+  notify_application();
+}
+
+// --- Packets ---
+
+void Connection::start_epoch(const PathEstimate& estimate) {
+  const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
+  stream_.start_epoch(estimate, std::clamp(context_.config.max_mtu - ip_and_udp_header_size,
+                                           kBaseDatagramSize, kMaxDatagramSize));
+}
+
+bool Connection::finish_packet(const Packet& packet) {
+  silence_start_time_ = kNever;
+  if (packet.header.has_frames) {
+    is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
+    for (const Frame& frame : packet.frames) {
+      const auto* datagram = std::get_if<DatagramFrame>(&frame);
+      if (datagram != nullptr && is_peer_link() && !has_ended())
+        context_.link_datagrams.push_back({handle_, datagram->message});
+    }
+  }
+  if (closure_) closure_->handle_packet(packet);
+
+  if (access_ == Access::kNone || has_ended()) {
+    if (packet.header.segment) context_.count_drop(DropReason::kStaleEpoch);
+    channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
+    return false;
+  }
+  const bool is_kept = stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet));
+  if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
+  channel_->record_packet(context_.now, packet, is_kept);
+  notify_application();
+  return is_kept && packet.header.segment;
+}
+
+std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
+  const TimePoint now = context_.now;
+  stream_deadline_ = is_sending() ? stream_.update(now) : kNever;
+  if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
+    packet.frames.write_tagged(PingFrame{});
+    last_ping_time_ = now;
+    silence_start_time_ = std::min(silence_start_time_, now);
+  }
+  if (closure_)
+    closure_->write_frames(stream_.get_rtt(), stream_.get_receive_buffer().get_saved_offset(), packet.frames);
+
+  const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
+  const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||
+                      now >= std::min(stream_deadline_, channel_->get_verdicts().get_deadline());
+  if (is_due) {
+    if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write(packet);
+    channel_->get_verdicts().write(now, stream_.get_rtt(), packet.frames);
+    attach_frames(packet.frames);
+    if (is_sending()) write_stream(packet);
+  } else if (datagram_size > 0) {
+    datagrams_->write(packet);
+  } else {
+    return std::nullopt;
+  }
+  return Transmit{channel_->get_peer_address(), channel_->seal_packet(context_, packet, buffer),
+                  handle_.get_value()};
+}
+
+void Connection::write_stream(OutgoingPacket& packet) {
+  const SendBuffer& buffer = stream_.get_send_buffer();
+  const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
+  channel_->add_acknowledgement(context_.now, packet);
+  stream_.write(context_.now, packet);
+  const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
+  context_.statistics.stream_bytes_sent += new_size;
+  context_.statistics.stream_bytes_resent += packet.data.size() - new_size;
+}
+
+// --- Timers ---
+
+TimePoint Connection::get_liveness_deadline() const {
+  return channel_ && !has_ended() ? channel_->get_last_receive_time() + context_.config.liveness_timeout
+                                  : kNever;
+}
+
+TimePoint Connection::get_keepalive_deadline() const {
+  if (has_ended()) return kNever;
+  // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
+  const Duration timeout = context_.config.liveness_timeout;
+  const Duration silence = side_ == Side::kClient ? timeout / 6 : timeout / 3;
+  return std::max(channel_->get_last_receive_time() + silence, last_ping_time_ + timeout / 64);
+}
+
+TimePoint Connection::get_deadline() const {
+  const TimePoint deadline = closure_ ? closure_->get_deadline() : kNever;
+  if (!channel_) return deadline;
+  return std::min({deadline, stream_deadline_, get_keepalive_deadline(), get_liveness_deadline(),
+                   channel_->get_verdicts().get_deadline()});
+}
+
+void Connection::apply_liveness_deadline() {
+  if (context_.now >= get_liveness_deadline())
+    end_connection(CloseCause::kTimedOut, "no packet arrived within liveness_timeout");
+}
+
+// --- Closing ---
+
+CloseCause Connection::get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const {
+  if (stream_.is_complete()) return CloseCause::kCompleted;
+  return frame.is_deliberate ? CloseCause::kClosedByPeer : failure_cause;
+}
+
+void Connection::update_closure() {
+  if (stream_.is_complete() && !defers_close()) end_connection(CloseCause::kCompleted, {});
+  if (!closure_) return;
+  if (!has_ended() &&
+      (closure_->has_phase_expired() || (stream_.get_send_buffer().is_saved() && !defers_close()))) {
+    end_connection(CloseCause::kClosedLocally, closure_->get_reason());
+  }
+  closure_->update();
+}
+
+void Connection::end_connection(CloseCause cause, std::string_view reason) {
+  if (has_ended()) return;
+  if (!closure_) closure_ = std::make_unique<Closure>(context_, reason);
+  closure_->start_settling(handle_end(cause), reason);
+  trace_transition({.epoch = get_info().epoch,
+                    .machine = "connection",
+                    .from_state = "open",
+                    .to_state = "ended",
+                    .trigger = to_string(closure_->get_cause())});
+  close_if_settled();
+}
+
+void Connection::close_if_settled() {
+  if (!has_ended() || is_closed() || !stream_.get_receive_buffer().is_settled()) return;
+  closure_->finish_settling(/*can_send=*/channel_.has_value());
+  const ConnectionInfo info = get_info();
+  emit_event(Closed{closure_->get_cause(), closure_->get_reason(), info.saved_offset, info.sent_offset});
+}
+
+}  // namespace hst::core

@@ -1,0 +1,123 @@
+#pragma once
+
+#include "endpoint/channel.h"
+#include "endpoint/closure.h"
+#include "endpoint/datagram_queue.h"
+#include "handoff/handoff_host.h"
+
+namespace hst::core {
+
+// What a client and a server connection have in common: a Stream that runs over the current epoch's Channel,
+// the application's calls on that stream, keepalives and closing.
+class Connection : public HandoffHost {
+ public:
+  // --- Called by the endpoint, which schedules the connection afterwards ---
+
+  virtual void handle_datagram(const SocketAddress& source, ByteView datagram) = 0;
+  void apply_liveness_deadline();
+  virtual std::optional<Transmit> poll_transmit(MutableByteView buffer) = 0;
+  // Valid after poll_transmit has returned nothing.
+  virtual TimePoint get_deadline() const;
+  virtual bool is_finished() const {
+    return !is_handle_valid_ && closure_->get_phase() == Closure::Phase::kExpired;
+  }
+  void handle_polled_event(const Event& event);
+
+  ConnectionHandle get_handle() const { return handle_; }
+  bool is_handle_valid() const { return is_handle_valid_; }
+  // The time since the oldest unanswered ping or handshake packet.
+  Duration get_silence() const { return context_.now - std::min(context_.now, silence_start_time_); }
+  Side get_side() const { return side_; }
+  bool is_peer_link() const { return datagrams_ != nullptr; }
+
+  // --- The application's calls; see Endpoint ---
+
+  WriteResult write(ByteView data);
+  std::size_t get_send_capacity() const {
+    return check_writable() == Status::kOk ? stream_.get_send_buffer().get_free_size() : 0;
+  }
+  Status request_writable();
+  ByteView peek() const { return is_delivering() ? stream_.get_receive_buffer().peek() : ByteView{}; }
+  Status consume(std::size_t size);
+  Status acknowledge(StreamOffset offset);
+  bool is_peer_finished() const;
+  Status finish();
+  Status close(std::string_view reason);
+  Status abort(std::string_view reason);
+  ConnectionInfo get_info() const;
+  // Peer links only.
+  void send_datagram(ByteView message) { datagrams_->push(message); }
+
+  const EndpointConfig& get_config() const final { return context_.config; }
+  Stream& get_stream() final { return stream_; }
+  EpochVerdicts& get_verdicts() final { return channel_->get_verdicts(); }
+  void emit_event(Event::Details details) final;
+  void trace_transition(TraceRecord record) final;
+
+ protected:
+  // How much of the stream this side may use, as far as the handshake and handoffs are concerned.
+  enum class Access : std::uint8_t {
+    kNone,      // Not yet connected, or not yet the owner.
+    kFrozen,    // Keeps what arrives, but delivers, acknowledges and sends nothing.
+    kSendOnly,  // Delivery has stopped.
+    kFull,
+  };
+
+  Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link);
+
+  // Ends the side's handoffs and returns the cause to report.
+  virtual CloseCause handle_end(CloseCause cause) = 0;
+  // Whether a completed or flushed connection must stay open, because a handoff is undecided.
+  virtual bool defers_close() const = 0;
+  // Adds the frames that ride on a packet of the current channel, but do not cause one.
+  virtual void attach_frames(Writer& /*frames*/) {}
+
+  void set_access(Access access);
+  void start_epoch(const PathEstimate& estimate);
+  // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
+  bool finish_packet(const Packet& packet);
+  CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
+  // Ends a completed or flushed connection, and applies the closure's timeouts.
+  void update_closure();
+  // Completes a packet of the current channel. Returns nothing if neither its frames nor anything else is
+  // due.
+  std::optional<Transmit> send_packet(OutgoingPacket& packet, MutableByteView buffer);
+  void notify_application();
+  // Stops delivery and sending for good. Only the first call has an effect.
+  void end_connection(CloseCause cause, std::string_view reason);
+
+  bool has_ended() const { return closure_ && closure_->get_phase() >= Closure::Phase::kSettling; }
+  bool is_closed() const { return closure_ && closure_->get_phase() >= Closure::Phase::kClosing; }
+  TimePoint get_liveness_deadline() const;
+  Route get_route() const { return get_index(handle_); }
+
+  EndpointContext& context_;
+  const ConnectionHandle handle_;
+  ConnectionId id_;
+  std::unique_ptr<Closure> closure_;
+  Access access_ = Access::kNone;
+  TimePoint silence_start_time_ = kNever;
+  TimePoint last_ping_time_ = kImmediately;
+  std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
+  Stream stream_;
+
+ private:
+  bool is_delivering() const { return access_ == Access::kFull && !closure_; }
+  bool is_sending() const { return access_ >= Access::kSendOnly && !has_ended(); }
+  Status check_owner() const;
+  Status check_writable() const;
+  TimePoint get_keepalive_deadline() const;
+  void write_stream(OutgoingPacket& packet);
+  void close_if_settled();
+
+  const Side side_;
+  bool is_handle_valid_ = true;
+  bool is_reply_due_ = false;
+  bool is_readable_queued_ = false;
+  StreamOffset notified_readable_end_;
+  std::optional<StreamOffset> blocked_saved_offset_;  // Writable is owed once the saved offset passes it.
+  TimePoint stream_deadline_ = kNever;
+  const std::unique_ptr<DatagramQueue> datagrams_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,144 @@
+#include "endpoint/dispatcher.h"
+
+namespace hst::core {
+namespace {
+
+// A connection yields to the other ready ones after about one segmentation-offload send.
+constexpr std::size_t kMaxTurnSize = 62'000;
+
+}  // namespace
+
+void Dispatcher::advance_time(TimePoint now) {
+  context_.now = std::max(context_.now, now);
+  // Only liveness applies here, before any queued packet is read. Retransmissions and handoff timeouts wait
+  // for poll_transmit, because those packets may make them unnecessary.
+  while (context_.scheduler.get_next_deadline() <= context_.now) {
+    Connection& connection = *table_.find(context_.scheduler.pop_next_timer());
+    connection.apply_liveness_deadline();
+    context_.schedule(connection.get_handle());
+  }
+  listener_.expire_handshakes();
+  peer_links_.dispatch_pending();
+}
+
+void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram) {
+  ++context_.statistics.datagrams_received;
+  context_.statistics.bytes_received += datagram.size();
+  if (datagram.size() > kMaxDatagramSize) return context_.count_drop(DropReason::kMalformed);
+  is_protected_packet(datagram) ? handle_protected_datagram(source, datagram)
+                                : handle_cleartext_datagram(source, datagram);
+  peer_links_.dispatch_pending();
+}
+
+void Dispatcher::handle_protected_datagram(const SocketAddress& source, ByteView datagram) {
+  const std::optional<Destination> destination = decode_destination(datagram);
+  if (!destination) return context_.count_drop(DropReason::kMalformed);
+  Connection* connection = table_.find(destination->route);
+  if (connection == nullptr) return context_.count_drop(DropReason::kUnknownRoute);
+  // A connection that was waiting in the ready queue during a pause has no timer to expire it.
+  connection->apply_liveness_deadline();
+  connection->handle_datagram(source, datagram);
+  context_.schedule(connection->get_handle());
+}
+
+void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView datagram) {
+  const auto result = decode_cleartext_packet(datagram);
+  if (const auto* reason = std::get_if<DropReason>(&result)) return context_.count_drop(*reason);
+  const auto pass_to_client = [&](Route route, const auto& packet) {
+    ClientConnection* client = as_client(table_.find(route));
+    if (client == nullptr) return context_.count_drop(DropReason::kUnknownRoute);
+    client->handle_cleartext_packet(packet);
+    context_.schedule(client->get_handle());
+  };
+  const bool is_server = context_.status_secret.has_value();
+  std::visit(
+      Overloaded{
+          [&](const HandshakePacket& packet) {
+            if (!packet.is_from_client) return pass_to_client(packet.id.client_route, packet);
+            is_server ? listener_.handle_packet(source, packet, datagram.size())
+                      : context_.count_drop(DropReason::kUnknownRoute);
+          },
+          [&](const RetryPacket& packet) { pass_to_client(packet.id.client_route, packet); },
+          [&](const StatusQueryPacket& packet) {
+            is_server ? answer_status_query(source, packet) : context_.count_drop(DropReason::kUnknownRoute);
+          },
+          [&](const StatusReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
+      },
+      std::get<CleartextPacket>(result));
+}
+
+void Dispatcher::answer_status_query(const SocketAddress& source, const StatusQueryPacket& query) {
+  const std::optional<Secret> key = authenticate_query(*context_.status_secret, query);
+  if (!key) return context_.count_drop(DropReason::kAuthenticationFailed);
+  const StatusQuestion& question = query.question;
+  ServerConnection* owner = table_.find(ConnectionEpoch{question.connection, question.epoch});
+  std::optional<DeliveryAnswer> answer = DeliveryAnswer{DeliveryState::kUnknown};
+  if (owner != nullptr && question.incarnation == context_.incarnation) {
+    answer = owner->answer_status_query(question.is_fence);
+    context_.schedule(owner->get_handle());
+  } else if (DeliveryStore* store = context_.config.delivery_store) {
+    answer = store->find_delivery({question.connection, question.epoch, question.incarnation},
+                                  {question.first_store_position, question.last_store_position});
+  }
+  if (!answer) return;
+  context_.send_cleartext(source, make_status_reply(*key, question, *answer));
+  ++context_.statistics.status_queries_answered;
+}
+
+std::optional<Event> Dispatcher::poll_event() {
+  if (context_.events.empty()) return std::nullopt;
+  std::optional<Event> event = std::move(context_.events.front());
+  context_.events.pop_front();
+  if (Connection* connection = use_connection(event->handle)) connection->handle_polled_event(*event);
+  return event;
+}
+
+std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
+  HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
+            kMaxDatagramSize);
+  while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
+    const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)
+                                                               : poll_cleartext_datagram(buffer);
+    // A target has no destination until it has validated the client's address. Its packets count as lost.
+    if (!transmit || transmit->destination.port == 0) continue;
+    ++context_.statistics.datagrams_sent;
+    context_.statistics.bytes_sent += transmit->size;
+    return transmit;
+  }
+  return std::nullopt;
+}
+
+std::optional<Transmit> Dispatcher::poll_cleartext_datagram(MutableByteView buffer) {
+  const EndpointContext::CleartextDatagram datagram = std::move(context_.cleartext_datagrams.front());
+  context_.cleartext_datagrams.pop_front();
+  std::copy(datagram.bytes.begin(), datagram.bytes.end(), buffer.begin());
+  return Transmit{datagram.destination, datagram.bytes.size()};
+}
+
+std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer) {
+  Scheduler& scheduler = context_.scheduler;
+  const Route route = scheduler.get_first_ready();
+  Connection& connection = *table_.find(route);
+  const std::optional<Transmit> transmit = connection.poll_transmit(buffer);
+  if (transmit && (turn_size_ += transmit->size) < kMaxTurnSize) return transmit;
+
+  turn_size_ = 0;
+  scheduler.pop_first_ready();
+  if (transmit) {
+    scheduler.mark_ready(route);
+  } else if (connection.is_finished()) {
+    table_.release_route(route);
+  } else {
+    scheduler.arm_timer(route, std::max(connection.get_deadline(), context_.now));
+  }
+  peer_links_.dispatch_pending();
+  return transmit;
+}
+
+TimePoint Dispatcher::get_next_deadline() const {
+  if (context_.scheduler.has_ready() || !context_.events.empty() || !context_.cleartext_datagrams.empty())
+    return context_.now;
+  return std::min(context_.scheduler.get_next_deadline(), listener_.get_deadline());
+}
+
+}  // namespace hst::core

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "endpoint/listener.h"
+#include "endpoint/peer_links.h"
+
+namespace hst::core {
+
+// Assembles an endpoint's parts, and routes time, datagrams, events and calls to them.
+class Dispatcher {
+ public:
+  Dispatcher(EndpointConfig config, TimePoint now) : context_(std::move(config), now) {}
+
+  // See Endpoint.
+  void advance_time(TimePoint now);
+  void handle_datagram(const SocketAddress& source, ByteView datagram);
+  std::optional<Event> poll_event();
+  std::optional<Transmit> poll_transmit(MutableByteView buffer);
+  TimePoint get_next_deadline() const;
+
+  // The application's connection, or null if `handle` is not valid.
+  Connection* find_connection(ConnectionHandle handle) const {
+    Connection* connection = table_.find(handle);
+    return connection != nullptr && !connection->is_peer_link() ? connection : nullptr;
+  }
+  // Like find_connection, for a call that may give the connection something to send.
+  Connection* use_connection(ConnectionHandle handle) {
+    Connection* connection = find_connection(handle);
+    if (connection != nullptr) context_.schedule(handle);
+    return connection;
+  }
+
+  EndpointContext& get_context() { return context_; }
+  ConnectionTable& get_table() { return table_; }
+  PeerLinks& get_peer_links() { return peer_links_; }
+
+ private:
+  void handle_protected_datagram(const SocketAddress& source, ByteView datagram);
+  void handle_cleartext_datagram(const SocketAddress& source, ByteView datagram);
+  void answer_status_query(const SocketAddress& source, const StatusQueryPacket& query);
+  std::optional<Transmit> poll_cleartext_datagram(MutableByteView buffer);
+  std::optional<Transmit> poll_first_connection(MutableByteView buffer);
+
+  EndpointContext context_;
+  ConnectionTable table_{context_};
+  Listener listener_{context_, table_};
+  PeerLinks peer_links_{context_, table_};
+  std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
+};
+
+}  // namespace hst::core

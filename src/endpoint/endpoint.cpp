@@ -1,0 +1,155 @@
+#include "hst/endpoint.h"
+
+#include "endpoint/dispatcher.h"
+
+namespace hst {
+
+using core::Connection;
+using core::ServerConnection;
+
+class Endpoint::Implementation : public core::Dispatcher {
+ public:
+  using Dispatcher::Dispatcher;
+
+  template <typename Function, typename... Arguments>
+  Status call(ConnectionHandle handle, Function function, Arguments... arguments) {
+    Connection* connection = use_connection(handle);
+    return connection == nullptr ? Status::kClosed : std::invoke(function, *connection, arguments...);
+  }
+
+  template <typename Function, typename... Arguments>
+  Status call_server(ConnectionHandle handle, Function function, Arguments... arguments) {
+    return call(handle, [&](Connection& connection) {
+      ServerConnection* server = as_server(&connection);
+      return server == nullptr ? Status::kInvalidState : std::invoke(function, *server, arguments...);
+    });
+  }
+};
+
+Endpoint::Endpoint(EndpointConfig config, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(config), now)) {}
+Endpoint::~Endpoint() = default;
+
+void Endpoint::advance_time(TimePoint now) { implementation_->advance_time(now); }
+
+void Endpoint::handle_datagram(const SocketAddress& source, ByteView datagram) {
+  implementation_->handle_datagram(source, datagram);
+}
+
+std::optional<Event> Endpoint::poll_event() { return implementation_->poll_event(); }
+
+std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
+  return implementation_->poll_transmit(buffer);
+}
+
+TimePoint Endpoint::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+void Endpoint::set_wakeup_callback(std::function<void()> callback) {
+  implementation_->get_context().wakeup_callback = std::move(callback);
+}
+
+ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::string& server_name) {
+  return implementation_->get_table().add_client(address, server_name, /*is_peer_link=*/false);
+}
+
+WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {
+  Connection* connection = implementation_->use_connection(handle);
+  return connection == nullptr ? WriteResult{Status::kClosed} : connection->write(data);
+}
+
+std::size_t Endpoint::get_send_capacity(ConnectionHandle handle) const {
+  const Connection* connection = implementation_->find_connection(handle);
+  return connection == nullptr ? 0 : connection->get_send_capacity();
+}
+
+Status Endpoint::request_writable(ConnectionHandle handle) {
+  return implementation_->call(handle, &Connection::request_writable);
+}
+
+ByteView Endpoint::peek(ConnectionHandle handle) const {
+  const Connection* connection = implementation_->find_connection(handle);
+  return connection == nullptr ? ByteView{} : connection->peek();
+}
+
+Status Endpoint::consume(ConnectionHandle handle, std::size_t size) {
+  return implementation_->call(handle, &Connection::consume, size);
+}
+
+Status Endpoint::acknowledge(ConnectionHandle handle, StreamOffset offset) {
+  return implementation_->call(handle, &Connection::acknowledge, offset);
+}
+
+bool Endpoint::is_peer_finished(ConnectionHandle handle) const {
+  const Connection* connection = implementation_->find_connection(handle);
+  return connection != nullptr && connection->is_peer_finished();
+}
+
+Status Endpoint::finish(ConnectionHandle handle) {
+  return implementation_->call(handle, &Connection::finish);
+}
+
+Status Endpoint::close(ConnectionHandle handle, std::string_view reason) {
+  return implementation_->call(handle, &Connection::close, reason);
+}
+
+Status Endpoint::abort(ConnectionHandle handle, std::string_view reason) {
+  return implementation_->call(handle, &Connection::abort, reason);
+}
+
+std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const {
+  const Connection* connection = implementation_->find_connection(handle);
+  if (connection == nullptr) return std::nullopt;
+  return connection->get_info();
+}
+
+Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& target) {
+  return implementation_->call_server(handle, [&](ServerConnection& source) {
+    if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;
+    source.start_handoff(
+        implementation_->get_peer_links().open_port(target, source.get_next_attempt(), handle),
+        target.public_address);
+    return Status::kOk;
+  });
+}
+
+Status Endpoint::freeze(ConnectionHandle handle, ByteView application_state) {
+  return implementation_->call_server(handle, &ServerConnection::freeze, application_state);
+}
+
+Status Endpoint::cancel_handoff(ConnectionHandle handle) {
+  return implementation_->call_server(handle, &ServerConnection::cancel_handoff);
+}
+
+Status Endpoint::accept_handoff(ConnectionHandle handle) {
+  return implementation_->call_server(handle, &ServerConnection::accept_handoff);
+}
+
+Status Endpoint::refuse_handoff(ConnectionHandle handle, std::string_view reason) {
+  return implementation_->call_server(handle, &ServerConnection::refuse_handoff, reason);
+}
+
+void Endpoint::open_peer_link(const HandoffTarget& target) {
+  implementation_->get_peer_links().open_link(target);
+}
+
+Duration Endpoint::get_peer_silence(const HandoffTarget& target) const {
+  return implementation_->get_peer_links().get_silence(target);
+}
+
+void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
+  if (!credentials) throw Error(ErrorKind::kInvalidArgument, "credentials must be set");
+  implementation_->get_context().config.credentials = std::move(credentials);
+}
+
+bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
+  const core::EndpointContext& context = implementation_->get_context();
+  return context.statistics.connection_count <= ignored_handle_count && context.closing_count == 0;
+}
+
+const EndpointStatistics& Endpoint::get_statistics() const {
+  core::EndpointContext& context = implementation_->get_context();
+  context.statistics.buffered_bytes = context.buffer_budget.used;
+  return context.statistics;
+}
+
+}  // namespace hst

@@ -1,0 +1,62 @@
+#include "endpoint/endpoint_context.h"
+
+#include "base/timers.h"
+#include "wire/peer_messages.h"
+
+namespace hst::core {
+namespace {
+
+constexpr std::size_t kMaxWaitingCleartextDatagrams = 4096;
+
+void require_range(std::string_view name, std::size_t value, std::size_t minimum, std::size_t maximum) {
+  if (value >= minimum && value <= maximum) return;
+  throw Error(ErrorKind::kInvalidArgument,
+              fmt::format("{}={} must be between {} and {}", name, value, minimum, maximum));
+}
+
+void require_timeout(std::string_view name, Duration timeout) {
+  if (timeout >= 1ms && timeout <= 24h * 365) return;
+  throw Error(ErrorKind::kInvalidArgument,
+              fmt::format("{}={}ns must be between 1 ms and 365 days", name, timeout.count()));
+}
+
+EndpointConfig validate_config(EndpointConfig config) {
+  if (!config.credentials) throw Error(ErrorKind::kInvalidArgument, "credentials must be set");
+  if (!config.random_source) throw Error(ErrorKind::kInvalidArgument, "random_source must be set");
+  require_timeout("liveness_timeout", config.liveness_timeout);
+  require_timeout("prepare_timeout", config.prepare_timeout);
+  require_timeout("freeze_timeout", config.freeze_timeout);
+  require_timeout("vote_timeout", config.vote_timeout);
+  require_timeout("final_offset_timeout", config.final_offset_timeout);
+  require_range("send_buffer_size", config.send_buffer_size, 1, kMaxBufferSize);
+  require_range("receive_buffer_size", config.receive_buffer_size, 1, kMaxBufferSize);
+  require_range("max_application_state_size", config.max_application_state_size, 0, kMaxApplicationStateSize);
+  require_range("max_connections", config.max_connections, 0, kRouteCount / 2);
+  require_range("max_pending_handshakes", config.max_pending_handshakes, 1, kRouteCount / 16);
+  require_range("max_mtu", config.max_mtu, kBaseDatagramSize, UINT16_MAX);
+  return config;
+}
+
+std::optional<Secret> select_status_secret(const EndpointConfig& config) {
+  if (config.credentials->get_identity().role != PeerRole::kServer) return std::nullopt;
+  return config.status_secret ? config.status_secret : config.credentials->derive_status_secret();
+}
+
+}  // namespace
+
+EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start_time)
+    : config(validate_config(std::move(endpoint_config))),
+      now(start_time),
+      incarnation(config.delivery_store
+                      ? config.delivery_store->get_incarnation()
+                      : Incarnation{std::bit_cast<std::uint64_t>(generate_random<Token>())}),
+      status_secret(select_status_secret(config)),
+      buffer_budget{.limit = config.max_buffered_bytes} {}
+
+void EndpointContext::send_cleartext(const SocketAddress& destination, Bytes datagram) {
+  if (cleartext_datagrams.size() >= kMaxWaitingCleartextDatagrams)
+    return count_drop(DropReason::kBufferLimit);
+  cleartext_datagrams.push_back({destination, std::move(datagram)});
+}
+
+}  // namespace hst::core

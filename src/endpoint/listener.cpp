@@ -1,0 +1,101 @@
+#include "endpoint/listener.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+namespace {
+
+constexpr std::size_t kAmplificationLimit = 3;
+// A cookie is valid in the period of its issue and in the next.
+constexpr Duration kCookiePeriod = 30s;
+
+}  // namespace
+
+void Listener::handle_packet(const SocketAddress& source, const HandshakePacket& packet,
+                             std::size_t datagram_size) {
+  const auto entry = handshakes_by_token_.find(packet.id.token);
+  const auto pending =
+      entry != handshakes_by_token_.end() ? entry->second : start_handshake(source, packet, datagram_size);
+  if (pending == handshakes_.end()) return;
+  HandshakeStream& stream = pending->stream;
+  // The connection will send to the address that completes the handshake.
+  if (stream.has_output() && stream.has_new_data(packet) && !require_cookie(source, packet)) return;
+
+  stream.handle_packet(context_.now, packet);
+  if (std::holds_alternative<Handshake::Complete>(stream.get_progress()))
+    return accept_connection(pending, source);
+  stream.send_output(context_, source, make_cookie(source, packet.id, context_.now),
+                     kAmplificationLimit * datagram_size);
+}
+
+Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress& source,
+                                                            const HandshakePacket& packet,
+                                                            std::size_t datagram_size) {
+  const auto drop = [&](DropReason reason) {
+    context_.count_drop(reason);
+    return handshakes_.end();
+  };
+  const std::size_t limit = context_.config.max_pending_handshakes;
+  if (packet.offset != 0 || packet.received_size != 0) return drop(DropReason::kDuplicate);
+  if (datagram_size < kBaseDatagramSize) return drop(DropReason::kMalformed);
+  if (handshakes_.size() >= limit) return drop(DropReason::kHandshakeLimit);
+  if (!packet.is_peer_link && context_.is_at_connection_limit()) return drop(DropReason::kConnectionLimit);
+  if (handshakes_.size() >= limit / 4 && !require_cookie(source, packet)) return handshakes_.end();
+
+  const ConnectionHandle handle = table_.allocate_handle();
+  const HandshakePacket identity{
+      .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
+  handshakes_.push_back({{context_.config.credentials->create_server_handshake(), identity},
+                         handle,
+                         context_.now + context_.config.liveness_timeout});
+  return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
+}
+
+void Listener::accept_connection(HandshakeList::iterator pending, const SocketAddress& source) {
+  const HandshakeStream& stream = pending->stream;
+  const PeerIdentity& peer = std::get<Handshake::Complete>(stream.get_progress()).peer;
+  const bool is_peer_link = stream.get_identity().is_peer_link;
+  if (is_peer_link && peer.role != PeerRole::kServer)
+    return context_.count_drop(DropReason::kAuthenticationFailed);
+  // The client repeats its last flight, which is accepted once there is room.
+  if (!is_peer_link && context_.is_at_connection_limit())
+    return context_.count_drop(DropReason::kConnectionLimit);
+  table_
+      .add_server(pending->handle, stream.derive_keys(), source, stream.get_rtt().value_or(1s), is_peer_link)
+      .emit_event(Accepted{peer});
+  ++context_.statistics.handshakes_completed;
+  remove_handshake(pending);
+}
+
+void Listener::expire_handshakes() {
+  while (context_.now >= get_deadline()) {
+    ++context_.statistics.handshakes_failed;
+    table_.release_route(get_index(handshakes_.front().handle));
+    remove_handshake(handshakes_.begin());
+  }
+}
+
+void Listener::remove_handshake(HandshakeList::iterator pending) {
+  handshakes_by_token_.erase(pending->stream.get_identity().id.token);
+  handshakes_.erase(pending);
+}
+
+MacField Listener::make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const {
+  Writer writer(context_.frame_buffer);
+  writer.write(source);
+  writer.write(id);
+  writer.write_fixed<8>(time.time_since_epoch() / kCookiePeriod);
+  return compute_mac(cookie_secret_, writer.get_bytes());
+}
+
+bool Listener::require_cookie(const SocketAddress& source, const HandshakePacket& packet) {
+  const MacField cookie = make_cookie(source, packet.id, context_.now);
+  if (packet.cookie == cookie ||
+      packet.cookie == make_cookie(source, packet.id, context_.now - kCookiePeriod))
+    return true;
+  context_.send_cleartext(source, encode_cleartext_packet(RetryPacket{packet.id, cookie}));
+  ++context_.statistics.retries_sent;
+  return false;
+}
+
+}  // namespace hst::core

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <list>
+
+#include "endpoint/connection_table.h"
+
+namespace hst::core {
+
+// The server's side of all incomplete handshakes (protocol.md, "Handshake").
+class Listener {
+ public:
+  Listener(EndpointContext& context, ConnectionTable& table)
+      : context_(context), table_(table), cookie_secret_(context.generate_random<Secret>()) {}
+
+  void handle_packet(const SocketAddress& source, const HandshakePacket& packet, std::size_t datagram_size);
+  void expire_handshakes();
+  TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }
+
+ private:
+  struct PendingHandshake {
+    HandshakeStream stream;
+    ConnectionHandle handle;
+    TimePoint expiry_time;
+  };
+  using HandshakeList = std::list<PendingHandshake>;
+
+  // Returns the end of the list if the packet starts no handshake.
+  HandshakeList::iterator start_handshake(const SocketAddress& source, const HandshakePacket& packet,
+                                          std::size_t datagram_size);
+  void accept_connection(HandshakeList::iterator pending, const SocketAddress& source);
+  void remove_handshake(HandshakeList::iterator pending);
+  MacField make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const;
+  // Sends a RetryPacket and returns false unless the packet's cookie proves that the client receives at
+  // `source`.
+  bool require_cookie(const SocketAddress& source, const HandshakePacket& packet);
+
+  EndpointContext& context_;
+  ConnectionTable& table_;
+  const Secret cookie_secret_;
+  HandshakeList handshakes_;  // Oldest first.
+  absl::flat_hash_map<Token, HandshakeList::iterator> handshakes_by_token_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,118 @@
+#include "endpoint/status_query.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+namespace {
+
+// Queries are repeated at a quarter of this time at first. The owner is usually down, so there is no hurry.
+constexpr Duration kQueryRtt = 200ms;
+
+// The bytes that the packet's MAC covers.
+template <typename StatusPacket>
+Bytes encode_without_mac(const StatusPacket& packet) {
+  Bytes bytes = encode_cleartext_packet(packet);
+  bytes.resize(bytes.size() - sizeof packet.mac);
+  return bytes;
+}
+
+template <typename StatusPacket>
+Bytes encode_with_mac(const Secret& key, StatusPacket packet) {
+  packet.mac = compute_mac(key, encode_without_mac(packet));
+  return encode_cleartext_packet(packet);
+}
+
+}  // namespace
+
+std::optional<Secret> authenticate_query(const Secret& status_secret, const StatusQueryPacket& query) {
+  const StatusQuestion& question = query.question;
+  const Secret key =
+      derive_status_key(status_secret, {question.connection, question.epoch, question.incarnation});
+  if (!verify_mac(key, encode_without_mac(query), query.mac)) return std::nullopt;
+  return key;
+}
+
+Bytes make_status_reply(const Secret& status_key, const StatusQuestion& question,
+                        const DeliveryAnswer& answer) {
+  return encode_with_mac(status_key, StatusReplyPacket{question, answer.state, answer.end_offset});
+}
+
+PossibleOwner::PossibleOwner(EndpointContext& context, Route client_route, ConnectionId connection,
+                             Epoch epoch, const SocketAddress& address, const OwnerTicket& ticket)
+    : address_(address),
+      status_key_(ticket.status_key),
+      question_{.client_route = client_route,
+                .challenge = context.generate_random<Token>(),
+                .connection = connection,
+                .epoch = epoch,
+                .incarnation = ticket.incarnation,
+                .first_store_position = ticket.store_position,
+                .last_store_position = ticket.store_position} {}
+
+void PossibleOwner::record_store_position(std::uint64_t position) {
+  question_.last_store_position = std::max(question_.last_store_position, position);
+}
+
+void PossibleOwner::send_query(EndpointContext& context, bool is_fence) const {
+  StatusQueryPacket query{question_};
+  query.question.is_fence = is_fence;
+  context.send_cleartext(address_, encode_with_mac(status_key_, query));
+}
+
+bool PossibleOwner::is_own_reply(const StatusReplyPacket& reply) const {
+  return reply.question.challenge == question_.challenge &&
+         verify_mac(status_key_, encode_without_mac(reply), reply.mac);
+}
+
+FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay)
+    : context_(context), final_offset_(in_doubt.begin), sent_offset_(in_doubt.end) {
+  timeout_.start(context.config.final_offset_timeout);
+  delay > 0s ? delay_.start(delay) : query_timer_.start();
+}
+
+void FinalOffsetResolver::add_owner(const PossibleOwner& owner, StreamOffset acknowledged_offset) {
+  pending_owners_.push_back({owner, acknowledged_offset});
+}
+
+void FinalOffsetResolver::handle_reply(const StatusReplyPacket& reply) {
+  for (const PendingOwner& pending : pending_owners_) {
+    if (reply.question.is_fence && pending.owner.is_own_reply(reply)) {
+      return handle_answer(pending.owner.get_epoch(), {reply.state, reply.end_offset});
+    }
+  }
+}
+
+void FinalOffsetResolver::handle_answer(Epoch epoch, const DeliveryAnswer& answer) {
+  const auto pending =
+      std::find_if(pending_owners_.begin(), pending_owners_.end(),
+                   [&](const PendingOwner& entry) { return entry.owner.get_epoch() == epoch; });
+  if (pending == pending_owners_.end() || answer.state == DeliveryState::kPending) return;
+  const StreamOffset end_offset =
+      answer.state == DeliveryState::kDelivered ? answer.end_offset : StreamOffset{};
+  // A store that lacks acknowledged bytes is stale, and may lack later bytes too.
+  if (answer.state == DeliveryState::kUnknown || end_offset < pending->acknowledged_offset ||
+      end_offset > sent_offset_) {
+    final_offset_.reset();
+  } else if (final_offset_) {
+    final_offset_ = std::max(*final_offset_, end_offset);
+  }
+  pending_owners_.erase(pending);
+}
+
+std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
+  const TimePoint now = context_.now;
+  if (pending_owners_.empty()) return FinalOffsetResolved{final_offset_};
+  if (timeout_.has_expired(now)) return FinalOffsetResolved{};
+  timeout_.anchor(now);
+  delay_.anchor(now);
+  if (delay_.has_expired(now)) {
+    delay_.stop();
+    query_timer_.start();
+  }
+  if (query_timer_.poll_due(now, kQueryRtt)) {
+    for (const PendingOwner& pending : pending_owners_) pending.owner.send_query(context_, /*is_fence=*/true);
+  }
+  return std::nullopt;
+}
+
+}  // namespace hst::core

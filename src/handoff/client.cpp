@@ -1,0 +1,58 @@
+#include "handoff/client.h"
+
+namespace hst::core {
+namespace {
+
+// After the first answer, probes only keep the path open and collect an abort, at a quarter of this time.
+constexpr Duration kConsentedProbeRtt = 400ms;
+
+}  // namespace
+
+ClientHandoff::ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, TimePoint now)
+    : host_(host),
+      machine_(prepare.epoch),
+      start_time_(now),
+      consent_{.epoch = prepare.epoch, .target_rtt = host.get_stream().get_rtt()} {
+  probe_timer_.start();
+  host_.emit_event(HandoffPreparing{prepare.epoch, prepare.target_address});
+}
+
+void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
+  if (const auto* verdict = packet.find_frame<VerdictFrame>()) handle_verdict(*verdict);
+  const auto* probe_ack = packet.find_frame<ProbeAckFrame>();
+  if (probe_ack == nullptr || !fire(Trigger::kProbeAck)) return;
+  consent_.target_rtt = std::max<Duration>(now - start_time_ - probe_ack->timestamp, 1us);
+  // The token reaches the target inside STATE, which validates the path without a packet that could be lost.
+  if (const auto* challenge = packet.find_frame<PathChallengeFrame>()) consent_.path_token = challenge->token;
+  ready_timer_.start();
+  probe_timer_.start();
+  probe_timer_.poll_due(now, kConsentedProbeRtt);
+}
+
+void ClientHandoff::handle_verdict(const VerdictFrame& frame) {
+  if (frame.epoch == get_epoch() && fire(to_trigger(frame.verdict)) && get_state() == kCommitted) {
+    host_.get_stream().get_send_buffer().mark_saved(frame.cutover_offset);
+  }
+}
+
+void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
+  if (ready_timer_.poll_due(now, host_.get_stream().get_rtt())) frames.write_tagged(consent_);
+}
+
+void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writer& frames) {
+  if (probe_timer_.poll_due(now, get_state() == kProbing ? consent_.target_rtt : kConsentedProbeRtt)) {
+    frames.write_tagged(ProbeFrame{now - start_time_, is_source_lost});
+  }
+}
+
+bool ClientHandoff::fire(Trigger trigger) {
+  if (!machine_.fire(trigger, host_)) return false;
+  if (get_state() == kCommitted) host_.emit_event(HandoffFinished{get_epoch(), HandoffOutcome::kCommitted});
+  if (get_state() == kAborted)
+    host_.emit_event(HandoffFinished{get_epoch(), HandoffOutcome::kAborted, "a server aborted the handoff"});
+  if (get_state() == kAbandoned)
+    host_.emit_event(HandoffFinished{get_epoch(), HandoffOutcome::kUnknown, "the connection ended"});
+  return true;
+}
+
+}  // namespace hst::core

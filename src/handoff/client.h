@@ -1,0 +1,40 @@
+#pragma once
+
+#include "handoff/state_machine.h"
+
+namespace hst::core {
+
+// The client's side of one attempt.
+class ClientHandoff {
+ public:
+  using enum ClientTable::State;
+
+  ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, TimePoint now);
+
+  void handle_target_frames(TimePoint now, const Packet& packet);
+  // From the source or the target.
+  void handle_verdict(const VerdictFrame& frame);
+  void handle_connection_end() { fire(Trigger::kEnd); }
+
+  void write_source_frames(TimePoint now, Writer& frames);
+  void write_target_frames(TimePoint now, bool is_source_lost, Writer& frames);
+  TimePoint get_deadline() const {
+    return std::min(probe_timer_.get_deadline(), ready_timer_.get_deadline());
+  }
+
+  Epoch get_epoch() const { return machine_.get_epoch(); }
+  ClientTable::State get_state() const { return machine_.get_state(); }
+  Duration get_target_rtt() const { return consent_.target_rtt; }
+
+ private:
+  bool fire(Trigger trigger);
+
+  HandoffHost& host_;
+  StateMachine<ClientTable> machine_;
+  TimePoint start_time_;
+  RepeatTimer probe_timer_;
+  RepeatTimer ready_timer_;
+  ReadyFrame consent_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,157 @@
+#include "handoff/source.h"
+
+namespace hst::core {
+
+SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch,
+                             const SocketAddress& target_address, const OfferMessage& offer)
+    : host_(host),
+      port_(std::move(port)),
+      machine_(epoch),
+      sender_(*port_, host.get_stream()),
+      prepare_{.epoch = epoch, .target_address = target_address} {
+  port_->send_message(Lane::kControl, offer);
+  timeout_.start(host_.get_config().prepare_timeout);
+}
+
+void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
+  if (const auto* accept = std::get_if<AcceptMessage>(&body)) {
+    prepare_.target_route = accept->target_route;
+    prepare_.target_ticket = accept->target_ticket;
+    fire(Trigger::kAccept);
+  } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
+    fire(Trigger::kRefuse, refusal->reason);
+  } else if (const auto* message = std::get_if<VerdictMessage>(&body)) {
+    if (message->verdict == Verdict::kCommitted) target_confirmation_ = Confirmation::kReceived;
+    fire(to_trigger(message->verdict), "the target aborted the handoff");
+  } else if (std::holds_alternative<ForgottenMessage>(body)) {
+    target_confirmation_ = Confirmation::kImpossible;
+  }
+}
+
+void SourceHandoff::handle_client_frames(const Packet& packet) {
+  for (const Frame& frame : packet.frames) {
+    const auto* ready = std::get_if<ReadyFrame>(&frame);
+    if (ready != nullptr && ready->epoch == machine_.get_epoch() && fire(Trigger::kReady)) consent_ = *ready;
+    const auto* verdict = std::get_if<VerdictFrame>(&frame);
+    if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
+      fire(to_trigger(verdict->verdict), "the client reported the target's abort");
+    }
+  }
+  // Freezing here rather than in update() saves the application an iteration of its event loop.
+  if (get_state() == kCopying) transfer_bytes();
+}
+
+void SourceHandoff::handle_client_segment(const Segment& segment, std::size_t size) {
+  if (get_state() >= kAwaitingVote) sender_.add_late_segment(segment, size);
+}
+
+void SourceHandoff::handle_link_failure() {
+  if (target_confirmation_ == Confirmation::kAwaited) target_confirmation_ = Confirmation::kImpossible;
+  fire(Trigger::kCancel, "the peer link to the target failed");
+}
+
+bool SourceHandoff::freeze(ByteView application_state) {
+  if (!fire(Trigger::kFreeze)) return false;
+  application_state_.assign(application_state.begin(), application_state.end());
+  return true;
+}
+
+void SourceHandoff::update(TimePoint now) {
+  transfer_bytes();
+  if (timeout_.has_expired(now)) {
+    if (sender_.is_transfer_pending() && sender_.poll_progress()) {
+      timeout_.start(host_.get_config().vote_timeout);
+    } else {
+      fire(Trigger::kCancel, describe_timeout());
+    }
+  }
+  timeout_.anchor(now);
+}
+
+void SourceHandoff::transfer_bytes() {
+  if (get_state() == kPreparing || get_state() == kCopying) sender_.copy_ahead();
+  if (get_state() == kCopying && !sender_.is_transfer_pending()) fire(Trigger::kCopyDone);
+  if (get_state() == kTransferring && sender_.send_state(consent_, application_state_)) fire(Trigger::kState);
+  sender_.forward_segments();
+}
+
+void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
+  if (prepare_timer_.poll_due(now, host_.get_stream().get_rtt())) frames.write_tagged(prepare_);
+}
+
+std::optional<CloseCause> SourceHandoff::get_settled_cause() const {
+  if (get_state() != kReleased || !host_.get_verdicts().exit.is_confirmed() ||
+      target_confirmation_ == Confirmation::kAwaited) {
+    return std::nullopt;
+  }
+  return target_confirmation_ == Confirmation::kReceived ? CloseCause::kHandedOff
+                                                         : CloseCause::kHandedOffUnconfirmed;
+}
+
+bool SourceHandoff::fire(Trigger trigger, std::string_view reason) {
+  if (!machine_.fire(trigger, host_)) return false;
+  if (abort_reason_.empty()) abort_reason_ = reason;
+  enter_state();
+  return true;
+}
+
+void SourceHandoff::enter_state() {
+  prepare_timer_.stop();
+  switch (get_state()) {
+    case kPreparing:
+      is_client_involved_ = true;
+      return prepare_timer_.start();
+    case kFreezing:
+      timeout_.start(host_.get_config().freeze_timeout);
+      return host_.emit_event(FreezeRequested{});
+    case kTransferring:
+      return timeout_.start(host_.get_config().vote_timeout);
+    case kVotedAbort:
+      timeout_.stop();
+      return announce(Verdict::kAbortVote);
+    case kReleased:
+      announce(Verdict::kCommitted);
+      abort_reason_.clear();
+      return finish(HandoffOutcome::kCommitted);
+    case kAborted:
+      announce(Verdict::kAborted);
+      return finish(HandoffOutcome::kAborted);
+    case kRefused:
+      return finish(HandoffOutcome::kRefused);
+    case kUnknown:
+      return finish(HandoffOutcome::kUnknown);
+    case kOffering:
+    case kCopying:
+    case kAwaitingVote:
+      return;
+  }
+}
+
+void SourceHandoff::announce(Verdict verdict) {
+  port_->send_verdict(verdict);
+  if (!is_client_involved_) return;
+  host_.get_verdicts().exit.announce(machine_.get_epoch(), verdict,
+                                     host_.get_stream().get_receive_buffer().get_saved_offset());
+}
+
+void SourceHandoff::finish(HandoffOutcome outcome) {
+  timeout_.stop();
+  host_.emit_event(HandoffFinished{machine_.get_epoch(), outcome, std::move(abort_reason_)});
+}
+
+std::string_view SourceHandoff::describe_timeout() const {
+  switch (get_state()) {
+    case kOffering:
+      return "the target did not answer the offer within prepare_timeout";
+    case kPreparing:
+      return "the client was not ready within prepare_timeout: it is silent or cannot reach the target";
+    case kCopying:
+      return "the target stopped reading the buffered bytes";
+    case kFreezing:
+      return "the application did not freeze within freeze_timeout";
+    default:
+      return "the target did not vote within vote_timeout";
+  }
+}
+
+}  // namespace hst::core

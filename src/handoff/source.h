@@ -1,0 +1,62 @@
+#pragma once
+
+#include "handoff/state_machine.h"
+#include "handoff/state_sender.h"
+
+namespace hst::core {
+
+// The source's side of one attempt.
+class SourceHandoff {
+ public:
+  using enum SourceTable::State;
+
+  SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch,
+                const SocketAddress& target_address, const OfferMessage& offer);
+
+  void handle_target_message(const PeerMessage::Body& body);
+  void handle_client_frames(const Packet& packet);
+  // Call it for each segment that the receive buffer has accepted.
+  void handle_client_segment(const Segment& segment, std::size_t size);
+  void handle_link_failure();
+  void handle_connection_end() { fire(Trigger::kEnd, "the connection ended"); }
+  // These return whether they applied to the current state.
+  bool freeze(ByteView application_state);
+  bool cancel() { return fire(Trigger::kCancel, "the application cancelled the handoff"); }
+
+  // Moves bytes to the target and applies the timeout. Call it before each packet.
+  void update(TimePoint now);
+  void write_frames(TimePoint now, Writer& frames);
+  TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), prepare_timer_.get_deadline()); }
+
+  SourceTable::State get_state() const { return machine_.get_state(); }
+  bool has_aborted() const { return get_state() >= kAborted; }
+  bool stops_delivery() const { return get_state() >= kFreezing && !has_aborted(); }
+  bool is_frozen() const { return get_state() >= kTransferring && !has_aborted(); }
+  // After a commit: how the connection ends here, once neither the client nor the target has more to say.
+  std::optional<CloseCause> get_settled_cause() const;
+
+ private:
+  enum class Confirmation : std::uint8_t { kAwaited, kReceived, kImpossible };
+
+  bool fire(Trigger trigger, std::string_view reason = {});
+  void enter_state();
+  void transfer_bytes();
+  void announce(Verdict verdict);
+  void finish(HandoffOutcome outcome);
+  std::string_view describe_timeout() const;
+
+  HandoffHost& host_;
+  std::unique_ptr<PeerPort> port_;
+  StateMachine<SourceTable> machine_;
+  StateSender sender_;
+  Timeout timeout_;
+  PrepareFrame prepare_;
+  RepeatTimer prepare_timer_;
+  bool is_client_involved_ = false;
+  Confirmation target_confirmation_ = Confirmation::kAwaited;
+  ReadyFrame consent_;
+  Bytes application_state_;
+  std::string abort_reason_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,85 @@
+#include "handoff/target.h"
+
+namespace hst::core {
+
+void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
+  if (const auto* message = std::get_if<VerdictMessage>(&body))
+    fire(to_trigger(message->verdict), "the source aborted the handoff");
+  if (get_state() != kPrepared) return;
+  if (const auto* message = std::get_if<StateMessage>(&body)) import_state(message->state);
+  if (const auto* chunk = std::get_if<ChunkMessage>(&body); chunk != nullptr && !import_chunk(*chunk)) {
+    fire(Trigger::kCancel, "the buffered bytes exceed max_buffered_bytes");
+  }
+}
+
+void TargetHandoff::handle_client_frames(const Packet& packet) {
+  const auto* verdict = packet.find_frame<VerdictFrame>();
+  if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
+    fire(to_trigger(verdict->verdict), "the client reported the source's abort");
+  }
+  const auto* probe = packet.find_frame<ProbeFrame>();
+  if (probe != nullptr && probe->is_source_lost) fire(Trigger::kCancel, "the client has lost the source");
+}
+
+bool TargetHandoff::accept(const AcceptMessage& message) {
+  if (!fire(Trigger::kAccept)) return false;
+  port_->send_message(Lane::kControl, message);
+  return true;
+}
+
+bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
+  Stream& stream = host_.get_stream();
+  return chunk.direction == Direction::kFromClient ? stream.get_receive_buffer().import_chunk(chunk)
+                                                   : stream.get_send_buffer().import_chunk(chunk);
+}
+
+void TargetHandoff::import_state(const TransferredState& state) {
+  Stream& stream = host_.get_stream();
+  if (state.application_state.size() > host_.get_config().max_application_state_size) {
+    fire(Trigger::kCancel, "the application state exceeds max_application_state_size");
+  } else if (!stream.get_receive_buffer().import_state(state) ||
+             !stream.get_send_buffer().import_state(state)) {
+    fire(Trigger::kCancel, "the state does not match the buffered bytes");
+  } else {
+    cutover_offset_ = state.delivered_offset;
+    path_estimate_ = state.path;
+    path_token_ = state.path_token;
+    application_state_.assign(state.application_state.begin(), state.application_state.end());
+    fire(Trigger::kState);
+  }
+}
+
+bool TargetHandoff::fire(Trigger trigger, std::string_view reason) {
+  if (!machine_.fire(trigger, host_)) return false;
+  if (has_failed()) reason_ = reason.substr(0, kMaxReasonSize);
+  enter_state();
+  return true;
+}
+
+void TargetHandoff::enter_state() {
+  switch (get_state()) {
+    case kVotedCommit:
+      return announce(Verdict::kCommitVote);
+    case kActive:
+      announce(Verdict::kCommitted);
+      return host_.emit_event(HandoffActivated{std::move(application_state_)});
+    case kAborted:
+      return announce(Verdict::kAborted);
+    case kRefused:
+      return port_->send_message(Lane::kControl, RefuseMessage{reason_});
+    case kForgotten:
+      // The vote stands, but repeating it could only win the client for an owner that will never serve.
+      host_.get_verdicts().entry = {};
+      return port_->send_message(Lane::kControl, ForgottenMessage{});
+    case kOffered:
+    case kPrepared:
+      return;
+  }
+}
+
+void TargetHandoff::announce(Verdict verdict) {
+  port_->send_verdict(verdict);
+  host_.get_verdicts().entry.announce(machine_.get_epoch(), verdict, cutover_offset_);
+}
+
+}  // namespace hst::core

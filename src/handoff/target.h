@@ -1,0 +1,47 @@
+#pragma once
+
+#include "handoff/state_machine.h"
+
+namespace hst::core {
+
+// The target's side of one attempt. The host's stream collects the state, but stays unused until kActive.
+class TargetHandoff {
+ public:
+  using enum TargetTable::State;
+
+  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch)
+      : host_(host), port_(std::move(port)), machine_(epoch) {}
+
+  void handle_source_message(const PeerMessage::Body& body);
+  void handle_client_frames(const Packet& packet);
+  void handle_link_failure() { fire(Trigger::kCancel, "the peer link from the source failed"); }
+  void handle_connection_end() { fire(Trigger::kEnd); }
+  // These return whether they applied to the current state.
+  bool accept(const AcceptMessage& message);
+  bool refuse(std::string_view reason) { return fire(Trigger::kRefuse, reason); }
+
+  TargetTable::State get_state() const { return machine_.get_state(); }
+  bool has_failed() const { return get_state() > kActive; }
+  const std::string& get_reason() const { return reason_; }
+  // From STATE.
+  const PathEstimate& get_path_estimate() const { return path_estimate_; }
+  const std::optional<Token>& get_path_token() const { return path_token_; }
+
+ private:
+  bool import_chunk(const ChunkMessage& chunk);
+  void import_state(const TransferredState& state);
+  bool fire(Trigger trigger, std::string_view reason = {});
+  void enter_state();
+  void announce(Verdict verdict);
+
+  HandoffHost& host_;
+  std::unique_ptr<PeerPort> port_;
+  StateMachine<TargetTable> machine_;
+  StreamOffset cutover_offset_;
+  PathEstimate path_estimate_;
+  std::optional<Token> path_token_;
+  Bytes application_state_;
+  std::string reason_;
+};
+
+}  // namespace hst::core

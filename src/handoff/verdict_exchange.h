@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/timers.h"
+#include "wire/frames.h"
+
+namespace hst::core {
+
+// Repeats a party's verdict on one attempt between a client and a server, until the other side has announced
+// the outcome too.
+class VerdictExchange {
+ public:
+  void announce(Epoch epoch, Verdict verdict, StreamOffset cutover_offset = {}) {
+    frame_ = {epoch, verdict, cutover_offset, /*requests_reply=*/true};
+    timer_.start();
+  }
+  // Call it after `frame` has had its effect on the state machine, which may have announced a new verdict.
+  void handle_frame(const VerdictFrame& frame) {
+    if (frame.epoch != frame_.epoch) return;
+    is_reply_due_ |= frame.requests_reply;
+    if (!is_outcome(frame.verdict)) return;
+    frame_.requests_reply = false;
+    timer_.stop();
+  }
+  // The verdict is still attached to packets that are sent for another reason.
+  void stop_repeating() { timer_.stop(); }
+
+  Epoch get_epoch() const { return frame_.epoch; }
+  bool is_confirmed() const { return !frame_.requests_reply; }
+  TimePoint get_deadline() const { return is_reply_due_ ? kImmediately : timer_.get_deadline(); }
+
+  // Every packet carries an unconfirmed verdict, so no stream data or CLOSE can arrive ahead of it.
+  void write(TimePoint now, Duration rtt, Writer& frames) {
+    if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
+    timer_.poll_due(now, rtt);
+    frames.write_tagged(frame_);
+  }
+
+ private:
+  VerdictFrame frame_;
+  RepeatTimer timer_;
+  bool is_reply_due_ = false;
+};
+
+// The verdicts that the packets of one epoch carry.
+struct EpochVerdicts {
+  VerdictExchange entry;  // On the attempt that created this epoch.
+  VerdictExchange exit;   // On the latest attempt to leave it.
+
+  void handle_packet(const Packet& packet) {
+    for (const Frame& frame : packet.frames) {
+      if (const auto* verdict = std::get_if<VerdictFrame>(&frame)) {
+        entry.handle_frame(*verdict);
+        exit.handle_frame(*verdict);
+      }
+    }
+  }
+  TimePoint get_deadline() const { return std::min(entry.get_deadline(), exit.get_deadline()); }
+  void write(TimePoint now, Duration rtt, Writer& frames) {
+    entry.write(now, rtt, frames);
+    exit.write(now, rtt, frames);
+  }
+};
+
+}  // namespace hst::core

@@ -1,0 +1,59 @@
+#include "stream/offset_buffer.h"
+
+#include <cstring>
+
+#include "base/check.h"
+
+namespace hst::core {
+namespace {
+
+// Larger storage is shrunk when it is nearly empty.
+constexpr std::size_t kShrinkThreshold = std::size_t{4} << 20;
+
+}  // namespace
+
+ByteView OffsetBuffer::get_view(OffsetRange range) const {
+  if (range.is_empty()) return {};
+  HST_CHECK(range.begin >= begin_ && range.end <= get_end(), "range=[{}, {}) is outside buffer=[{}, {})",
+            range.begin.get_value(), range.end.get_value(), begin_.get_value(), get_end().get_value());
+  return {storage_.get() + head_ + (range.begin - begin_), range.get_size()};
+}
+
+void OffsetBuffer::write(StreamOffset offset, ByteView data) {
+  if (data.empty()) return;
+  const std::size_t size = std::max<std::size_t>(size_, offset + data.size() - begin_);
+  HST_CHECK(offset >= begin_ && size <= kMaxBufferSize, "offset={} with size={} does not fit at begin={}",
+            offset.get_value(), data.size(), begin_.get_value());
+  // Half of the storage is free after each move, so a byte is moved once on average.
+  if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, 2 * size));
+  std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
+  budget_.used += size - size_;
+  size_ = size;
+}
+
+void OffsetBuffer::release(StreamOffset offset) {
+  if (offset <= begin_) return;
+  const std::size_t released_size = std::min<std::size_t>(size_, offset - begin_);
+  begin_ = offset;
+  head_ += released_size;
+  size_ -= released_size;
+  budget_.used -= released_size;
+  if (size_ == 0) {
+    storage_.reset();
+    head_ = capacity_ = 0;
+  } else if (capacity_ > kShrinkThreshold && size_ < capacity_ / 64) {
+    reallocate(std::size_t{2} * size_);
+  }
+}
+
+void OffsetBuffer::reallocate(std::size_t capacity) {
+  if (head_ != 0) std::memmove(storage_.get(), storage_.get() + head_, size_);
+  head_ = 0;
+  if (capacity == capacity_) return;
+  // realloc grows a large block by remapping its pages instead of copying them.
+  storage_.reset(static_cast<std::uint8_t*>(std::realloc(storage_.release(), capacity)));
+  HST_CHECK(storage_ != nullptr, "cannot allocate capacity={} bytes", capacity);
+  capacity_ = capacity;
+}
+
+}  // namespace hst::core

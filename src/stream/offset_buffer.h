@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "base/range_set.h"
+#include "hst/types.h"
+
+namespace hst::core {
+
+using OffsetRange = Range<StreamOffset>;
+using OffsetRangeSet = RangeSet<StreamOffset>;
+
+// Keeps the offsets in flight within the range of a wide header field.
+inline constexpr std::size_t kMaxBufferSize = std::size_t{1} << 30;
+
+// The memory limit that a group of buffers shares.
+struct BufferBudget {
+  // Every buffer may reach this size, so that large buffers cannot stall small connections.
+  static constexpr std::size_t kGuaranteedSize = std::size_t{64} << 10;
+
+  std::size_t limit = SIZE_MAX;
+  std::size_t used = 0;
+
+  // The size to which a buffer of `size` bytes may grow.
+  std::size_t get_allowed_size(std::size_t size) const {
+    return std::max(kGuaranteedSize, size + std::min(kMaxBufferSize, limit - std::min(used, limit)));
+  }
+};
+
+// Contiguous storage for a sliding range of stream bytes. It holds no memory while it is empty.
+class OffsetBuffer {
+ public:
+  explicit OffsetBuffer(BufferBudget& budget) : budget_(budget) {}
+  ~OffsetBuffer() { budget_.used -= size_; }
+  OffsetBuffer(const OffsetBuffer&) = delete;
+  OffsetBuffer& operator=(const OffsetBuffer&) = delete;
+
+  StreamOffset get_begin() const { return begin_; }
+  StreamOffset get_end() const { return begin_ + size_; }
+  std::size_t get_size() const { return size_; }
+  std::size_t get_allowed_size() const { return std::min(kMaxBufferSize, budget_.get_allowed_size(size_)); }
+  ByteView get_view(OffsetRange range) const;
+
+  // Requires offset >= get_begin(). A gap before `offset` has unspecified content.
+  void write(StreamOffset offset, ByteView data);
+  // Discards the bytes before `offset`, which may lie beyond the end.
+  void release(StreamOffset offset);
+
+ private:
+  struct Deleter {
+    void operator()(std::uint8_t* storage) const { std::free(storage); }
+  };
+
+  // Moves the content to the start of the storage and resizes that.
+  void reallocate(std::size_t capacity);
+
+  BufferBudget& budget_;
+  std::unique_ptr<std::uint8_t, Deleter> storage_;
+  StreamOffset begin_;
+  std::uint32_t head_ = 0;  // The index of begin_ in storage_.
+  std::uint32_t size_ = 0;
+  std::uint32_t capacity_ = 0;
+};
+
+}  // namespace hst::core

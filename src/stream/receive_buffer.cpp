@@ -1,0 +1,84 @@
+#include "stream/receive_buffer.h"
+
+namespace hst::core {
+namespace {
+
+// Bounds the cost of an insertion.
+constexpr std::size_t kMaxOutOfOrderRanges = 8192;
+// The sender resends whatever a report omits.
+constexpr std::size_t kMaxReportedRanges = 32;
+
+}  // namespace
+
+bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
+  const StreamOffset end = offset + data.size();
+  const bool contradicts_fin = end > fin_offset_ || (has_fin && fin_offset_ != kNoFin && end != fin_offset_);
+  if (contradicts_fin || (has_fin && end < buffer_.get_end())) return false;
+  if (end > contiguous_offset_ && !data.empty()) {
+    const bool is_in_order = offset <= contiguous_offset_;
+    if (end - get_consumed_offset() > buffer_.get_allowed_size()) return false;
+    if (!is_in_order && out_of_order_.size() >= kMaxOutOfOrderRanges) return false;
+    const StreamOffset begin = std::max(offset, contiguous_offset_);
+    buffer_.write(begin, data.last(end - begin));
+    is_in_order ? advance_contiguous_offset(end) : out_of_order_.insert({begin, end});
+  }
+  if (has_fin) fin_offset_ = end;
+  return true;
+}
+
+void ReceiveBuffer::advance_contiguous_offset(StreamOffset offset) {
+  contiguous_offset_ = std::max(contiguous_offset_, offset);
+  for (const OffsetRange& range : out_of_order_) {
+    if (range.begin > contiguous_offset_) break;
+    contiguous_offset_ = std::max(contiguous_offset_, range.end);
+  }
+  out_of_order_.erase({{}, contiguous_offset_});
+}
+
+WindowFrame ReceiveBuffer::advertise_window() {
+  advertised_limit_ = std::max(advertised_limit_, get_consumed_offset() + capacity_);
+  return {advertised_limit_};
+}
+
+RangeReportFrame ReceiveBuffer::make_range_report() const {
+  RangeReportFrame report{.contiguous_offset = contiguous_offset_};
+  StreamOffset previous_end = contiguous_offset_;
+  for (const OffsetRange& range : out_of_order_) {
+    if (report.steps.size() == kMaxReportedRanges) break;
+    report.steps.push_back({static_cast<std::uint32_t>(range.begin - previous_end),
+                            static_cast<std::uint32_t>(range.get_size())});
+    previous_end = range.end;
+  }
+  return report;
+}
+
+void ReceiveBuffer::export_state(TransferredState& state) const {
+  HST_CHECK(is_settled(), "acknowledged_offset={} is behind consumed_offset={} at the cutover",
+            acknowledged_offset_.get_value(), get_consumed_offset().get_value());
+  state.delivered_offset = acknowledged_offset_;
+  state.received_offset = contiguous_offset_;
+  state.receive_limit = advertised_limit_;
+  state.has_received_fin = is_finished();
+}
+
+bool ReceiveBuffer::import_chunk(const ChunkMessage& chunk) {
+  buffer_.release(chunk.base_offset);
+  acknowledge(chunk.base_offset);
+  advance_contiguous_offset(chunk.base_offset);
+  return store(chunk.offset, chunk.data, chunk.has_fin);
+}
+
+bool ReceiveBuffer::import_state(const TransferredState& state) {
+  advertised_limit_ = state.receive_limit;
+  return import_chunk({.base_offset = state.delivered_offset,
+                       .offset = state.received_offset,
+                       .has_fin = state.has_received_fin}) &&
+         get_consumed_offset() == state.delivered_offset && contiguous_offset_ >= state.received_offset;
+}
+
+void ReceiveBuffer::discard() {
+  buffer_.release(buffer_.get_end());
+  out_of_order_.clear();
+}
+
+}  // namespace hst::core

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "base/timers.h"
+
+namespace hst::core {
+
+// Smooths round-trip samples with the gains of RFC 6298.
+class RttEstimator {
+ public:
+  explicit RttEstimator(Duration initial_rtt)
+      : smoothed_(std::clamp<Duration>(initial_rtt, 1us, 1s)),
+        deviation_(smoothed_ / 4),
+        minimum_(smoothed_),
+        latest_(smoothed_) {}
+
+  void add_sample(Duration sample) {
+    latest_ = std::max<Duration>(sample, 1us);
+    minimum_ = std::min(minimum_, latest_);
+    // One sample that spans a pause of the peer must not delay loss recovery for many round trips.
+    const Duration bounded_sample = std::min<Duration>(latest_, 4 * smoothed_ + 20ms);
+    deviation_ += (std::chrono::abs(smoothed_ - bounded_sample) - deviation_) / 4;
+    smoothed_ += (bounded_sample - smoothed_) / 8;
+  }
+  void reset_minimum() { minimum_ = latest_; }
+
+  Duration get_smoothed() const { return smoothed_; }
+  Duration get_deviation() const { return deviation_; }
+  Duration get_latest() const { return latest_; }
+  // A longer round trip indicates a queue.
+  Duration get_queue_threshold() const { return minimum_ + std::max<Duration>(minimum_ / 4, 2ms); }
+
+ private:
+  Duration smoothed_;
+  Duration deviation_;
+  Duration minimum_;
+  Duration latest_;
+};
+
+}  // namespace hst::core

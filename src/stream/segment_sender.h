@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+
+#include "stream/loss_recovery.h"
+#include "stream/mtu_search.h"
+
+namespace hst::core {
+
+// How long a receiver waits for data that can carry its acknowledgement.
+inline constexpr Duration kAckDelay = 2ms;
+inline constexpr Duration kLateAckDelay = 250ms;
+
+enum class StreamRole : std::uint8_t { kClient, kServer, kPeerLink };
+
+// Decides when one epoch sends which stream bytes: retransmissions, new data, redundant copies and probes
+// (protocol.md, "Loss recovery").
+class SegmentSender {
+ public:
+  SegmentSender(StreamRole role, const PathEstimate& estimate, std::size_t datagram_size_limit,
+                SendBuffer& buffer);
+
+  // Applies the packet's ACK, SACK, window and reports.
+  void handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer);
+  // Applies the loss and probe deadlines.
+  void handle_timeout(TimePoint now, SendBuffer& buffer);
+  TimePoint get_timeout_deadline() const { return std::min(probe_deadline_, recovery_.get_loss_deadline()); }
+
+  // The time from which write() has something to send.
+  TimePoint get_send_time(const SendBuffer& buffer) const;
+  bool is_probe_due() const { return is_probe_due_; }
+  // Completes `packet`. `is_reply` says that it carries an ACK for which the peer is waiting.
+  void write(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
+
+  const LossRecovery& get_recovery() const { return recovery_; }
+
+ private:
+  static constexpr std::size_t kMaxCopyCount = 3;
+
+  void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
+  bool is_path_lossy() const;
+  // Where the sent bytes begin that are owed another redundant copy; the sent offset if there are none.
+  StreamOffset get_copy_begin(const SendBuffer& buffer) const;
+  OffsetRange select_range(const SendBuffer& buffer, std::size_t max_size) const;
+  void write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
+  Duration get_probe_timeout() const;
+
+  LossRecovery recovery_;
+  TimePoint probe_deadline_ = kNever;
+  TimePoint last_segment_time_;
+  std::array<StreamOffset, kMaxCopyCount> recent_sent_offsets_;  // Before each recent packet, latest first.
+  StreamOffset inherited_end_;  // Unless zero, earlier epochs sent up to here, and a range report is awaited.
+  StreamRole role_;
+  std::uint8_t probe_count_ = 0;  // Since the last progress.
+  bool is_probe_due_ = false;
+  bool is_ack_late_ = false;  // Every packet in flight allows a late acknowledgement.
+  MtuSearch mtu_;
+};
+
+}  // namespace hst::core

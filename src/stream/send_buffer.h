@@ -1,0 +1,71 @@
+#pragma once
+
+#include "stream/offset_buffer.h"
+#include "wire/peer_messages.h"
+
+namespace hst::core {
+
+// Keeps the outgoing direction's unsaved bytes, and knows which of them need a transmission.
+// FIN occupies the offset after the last byte. Invariant: saved <= sent offset <= get_end_offset().
+class SendBuffer {
+ public:
+  SendBuffer(std::size_t capacity, BufferBudget& budget) : buffer_(budget), capacity_(capacity) {}
+
+  std::size_t get_free_size() const {
+    const std::size_t limit = std::min<std::size_t>(capacity_, buffer_.get_allowed_size());
+    return limit - std::min(limit, buffer_.get_size());
+  }
+  void write(ByteView data) { buffer_.write(get_written_offset(), data); }
+  void finish() { is_finished_ = true; }
+
+  StreamOffset get_saved_offset() const { return saved_offset_; }
+  StreamOffset get_sent_offset() const { return sent_offset_; }
+  StreamOffset get_written_offset() const { return buffer_.get_end(); }
+  StreamOffset get_end_offset() const { return get_written_offset() + (is_finished_ ? 1 : 0); }
+  // Converts an offset that may count FIN to a byte count.
+  StreamOffset exclude_fin(StreamOffset offset) const { return std::min(offset, get_written_offset()); }
+  OffsetRange get_unsaved_range() const { return {buffer_.get_begin(), buffer_.get_end()}; }
+  ByteView get_view(OffsetRange range) const {
+    return buffer_.get_view({range.begin, exclude_fin(range.end)});
+  }
+  bool is_finished() const { return is_finished_; }
+  bool is_saved() const { return saved_offset_ == get_end_offset(); }
+  bool is_complete() const { return is_finished_ && is_saved(); }
+
+  // The offsets that were never sent and that the peer's window admits.
+  OffsetRange get_unsent_range() const {
+    return {sent_offset_, get_written_offset() <= peer_limit_ ? get_end_offset() : peer_limit_};
+  }
+  // The offsets that were sent and are not known to have arrived.
+  const OffsetRangeSet& get_unreceived_ranges() const { return unreceived_; }
+  // The unreceived offsets that await retransmission.
+  const OffsetRangeSet& get_lost_ranges() const { return lost_; }
+
+  void mark_sent(OffsetRange range);
+  void mark_received(OffsetRange range);
+  void mark_lost(OffsetRange range);
+  // Makes every unsaved offset that was sent unreceived again: what one owner received, the next may lack.
+  void forget_receipts();
+  // These return whether the value advanced. An ACK beyond the sent offset is ignored.
+  bool mark_saved(StreamOffset offset);
+  bool raise_limit(StreamOffset limit);
+
+  void export_state(TransferredState& state) const;
+  // These return false at the memory limit, or if the argument does not continue the imported chunks.
+  [[nodiscard]] bool import_chunk(const ChunkMessage& chunk);
+  [[nodiscard]] bool import_state(const TransferredState& state);
+  // Frees the memory of a closed connection. The offsets stay meaningful.
+  void discard();
+
+ private:
+  OffsetBuffer buffer_;
+  std::uint32_t capacity_;
+  bool is_finished_ = false;
+  StreamOffset saved_offset_;
+  StreamOffset sent_offset_;
+  StreamOffset peer_limit_;
+  OffsetRangeSet unreceived_;
+  OffsetRangeSet lost_;
+};
+
+}  // namespace hst::core

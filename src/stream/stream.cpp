@@ -1,0 +1,78 @@
+#include "stream/stream.h"
+
+namespace hst::core {
+namespace {
+
+constexpr std::uint8_t kWindowRepeatCount = 4;
+constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
+
+}  // namespace
+
+Stream::Stream(StreamRole role, const BufferLimits& limits)
+    : receive_buffer_(limits.receive_size, limits.budget),
+      send_buffer_(limits.send_size, limits.budget),
+      role_(role),
+      sender_(role, {}, kBaseDatagramSize, send_buffer_) {}
+
+void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit) {
+  sender_ = SegmentSender(role_, estimate, datagram_size_limit, send_buffer_);
+  // The previous owner may have frozen before the last ACK and window update reached it.
+  acknowledgement_deadline_ = kImmediately;
+  window_repeat_count_ = 1;
+  received_mtu_probe_size_ = 0;
+}
+
+bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order) {
+  sender_.handle_feedback(now, packet, send_buffer_);
+  if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
+  if (packet.find_frame<RangeQueryFrame>()) {
+    is_range_report_due_ = true;
+    acknowledgement_deadline_ = kImmediately;
+  }
+  if (const auto* probe = packet.find_frame<MtuProbeFrame>()) {
+    received_mtu_probe_size_ = probe->datagram_size;
+    acknowledgement_deadline_ = kImmediately;
+  }
+  const auto& segment = packet.header.segment;
+  if (!segment) return true;
+  schedule_acknowledgement(now, packet, is_in_order);
+  return receive_buffer_.insert(segment->offset, packet.data, segment->has_fin);
+}
+
+void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order) {
+  unacknowledged_size_ += packet.data.size();
+  Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay;
+  if (!is_in_order || unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
+  acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
+}
+
+TimePoint Stream::update(TimePoint now) {
+  sender_.handle_timeout(now, send_buffer_);
+  // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.
+  const bool is_ack_overdue =
+      acknowledgement_deadline_ == kNever && reported_saved_offset_ != receive_buffer_.get_saved_offset();
+  if (is_ack_overdue || receive_buffer_.needs_window_update()) return kImmediately;
+  return std::min(
+      {acknowledgement_deadline_, sender_.get_send_time(send_buffer_), sender_.get_timeout_deadline()});
+}
+
+void Stream::write(TimePoint now, OutgoingPacket& packet) {
+  const StreamOffset saved_offset = receive_buffer_.get_saved_offset();
+  const bool is_reply = std::exchange(reported_saved_offset_, saved_offset) != saved_offset;
+  packet.header.acknowledgement->saved_offset = saved_offset;
+  acknowledgement_deadline_ = kNever;
+  unacknowledged_size_ = 0;
+
+  if (receive_buffer_.needs_window_update()) window_repeat_count_ = kWindowRepeatCount;
+  if (window_repeat_count_ > 0 || sender_.is_probe_due()) {
+    packet.frames.write_tagged(receive_buffer_.advertise_window());
+    if (window_repeat_count_ > 0) --window_repeat_count_;
+  }
+  if (std::exchange(is_range_report_due_, false))
+    packet.frames.write_tagged(receive_buffer_.make_range_report());
+  if (received_mtu_probe_size_ != 0)
+    packet.frames.write_tagged(MtuAckFrame{std::exchange(received_mtu_probe_size_, 0)});
+  sender_.write(now, packet, is_reply, send_buffer_);
+}
+
+}  // namespace hst::core

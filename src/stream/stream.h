@@ -1,0 +1,57 @@
+#pragma once
+
+#include "stream/receive_buffer.h"
+#include "stream/segment_sender.h"
+
+namespace hst::core {
+
+struct BufferLimits {
+  std::size_t send_size;
+  std::size_t receive_size;
+  BufferBudget& budget;
+};
+
+// Both directions of a connection. The buffers outlast epochs; the rest restarts with each.
+class Stream {
+ public:
+  Stream(StreamRole role, const BufferLimits& limits);
+
+  SendBuffer& get_send_buffer() { return send_buffer_; }
+  const SendBuffer& get_send_buffer() const { return send_buffer_; }
+  ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
+  const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
+  Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
+  PathEstimate estimate_path(Duration rtt) const { return sender_.get_recovery().estimate_path(rtt); }
+  std::size_t get_buffered_size() const {
+    return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_unread_range().get_size();
+  }
+  bool is_complete() const { return send_buffer_.is_complete() && receive_buffer_.is_complete(); }
+
+  void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit);
+
+  // Returns whether the packet may be SACKed. `is_in_order` says that its number follows the previous
+  // highest.
+  [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order);
+  // Applies expired deadlines and returns the next one. If that is not after `now`, write() has output.
+  TimePoint update(TimePoint now);
+  // Whether the next packet must carry a PingFrame.
+  bool is_probe_due() const { return sender_.is_probe_due(); }
+  // Completes a packet that has an acknowledgement section and all other frames.
+  void write(TimePoint now, OutgoingPacket& packet);
+
+ private:
+  void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order);
+
+  ReceiveBuffer receive_buffer_;
+  SendBuffer send_buffer_;
+  TimePoint acknowledgement_deadline_ = kNever;
+  StreamOffset reported_saved_offset_;
+  std::uint32_t unacknowledged_size_ = 0;
+  std::uint16_t received_mtu_probe_size_ = 0;  // Unless zero, an MtuAckFrame is due.
+  std::uint8_t window_repeat_count_ = 0;       // How many more packets carry the window.
+  bool is_range_report_due_ = false;
+  StreamRole role_;
+  SegmentSender sender_;
+};
+
+}  // namespace hst::core

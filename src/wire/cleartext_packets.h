@@ -1,0 +1,96 @@
+// The packets that are exchanged without an epoch's keys (protocol.md, "Cleartext packets").
+#pragma once
+
+#include "hst/delivery_store.h"
+#include "hst/endpoint_statistics.h"
+#include "wire/frames.h"
+
+namespace hst {
+constexpr DeliveryState get_last_enumerator(DeliveryState) { return DeliveryState::kDelivered; }
+}  // namespace hst
+
+namespace hst::core {
+
+inline constexpr std::uint8_t kWireVersion = 1;
+
+using MacField = std::array<std::uint8_t, 16>;
+
+// Identifies a handshake at both of its sides.
+struct HandshakeId {
+  Route client_route = 0;
+  Token token{};
+  HST_WIRE_FIELDS(client_route, token)
+};
+
+// Part of one side's TLS byte stream.
+struct HandshakePacket {
+  static constexpr std::uint8_t kType = 0x80;
+  HandshakeId id;
+  bool is_from_client = false;
+  bool is_peer_link = false;
+  Route server_route = 0;
+  MacField cookie{};  // Issued by the server for the client's address, and returned by the client.
+  Duration timestamp{};
+  Duration echoed_timestamp{};      // The other side's latest, plus the time since it arrived; zero if none.
+  std::uint16_t received_size = 0;  // Of the other side's stream.
+  std::uint16_t offset = 0;
+  ByteView data;
+  HST_WIRE_FIELDS(id, is_from_client, is_peer_link, server_route, cookie, timestamp, echoed_timestamp,
+                  received_size, offset, data)
+};
+
+// Asks the client to repeat its packet with this cookie.
+struct RetryPacket {
+  static constexpr std::uint8_t kType = 0x81;
+  HandshakeId id;
+  MacField cookie{};
+  HST_WIRE_FIELDS(id, cookie)
+};
+
+struct StatusQuestion {
+  Route client_route = 0;
+  Token challenge{};
+  bool is_fence = false;
+  ConnectionId connection;
+  Epoch epoch;
+  Incarnation incarnation;
+  std::uint64_t first_store_position = 0;
+  std::uint64_t last_store_position = 0;
+  HST_WIRE_FIELDS(client_route, challenge, is_fence, connection, epoch, incarnation, first_store_position,
+                  last_store_position)
+};
+
+struct StatusQueryPacket {
+  static constexpr std::uint8_t kType = 0x82;
+  StatusQuestion question;
+  MacField mac{};  // Of all preceding bytes.
+  HST_WIRE_FIELDS(question, mac)
+};
+
+// The ownership in `question` has ended.
+struct StatusReplyPacket {
+  static constexpr std::uint8_t kType = 0x83;
+  StatusQuestion question;
+  DeliveryState state{};
+  StreamOffset end_offset;
+  MacField mac{};  // Of all preceding bytes.
+  HST_WIRE_FIELDS(question, state, end_offset, mac)
+};
+
+using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket>;
+
+template <WireMessage PacketType>
+Bytes encode_cleartext_packet(const PacketType& packet) {
+  Bytes datagram(kBaseDatagramSize);
+  Writer writer(datagram);
+  writer.write_fixed<1>(PacketType::kType);
+  writer.write_fixed<1>(kWireVersion);
+  writer.write(packet);
+  datagram.resize(writer.get_size());
+  return datagram;
+}
+
+// Bytes after the packet are padding.
+std::variant<CleartextPacket, DropReason> decode_cleartext_packet(ByteView datagram);
+
+}  // namespace hst::core

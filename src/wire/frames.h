@@ -1,0 +1,211 @@
+// The control frames of a protected packet (protocol.md, "Frames").
+#pragma once
+
+#include "wire/packet_header.h"
+
+namespace hst::core {
+
+inline constexpr std::size_t kMaxReasonSize = 256;
+
+// A random value that only its receiver can return.
+using Token = std::array<std::uint8_t, 8>;
+
+// A second vote decides a handoff, so whoever casts one announces the outcome instead.
+enum class Verdict : std::uint8_t {
+  kCommitVote,  // The target's first vote.
+  kAbortVote,   // The source's first vote, after it has sent the state.
+  kCommitted,
+  kAborted,
+};
+constexpr Verdict get_last_enumerator(Verdict) { return Verdict::kAborted; }
+constexpr bool is_outcome(Verdict verdict) { return verdict >= Verdict::kCommitted; }
+
+// Two runs of a range list, which alternates between values that are absent and values that are present.
+struct RangeStep {
+  std::uint32_t gap = 0;
+  std::uint32_t length = 0;
+  HST_WIRE_FIELDS(gap, length)
+};
+
+// What a client needs in order to ask an owner for its final offset.
+struct OwnerTicket {
+  Incarnation incarnation;
+  Secret status_key{};
+  std::uint64_t store_position = 0;
+  HST_WIRE_FIELDS(incarnation, status_key, store_position)
+};
+
+// Asks for a packet in return, with the ACK and the window if the receiver may send them.
+struct PingFrame {
+  static constexpr std::uint8_t kType = 1;
+  HST_WIRE_FIELDS()
+};
+
+// The sender of the frame accepts the bytes before `limit`.
+struct WindowFrame {
+  static constexpr std::uint8_t kType = 2;
+  StreamOffset limit;
+  HST_WIRE_FIELDS(limit)
+};
+
+// Received packets, in descending order from the start of the header's run.
+struct SackFrame {
+  static constexpr std::uint8_t kType = 3;
+  std::vector<RangeStep> steps;
+  HST_WIRE_FIELDS(steps)
+};
+
+// Asks for a RangeReportFrame. SACKs are void after a handoff, so a sender must learn what to resend.
+struct RangeQueryFrame {
+  static constexpr std::uint8_t kType = 4;
+  HST_WIRE_FIELDS()
+};
+
+// The receiver holds the bytes before `contiguous_offset`, and the ranges that ascend from it.
+struct RangeReportFrame {
+  static constexpr std::uint8_t kType = 5;
+  StreamOffset contiguous_offset;
+  std::vector<RangeStep> steps;
+  HST_WIRE_FIELDS(contiguous_offset, steps)
+};
+
+// The packet is padded to `datagram_size`.
+struct MtuProbeFrame {
+  static constexpr std::uint8_t kType = 6;
+  std::uint16_t datagram_size = 0;
+  HST_WIRE_FIELDS(datagram_size)
+};
+
+struct MtuAckFrame {
+  static constexpr std::uint8_t kType = 7;
+  std::uint16_t datagram_size = 0;
+  HST_WIRE_FIELDS(datagram_size)
+};
+
+struct PathChallengeFrame {
+  static constexpr std::uint8_t kType = 8;
+  Token token{};
+  HST_WIRE_FIELDS(token)
+};
+
+struct PathResponseFrame {
+  static constexpr std::uint8_t kType = 9;
+  Token token{};
+  HST_WIRE_FIELDS(token)
+};
+
+// The server's first frame. It completes the client's handshake.
+struct WelcomeFrame {
+  static constexpr std::uint8_t kType = 10;
+  OwnerTicket ticket;
+  HST_WIRE_FIELDS(ticket)
+};
+
+// The owner's DeliveryStore::get_position.
+struct StorePositionFrame {
+  static constexpr std::uint8_t kType = 11;
+  std::uint64_t position = 0;
+  HST_WIRE_FIELDS(position)
+};
+
+// The sender has ended this epoch and will deliver nothing more in it.
+struct CloseFrame {
+  static constexpr std::uint8_t kType = 12;
+  StreamOffset saved_offset;   // The sender's last ACK.
+  bool is_deliberate = false;  // The sender's application closed the connection, or both directions ended.
+  bool requests_reply = false;
+  std::string_view reason;
+  HST_WIRE_FIELDS(saved_offset, is_deliberate, requests_reply, reason)
+};
+
+// Source to client.
+struct PrepareFrame {
+  static constexpr std::uint8_t kType = 13;
+  Epoch epoch;
+  SocketAddress target_address;
+  Route target_route = 0;
+  OwnerTicket target_ticket;
+  HST_WIRE_FIELDS(epoch, target_address, target_route, target_ticket)
+};
+
+// Client to target.
+struct ProbeFrame {
+  static constexpr std::uint8_t kType = 14;
+  Duration timestamp{};
+  bool is_source_lost = false;  // A target that lacks the state will never get it.
+  HST_WIRE_FIELDS(timestamp, is_source_lost)
+};
+
+struct ProbeAckFrame {
+  static constexpr std::uint8_t kType = 15;
+  Duration timestamp{};
+  HST_WIRE_FIELDS(timestamp)
+};
+
+// Client to source: the client's consent.
+struct ReadyFrame {
+  static constexpr std::uint8_t kType = 16;
+  Epoch epoch;
+  Token path_token{};  // From the target's challenge.
+  Duration target_rtt{};
+  HST_WIRE_FIELDS(epoch, path_token, target_rtt)
+};
+
+struct VerdictFrame {
+  static constexpr std::uint8_t kType = 17;
+  Epoch epoch;
+  Verdict verdict{};
+  StreamOffset cutover_offset;  // With a server's commit: the source's last ACK.
+  bool requests_reply = false;  // The sender has not heard the outcome from the receiver.
+  HST_WIRE_FIELDS(epoch, verdict, cutover_offset, requests_reply)
+};
+
+// An unreliable message on a peer link.
+struct DatagramFrame {
+  static constexpr std::uint8_t kType = 18;
+  ByteView message;
+  HST_WIRE_FIELDS(message)
+};
+
+using Frame = std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame,
+                           MtuProbeFrame, MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame,
+                           StorePositionFrame, CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame,
+                           ReadyFrame, VerdictFrame, DatagramFrame>;
+
+inline constexpr std::uint8_t kEndOfFrames = 0;
+
+// Appends the frames at the start of `plaintext` to `frames`. Returns the bytes after them, unless malformed.
+std::optional<ByteView> decode_frames(ByteView plaintext, std::vector<Frame>& frames);
+
+// An authenticated packet. Its views are valid until the next packet is opened.
+struct Packet {
+  PacketHeader header;
+  std::span<const Frame> frames;
+  ByteView data;  // Stream bytes, or padding if the header has no segment.
+
+  template <typename FrameType>
+  const FrameType* find_frame() const {
+    for (const Frame& frame : frames) {
+      if (const auto* match = std::get_if<FrameType>(&frame)) return match;
+    }
+    return nullptr;
+  }
+};
+
+// A packet under construction.
+struct OutgoingPacket {
+  static constexpr std::size_t kTrailerSize = 16;
+
+  PacketHeader header;
+  Writer frames;
+  ByteView data;
+  std::size_t padding_size = 0;
+
+  // The size of the datagram.
+  std::size_t get_size() const {
+    const std::size_t frames_size = frames.get_size() == 0 ? 0 : frames.get_size() + sizeof kEndOfFrames;
+    return header.get_size() + frames_size + data.size() + padding_size + kTrailerSize;
+  }
+};
+
+}  // namespace hst::core

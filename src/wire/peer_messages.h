@@ -1,0 +1,122 @@
+// The messages that servers exchange on a peer link (protocol.md, "Peer links").
+#pragma once
+
+#include "wire/frames.h"
+
+namespace hst::core {
+
+// Identifies a handoff attempt, and the ownership that results from it.
+struct ConnectionEpoch {
+  ConnectionId connection;
+  Epoch epoch;
+  HST_WIRE_FIELDS(connection, epoch)
+
+  auto operator<=>(const ConnectionEpoch&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const ConnectionEpoch& key) {
+    return Hash::combine(std::move(hash), key.connection.get_value(), key.epoch.get_value());
+  }
+};
+
+enum class Direction : std::uint8_t { kFromClient, kToClient };
+constexpr Direction get_last_enumerator(Direction) { return Direction::kToClient; }
+
+// What a sender has learned about its path.
+struct PathEstimate {
+  Duration rtt{};
+  std::uint32_t congestion_window = 0;  // Zero if no congestion has been measured.
+  std::uint16_t loss_rate = 0;          // In units of 1/65536.
+  HST_WIRE_FIELDS(rtt, congestion_window, loss_rate)
+};
+
+inline constexpr std::size_t kMaxApplicationStateSize = std::size_t{16} << 20;
+
+// All of a frozen connection but its buffered bytes, which precede it as ChunkMessages.
+struct TransferredState {
+  StreamOffset delivered_offset;  // The cutover: the source delivered and acknowledged the bytes before it.
+  StreamOffset received_offset;   // The end of the unread bytes.
+  StreamOffset receive_limit;     // The window that the source advertised.
+  bool has_received_fin = false;  // At `received_offset`.
+  StreamOffset saved_offset;
+  StreamOffset sent_offset;
+  StreamOffset written_offset;
+  StreamOffset send_limit;       // The window that the client advertised.
+  bool has_written_fin = false;  // At `written_offset`.
+  PathEstimate path;
+  Token path_token{};
+  ByteView application_state;
+  HST_WIRE_FIELDS(delivered_offset, received_offset, receive_limit, has_received_fin, saved_offset,
+                  sent_offset, written_offset, send_limit, has_written_fin, path, path_token,
+                  application_state)
+};
+
+struct OfferMessage {
+  static constexpr std::uint8_t kType = 1;
+  Secret secret{};
+  Route client_route = 0;
+  Duration client_rtt{};
+  std::uint64_t buffered_size = 0;
+  HST_WIRE_FIELDS(secret, client_route, client_rtt, buffered_size)
+};
+
+struct AcceptMessage {
+  static constexpr std::uint8_t kType = 2;
+  Route target_route = 0;
+  OwnerTicket target_ticket;
+  HST_WIRE_FIELDS(target_route, target_ticket)
+};
+
+// An abort vote, cast before the client has heard of the attempt.
+struct RefuseMessage {
+  static constexpr std::uint8_t kType = 3;
+  std::string_view reason;
+  HST_WIRE_FIELDS(reason)
+};
+
+// Buffered or forwarded stream bytes.
+struct ChunkMessage {
+  static constexpr std::uint8_t kType = 4;
+  Direction direction{};
+  StreamOffset base_offset;  // The source no longer needs the bytes before it.
+  StreamOffset offset;
+  bool has_fin = false;
+  ByteView data;
+  HST_WIRE_FIELDS(direction, base_offset, offset, has_fin, data)
+};
+
+struct StateMessage {
+  static constexpr std::uint8_t kType = 5;
+  TransferredState state;
+  HST_WIRE_FIELDS(state)
+};
+
+struct VerdictMessage {
+  static constexpr std::uint8_t kType = 6;
+  Verdict verdict{};
+  HST_WIRE_FIELDS(verdict)
+};
+
+// The target has voted to commit, but will never activate or confirm. This is not a vote.
+struct ForgottenMessage {
+  static constexpr std::uint8_t kType = 7;
+  HST_WIRE_FIELDS()
+};
+
+struct PeerMessage {
+  using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
+                            VerdictMessage, ForgottenMessage>;
+  ConnectionEpoch attempt;
+  Body body;
+};
+
+// No message is larger than its chunk data, application state or reason by more than this.
+inline constexpr std::size_t kMaxPeerMessageOverhead = 160;
+
+// Encodes the message, prefixed with its size, into `buffer`, which grows as needed.
+ByteView encode_peer_message(const PeerMessage& message, Bytes& buffer);
+// The size, prefix included, of the first message in `input`; zero if that message is incomplete.
+std::size_t get_peer_message_size(ByteView input);
+// Decodes exactly one message.
+std::optional<PeerMessage> decode_peer_message(ByteView input);
+
+}  // namespace hst::core
