@@ -57,6 +57,7 @@ void EndpointContext::send_cleartext(const SocketAddress& destination, Bytes dat
   if (cleartext_datagrams.size() >= kMaxWaitingCleartextDatagrams)
     return count_drop(DropReason::kBufferLimit);
   cleartext_datagrams.push_back({destination, std::move(datagram)});
+  if (wakeup_callback) wakeup_callback();
 }
 
 }  // namespace hst::core
