@@ -1,0 +1,9 @@
+#pragma once
+
+#include "apps/common/command.h"
+
+namespace hst::runner {
+
+Command make_run_command();
+
+}  // namespace hst::runner
