@@ -9,4 +9,5 @@ target_link_libraries(hst_program PRIVATE
   hst_common
   hst_control
   hst_proxy
+  hst_runner
 )

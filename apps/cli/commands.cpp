@@ -4,11 +4,13 @@
 #include "apps/cluster/up_command.h"
 #include "apps/control/ctl_command.h"
 #include "apps/proxy/proxy_command.h"
+#include "apps/runner/run_command.h"
 
 namespace hst {
 
 std::vector<Command> make_commands() {
   std::vector<Command> commands;
+  commands.push_back(runner::make_run_command());
   commands.push_back(make_up_command());
   commands.push_back(make_init_command());
   commands.push_back(make_ctl_command());
