@@ -1,5 +1,7 @@
 #include "endpoint/dispatcher.h"
 
+#include "endpoint/cleartext_mac.h"
+
 namespace hst::core {
 namespace {
 
@@ -17,6 +19,7 @@ void Dispatcher::advance_time(TimePoint now) {
     connection.apply_liveness_deadline();
     context_.schedule(connection.get_handle());
   }
+  if (!context_.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
   listener_.expire_handshakes();
   peer_links_.dispatch_pending();
 }
@@ -54,11 +57,15 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
   std::visit(
       Overloaded{
           [&](const HandshakePacket& packet) {
+            if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
             if (!packet.is_from_client) return pass_to_client(packet.id.client_route, packet);
             is_server ? listener_.handle_packet(source, packet, datagram.size())
                       : context_.count_drop(DropReason::kUnknownRoute);
           },
-          [&](const RetryPacket& packet) { pass_to_client(packet.id.client_route, packet); },
+          [&](const RetryPacket& packet) {
+            if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
+            pass_to_client(packet.id.client_route, packet);
+          },
           [&](const StatusQueryPacket& packet) {
             is_server ? answer_status_query(source, packet) : context_.count_drop(DropReason::kUnknownRoute);
           },

@@ -1,12 +1,12 @@
 #include "endpoint/handshake_stream.h"
 
-#include "crypto/key_schedule.h"
+#include "endpoint/cleartext_mac.h"
 
 namespace hst::core {
 namespace {
 
 constexpr std::size_t kMaxInputSize = std::size_t{32} << 10;
-constexpr std::size_t kMaxPacketDataSize = kBaseDatagramSize - 72;
+constexpr std::size_t kMaxPacketDataSize = kBaseDatagramSize - 88;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void HandshakeStream::send_output(EndpointContext& context, const SocketAddress&
   do {
     packet.data = ByteView(output_).subspan(packet.offset,
                                             std::min(kMaxPacketDataSize, output_.size() - packet.offset));
-    Bytes datagram = encode_cleartext_packet(packet);
+    Bytes datagram = encode_with_mac(kPublicMacKey, packet);
     // The padding pays for the server's flight.
     if (packet.is_from_client && handshake_) datagram.resize(kBaseDatagramSize);
     if (datagram.size() > size_limit) return;

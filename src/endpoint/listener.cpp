@@ -1,6 +1,6 @@
 #include "endpoint/listener.h"
 
-#include "crypto/key_schedule.h"
+#include "endpoint/cleartext_mac.h"
 
 namespace hst::core {
 namespace {
@@ -93,7 +93,7 @@ bool Listener::require_cookie(const SocketAddress& source, const HandshakePacket
   if (packet.cookie == cookie ||
       packet.cookie == make_cookie(source, packet.id, context_.now - kCookiePeriod))
     return true;
-  context_.send_cleartext(source, encode_cleartext_packet(RetryPacket{packet.id, cookie}));
+  context_.send_cleartext(source, encode_with_mac(kPublicMacKey, RetryPacket{packet.id, cookie}));
   ++context_.statistics.retries_sent;
   return false;
 }

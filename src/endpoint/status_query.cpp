@@ -1,6 +1,6 @@
 #include "endpoint/status_query.h"
 
-#include "crypto/key_schedule.h"
+#include "endpoint/cleartext_mac.h"
 
 namespace hst::core {
 namespace {
@@ -8,27 +8,13 @@ namespace {
 // Queries are repeated at a quarter of this time at first. The owner is usually down, so there is no hurry.
 constexpr Duration kQueryRtt = 200ms;
 
-// The bytes that the packet's MAC covers.
-template <typename StatusPacket>
-Bytes encode_without_mac(const StatusPacket& packet) {
-  Bytes bytes = encode_cleartext_packet(packet);
-  bytes.resize(bytes.size() - sizeof packet.mac);
-  return bytes;
-}
-
-template <typename StatusPacket>
-Bytes encode_with_mac(const Secret& key, StatusPacket packet) {
-  packet.mac = compute_mac(key, encode_without_mac(packet));
-  return encode_cleartext_packet(packet);
-}
-
 }  // namespace
 
 std::optional<Secret> authenticate_query(const Secret& status_secret, const StatusQueryPacket& query) {
   const StatusQuestion& question = query.question;
   const Secret key =
       derive_status_key(status_secret, {question.connection, question.epoch, question.incarnation});
-  if (!verify_mac(key, encode_without_mac(query), query.mac)) return std::nullopt;
+  if (!has_valid_mac(key, query)) return std::nullopt;
   return key;
 }
 
@@ -60,8 +46,7 @@ void PossibleOwner::send_query(EndpointContext& context, bool is_fence) const {
 }
 
 bool PossibleOwner::is_own_reply(const StatusReplyPacket& reply) const {
-  return reply.question.challenge == question_.challenge &&
-         verify_mac(status_key_, encode_without_mac(reply), reply.mac);
+  return reply.question.challenge == question_.challenge && has_valid_mac(status_key_, reply);
 }
 
 FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay)

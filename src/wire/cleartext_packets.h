@@ -13,6 +13,7 @@ namespace hst::core {
 
 inline constexpr std::uint8_t kWireVersion = 1;
 
+// As a packet's last field, it covers all preceding bytes.
 using MacField = std::array<std::uint8_t, 16>;
 
 // Identifies a handshake at both of its sides.
@@ -35,8 +36,9 @@ struct HandshakePacket {
   std::uint16_t received_size = 0;  // Of the other side's stream.
   std::uint16_t offset = 0;
   ByteView data;
+  MacField mac{};
   HST_WIRE_FIELDS(id, is_from_client, is_peer_link, server_route, cookie, timestamp, echoed_timestamp,
-                  received_size, offset, data)
+                  received_size, offset, data, mac)
 };
 
 // Asks the client to repeat its packet with this cookie.
@@ -44,7 +46,8 @@ struct RetryPacket {
   static constexpr std::uint8_t kType = 0x81;
   HandshakeId id;
   MacField cookie{};
-  HST_WIRE_FIELDS(id, cookie)
+  MacField mac{};
+  HST_WIRE_FIELDS(id, cookie, mac)
 };
 
 struct StatusQuestion {
@@ -63,7 +66,7 @@ struct StatusQuestion {
 struct StatusQueryPacket {
   static constexpr std::uint8_t kType = 0x82;
   StatusQuestion question;
-  MacField mac{};  // Of all preceding bytes.
+  MacField mac{};
   HST_WIRE_FIELDS(question, mac)
 };
 
@@ -73,7 +76,7 @@ struct StatusReplyPacket {
   StatusQuestion question;
   DeliveryState state{};
   StreamOffset end_offset;
-  MacField mac{};  // Of all preceding bytes.
+  MacField mac{};
   HST_WIRE_FIELDS(question, state, end_offset, mac)
 };
 
