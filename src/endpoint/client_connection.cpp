@@ -227,6 +227,10 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   return cause;
 }
 
+bool ClientConnection::is_finished() const {
+return Connection::is_finished() && !resolver_ && std::all_of(retired_channels_.begin(), retired_channels_.end(), [](const RetiredChannel& retired) { return retired.channel.get_verdicts().exit.is_confirmed(); });
+}
+
 // --- Outgoing packets ---
 
 std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) {

@@ -19,7 +19,7 @@ class ClientConnection final : public Connection {
   void handle_cleartext_packet(const StatusReplyPacket& packet);
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
-  bool is_finished() const override { return Connection::is_finished() && !resolver_; }
+  bool is_finished() const override;
 
  private:
   // The target of the undecided attempt.

@@ -3,8 +3,7 @@
 namespace hst::core {
 namespace {
 
-// Long enough for a repeated message to get through 30% loss at the longest round-trip times. A client that
-// misses all of them learns of the end through a status query.
+// Long enough for a repeated message to get through 30% loss at the longest round-trip times. 
 constexpr Duration kCloseTimeout = 3s;
 
 }  // namespace
@@ -27,8 +26,7 @@ void Closure::finish_settling(bool can_send) {
 void Closure::handle_packet(const Packet& packet) {
   const auto* close = packet.find_frame<CloseFrame>();
   if (close == nullptr) {
-    // The client of a finished handoff has moved on, and its late packets need no answer.
-    is_reply_due_ |= !has_peer_closed_ && cause_ != CloseCause::kHandedOff;
+    is_reply_due_ |= !is_peer_informed();
     return;
   }
   has_peer_closed_ = true;
@@ -56,8 +54,11 @@ void Closure::enter_phase(Phase phase) {
   phase_ = phase;
   close_timer_.stop();
   timeout_.stop();
-  if (phase == Phase::kClosing || phase == Phase::kLingering) timeout_.start(kCloseTimeout);
-  if (phase == Phase::kClosing) {
+  if (phase == Phase::kLingering) {
+// A peer that is paused or cut off must still learn the last ACK and the reason when it returns.
+timeout_.start(is_peer_informed() ? kCloseTimeout : context_.config.liveness_timeout);
+} else if (phase == Phase::kClosing) {
+timeout_.start(kCloseTimeout);
     ++context_.closing_count;
     close_timer_.start();
   }

@@ -40,7 +40,8 @@ class Closure {
   bool is_deliberate() const {
     return cause_ == CloseCause::kCompleted || cause_ == CloseCause::kClosedLocally;
   }
-  void enter_phase(Phase phase);
+  bool is_peer_informed() const { return has_peer_closed_ || cause_ == CloseCause::kHandedOff; }
+void enter_phase(Phase phase);
 
   EndpointContext& context_;
   Phase phase_ = Phase::kFlushing;
