@@ -13,7 +13,8 @@ namespace hst::sim {
 // Observers run inside a host's step, so they act on hosts only by scheduling a task.
 struct Observers {
   std::function<void(HostIndex, const TraceRecord&)> on_transition;
-  // Not called for a handoff offer that never activates.
+  std::function<void(const KeyLogRecord&)> on_keys;
+// Not called for a handoff offer that never activates.
   std::function<void(HostIndex, ConnectionHistory&, const Event::Details&)> on_event;
   std::function<void(const ConnectionHistory&, Side reader)> on_delivery;
 };

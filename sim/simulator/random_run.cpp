@@ -87,9 +87,8 @@ class RandomRun {
 
   // Most handoff states last microseconds, so a fault at a uniformly random time would rarely hit them.
   void handle_transition(const TraceRecord& record) {
-    ++coverage_[fmt::format("transition {}: {} -> {} on {}", record.machine, record.from_state,
-                            record.to_state, record.trigger)];
-    ConnectionHistory* history = simulation_.find_history(record.connection);
+    count_transition(record, coverage_);
+ConnectionHistory* history = simulation_.find_history(record.connection);
     if (!history || !random_.draw_bool(transition_fault_probability_)) return;
     do {
       schedule_fault(*history, random_.draw_choice<Duration>({0us, 0us, 500us}));

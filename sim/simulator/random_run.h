@@ -1,12 +1,8 @@
 #pragma once
 
-#include <map>
-#include <string>
+#include "sim/simulator/coverage.h"
 
 namespace hst::sim {
-
-// Counts by name, such as "transition source: preparing -> stopping" or "event Closed(completed)".
-using Coverage = std::map<std::string, std::uint64_t>;
 
 // Runs the topology, workloads, handoffs and faults that `seed` selects, heals the faults and runs to
 // completion. Adds what the run reached to `coverage`. Throws Violation.

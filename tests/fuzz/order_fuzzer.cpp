@@ -15,7 +15,7 @@ void check_message(ByteView input, const ParsedMessage& parsed) {
   HST_CHECK(std::holds_alternative<Incomplete>(parse_message(input.first(parsed.size - 1)).message),
             "a prefix of a message with size={} is not incomplete", parsed.size);
   if (const auto* logon = std::get_if<LogonRequest>(&parsed.message)) {
-    const TokenKey keys[] = {{.id = 1}};
+    const Secret keys[1] = {};
     HST_CHECK(std::holds_alternative<TokenError>(verify_token(keys, logon->token, {})),
               "an unsigned token is valid");
   }
