@@ -12,10 +12,10 @@ namespace {
 bool report_sweep(const SweepConfig& config, bool is_coverage_required) {
   const SweepResult result = run_sweep(config);
   std::vector<std::string> missing_transitions;
-if (is_coverage_required) {
-missing_transitions = find_missing_transitions(result.coverage);
+  if (is_coverage_required) {
+    missing_transitions = find_missing_transitions(result.coverage);
     for (const auto& [name, count] : result.coverage) fmt::print("{:>12} {}\n", count, name);
-for (const std::string& name : missing_transitions) fmt::print("{:>12} {}\n", "MISSING", name);
+    for (const std::string& name : missing_transitions) fmt::print("{:>12} {}\n", "MISSING", name);
   }
   fmt::print("{} seeds, {} failed\n", result.seed_count, result.failure_count);
   if (result.failure_count > 0) fmt::print("Replay one with: hst_sim --seed N --trace\n");

@@ -8,22 +8,26 @@ namespace hst::sim {
 namespace {
 
 std::string format_transition(const TraceRecord& record) {
-  return fmt::format("transition {}: {} -> {} on {}", record.machine, record.from_state, record.to_state, record.trigger);
+  return fmt::format("transition {}: {} -> {} on {}", record.machine, record.from_state, record.to_state,
+                     record.trigger);
 }
 
 template <typename Table>
 void append_transitions(std::vector<std::string>& names) {
   for (const auto& row : Table::kTransitions) {
-    names.push_back(format_transition({.machine = Table::kName,
-                                       .from_state = Table::kStateNames[static_cast<std::size_t>(row.from)],
-                                       .to_state = Table::kStateNames[static_cast<std::size_t>(row.to)],
-                                       .trigger = core::kTriggerNames[static_cast<std::size_t>(row.trigger)]}));
+    names.push_back(
+        format_transition({.machine = Table::kName,
+                           .from_state = Table::kStateNames[static_cast<std::size_t>(row.from)],
+                           .to_state = Table::kStateNames[static_cast<std::size_t>(row.to)],
+                           .trigger = core::kTriggerNames[static_cast<std::size_t>(row.trigger)]}));
   }
 }
 
 }  // namespace
 
-void count_transition(const TraceRecord& record, Coverage& coverage) { ++coverage[format_transition(record)]; }
+void count_transition(const TraceRecord& record, Coverage& coverage) {
+  ++coverage[format_transition(record)];
+}
 
 std::vector<std::string> find_missing_transitions(const Coverage& coverage) {
   std::vector<std::string> names;

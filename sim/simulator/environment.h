@@ -14,7 +14,7 @@ namespace hst::sim {
 struct Observers {
   std::function<void(HostIndex, const TraceRecord&)> on_transition;
   std::function<void(const KeyLogRecord&)> on_keys;
-// Not called for a handoff offer that never activates.
+  // Not called for a handoff offer that never activates.
   std::function<void(HostIndex, ConnectionHistory&, const Event::Details&)> on_event;
   std::function<void(const ConnectionHistory&, Side reader)> on_delivery;
 };

@@ -42,8 +42,10 @@ void Host::start_process(DiskFault fault) {
   config.delivery_store = log_.get();
   config.random_source = [&scheduler](MutableByteView output) { scheduler.get_random().fill_bytes(output); };
   config.trace_callback = [this](const TraceRecord& record) { trace_transition(record); };
-  config.key_log_callback = [this](const KeyLogRecord& record) { if (environment_.observers.on_keys) environment_.observers.on_keys(record); };
-clock_offset_ = scheduler.get_random().draw_duration(1000h);
+  config.key_log_callback = [this](const KeyLogRecord& record) {
+    if (environment_.observers.on_keys) environment_.observers.on_keys(record);
+  };
+  clock_offset_ = scheduler.get_random().draw_duration(1000h);
   endpoint_ = std::make_unique<Endpoint>(std::move(config), scheduler.get_time() + clock_offset_);
   endpoint_->set_wakeup_callback([this] { has_woken_ = true; });
   application_ = std::make_unique<Application>(

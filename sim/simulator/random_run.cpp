@@ -88,7 +88,7 @@ class RandomRun {
   // Most handoff states last microseconds, so a fault at a uniformly random time would rarely hit them.
   void handle_transition(const TraceRecord& record) {
     count_transition(record, coverage_);
-ConnectionHistory* history = simulation_.find_history(record.connection);
+    ConnectionHistory* history = simulation_.find_history(record.connection);
     if (!history || !random_.draw_bool(transition_fault_probability_)) return;
     do {
       schedule_fault(*history, random_.draw_choice<Duration>({0us, 0us, 500us}));

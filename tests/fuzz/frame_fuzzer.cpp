@@ -11,7 +11,8 @@ std::optional<Bytes> transcode_frames(ByteView plaintext) {
   if (!data) return std::nullopt;
   Bytes encoding(plaintext.size());
   Writer writer(encoding);
-  for (const Frame& frame : frames) std::visit([&](const auto& alternative) { writer.write_tagged(alternative); }, frame);
+  for (const Frame& frame : frames)
+    std::visit([&](const auto& alternative) { writer.write_tagged(alternative); }, frame);
   writer.write_fixed<1>(kEndOfFrames);
   writer.write_raw(*data);
   encoding.resize(writer.get_size());

@@ -19,7 +19,8 @@ std::optional<Bytes> transcode_message(ByteView input) {
 // Returns false once the target has voted.
 bool import_message(const PeerMessage::Body& body, ReceiveBuffer& receive_buffer, SendBuffer& send_buffer) {
   if (const auto* chunk = std::get_if<ChunkMessage>(&body)) {
-    return chunk->direction == Direction::kFromClient ? receive_buffer.import_chunk(*chunk) : send_buffer.import_chunk(*chunk);
+    return chunk->direction == Direction::kFromClient ? receive_buffer.import_chunk(*chunk)
+                                                      : send_buffer.import_chunk(*chunk);
   }
   const auto* message = std::get_if<StateMessage>(&body);
   if (!message) return true;

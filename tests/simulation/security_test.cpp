@@ -15,14 +15,17 @@ TestbedConfig make_tls_config() {
 
 // Returns the key that opens `datagram`, with the nonce in place of its IV. Requires that no packet number or
 // offset is large enough to have been truncated.
-std::optional<PacketKey> find_key_and_nonce(PacketCipher& cipher, const std::vector<PacketKey>& keys, ByteView datagram) {
+std::optional<PacketKey> find_key_and_nonce(PacketCipher& cipher, const std::vector<PacketKey>& keys,
+                                            ByteView datagram) {
   core::Reader reader(datagram);
   const core::PacketHeader header = core::decode_header(reader, {});
   const std::uint64_t number = header.number.get_value();
   Bytes plaintext(datagram.size());
   for (PacketKey key : keys) {
-    if (!cipher.open(key, number, make_associated_data(header), reader.get_remainder(), plaintext.data())) continue;
-    for (std::size_t index = 0; index < sizeof number; ++index) key.iv[key.iv.size() - 1 - index] ^= number >> (8 * index);
+    if (!cipher.open(key, number, make_associated_data(header), reader.get_remainder(), plaintext.data()))
+      continue;
+    for (std::size_t index = 0; index < sizeof number; ++index)
+      key.iv[key.iv.size() - 1 - index] ^= number >> (8 * index);
     return key;
   }
   return std::nullopt;
@@ -93,10 +96,12 @@ TEST(SecurityTest, NodeThatNeverOwnedTheConnectionCannotEndIt) {
   Testbed bed(make_tls_config());
   const SocketAddress third_address = bed.third_server.get_target().public_address;
   // It has a connection of its own on the same route.
-  const ConnectionHistory& other = bed.open_connection(bed.client, bed.third_server, make_order_workload(100, 100ms));
+  const ConnectionHistory& other =
+      bed.open_connection(bed.client, bed.third_server, make_order_workload(100, 100ms));
   const ConnectionHistory& history = bed.establish_connection(make_order_workload(100, 100ms));
   bed.get_network().set_filter([&](const Datagram& datagram) {
-    if (datagram.receiver == bed.source.get_index()) bed.schedule_datagram(datagram.sender, third_address, datagram.bytes);
+    if (datagram.receiver == bed.source.get_index())
+      bed.schedule_datagram(datagram.sender, third_address, datagram.bytes);
     return true;
   });
   bed.run_for(1s);

@@ -44,7 +44,7 @@ void Testbed::expect_exact_streams(const ConnectionHistory& history) {
 }
 
 void Testbed::schedule_datagram(HostIndex sender, const SocketAddress& destination, const Bytes& bytes) {
-get_scheduler().schedule_after(0s, [=, this] { get_network().send_datagram(sender, destination, bytes); });
+  get_scheduler().schedule_after(0s, [=, this] { get_network().send_datagram(sender, destination, bytes); });
 }
 
 void Testbed::start_capture() {

@@ -33,8 +33,8 @@ class Testbed : public Simulation {
   // Runs to completion, and expects that each side has saved exactly the other's workload.
   void expect_exact_streams(const ConnectionHistory& history);
   // Sends `bytes` in the next step, so a filter may call it.
-void schedule_datagram(HostIndex sender, const SocketAddress& destination, const Bytes& bytes);
-// Records every later datagram in `captured_datagrams`.
+  void schedule_datagram(HostIndex sender, const SocketAddress& destination, const Bytes& bytes);
+  // Records every later datagram in `captured_datagrams`.
   void start_capture();
   // Sends the datagrams that were captured so far once more.
   void replay_capture();
