@@ -6,6 +6,10 @@ namespace hst::proxy {
 namespace {
 
 constexpr std::size_t kMaxQueuedSize = std::size_t{1} << 30;
+// A timer fires about kWakeupLatency late. Where that is a large part of the delay, the relay wakes up early
+// and polls.
+constexpr Duration kWakeupLatency = std::chrono::microseconds{50};
+constexpr Duration kMaxPolledDelay = 10 * kWakeupLatency;
 
 std::vector<SocketAddress> get_listen_addresses(const std::vector<NodeAddresses>& nodes) {
   std::vector<SocketAddress> addresses;
@@ -59,7 +63,7 @@ void Relay::relay_to_node(NodeIndex node, Interface interface, const IncomingDat
   const RouteToNode route = model_.route_to_node({datagram.source, interface}, node, datagram.payload.size(),
                                                  datagram.arrival_time);
   enqueue_datagram(route.delivery_times, &sockets_.front(), nodes_[node].listen_address, route.source,
-                   datagram.payload);
+                   datagram);
 }
 
 void Relay::relay_from_node(const IncomingDatagram& datagram) {
@@ -72,11 +76,13 @@ void Relay::relay_from_node(const IncomingDatagram& datagram) {
       model_.route_from_node(*node, datagram.local_ip, datagram.payload.size(), datagram.arrival_time);
   const bool is_public = route.destination.interface == Interface::kPublic;
   enqueue_datagram(route.delivery_times, is_public ? nodes_[*node].public_socket : nodes_[*node].peer_socket,
-                   route.destination.address, 0, datagram.payload);
+                   route.destination.address, 0, datagram);
 }
 
 void Relay::enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket,
-                             const SocketAddress& destination, Alias source, ByteView payload) {
+                             const SocketAddress& destination, Alias source,
+                             const IncomingDatagram& datagram) {
+  const ByteView payload = datagram.payload;
   if (times.empty() || socket == nullptr) {
     ++totals_.dropped_count;
     return;
@@ -87,14 +93,17 @@ void Relay::enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket,
       continue;
     }
     queued_size_ += payload.size();
+    const TimePoint wakeup_time =
+        time - datagram.arrival_time < kMaxPolledDelay ? time - kWakeupLatency : time;
     queue_.emplace(
         time,
-        DelayedDatagram{socket, {destination, source, offload_group_, {payload.begin(), payload.end()}}});
+        DelayedDatagram{
+            socket, {destination, source, offload_group_, {payload.begin(), payload.end()}}, wakeup_time});
   }
 }
 
 void Relay::run_once(TimePoint deadline) {
-  loop_.run_once(queue_.empty() ? deadline : std::min(deadline, queue_.begin()->first));
+  loop_.run_once(queue_.empty() ? deadline : std::min(deadline, queue_.begin()->second.wakeup_time));
   send_due_datagrams();
 }
 

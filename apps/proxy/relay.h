@@ -46,6 +46,7 @@ class Relay {
   struct DelayedDatagram {
     RelaySocket* socket;
     OutgoingDatagram datagram;
+    TimePoint wakeup_time;
   };
 
   RelaySocket* bind_interface(const NodeAddresses& node, const SocketAddress& address);
@@ -53,7 +54,7 @@ class Relay {
   void relay_to_node(NodeIndex node, Interface interface, const IncomingDatagram& datagram);
   void relay_from_node(const IncomingDatagram& datagram);
   void enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket, const SocketAddress& destination,
-                        Alias source, ByteView payload);
+                        Alias source, const IncomingDatagram& datagram);
   void send_due_datagrams();
 
   EventLoop& loop_;
