@@ -1,0 +1,179 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "hst/event_loop.h"
+#include "tests/io/send_faults.h"
+#include "tests/support/assertions.h"
+
+namespace hst {
+namespace {
+
+using namespace std::chrono_literals;
+
+const SocketAddress kLoopback = parse_address("127.0.0.1:0");
+
+// Collects what its connections receive.
+struct Peer {
+  Peer(EventLoop& loop, const EndpointConfig& config, const SocketConfig& socket_config = {kLoopback})
+      : endpoint(config, read_clock()),
+        driver(std::in_place, loop, endpoint, socket_config, [this](Event& event) { handle_event(event); }) {}
+
+  void handle_event(Event& event) {
+    handle = event.handle;
+    if (const auto* closed = std::get_if<Closed>(&event.details)) close_cause = closed->cause;
+    if (std::holds_alternative<Readable>(event.details)) {
+      const ByteView unread = endpoint.peek(handle);
+      received += to_text(unread);
+      endpoint.consume(handle, unread.size());
+    }
+    if (event_callback) event_callback();
+  }
+  void connect_to(const Peer& server) { handle = endpoint.connect(server.driver->get_local_address()); }
+  std::size_t write_text(std::string_view text) { return endpoint.write(handle, to_bytes(text)).size; }
+
+  Endpoint endpoint;
+  std::optional<UdpDriver> driver;
+  ConnectionHandle handle;
+  std::string received;
+  std::optional<CloseCause> close_cause;
+  std::function<void()> event_callback;
+};
+
+struct UdpDriverTest : testing::Test {
+  // Returns whether `receiver` received `text` from `sender`.
+  bool transfer_text(Peer& sender, const Peer& receiver, std::string_view text) {
+    sender.write_text(text);
+    return run_until(loop, [&] { return receiver.received.ends_with(text); });
+  }
+
+  EventLoop loop;
+  CertifiedKey authority = create_authority("authority", 1h);
+  CertifiedKey server_key = issue_certificate(authority, {PeerRole::kServer, "server"}, 1h);
+  // No keepalive is due during a test, so a missed wakeup fails it.
+  EndpointConfig client_config{.credentials = create_tls_credentials({authority.certificate_pem}),
+                               .liveness_timeout = 1h};
+  EndpointConfig server_config{
+      .credentials = create_tls_credentials(
+          {authority.certificate_pem, server_key.certificate_pem, server_key.private_key_pem}),
+      .liveness_timeout = 1h};
+};
+
+TEST_F(UdpDriverTest, CarriesBulkDataThroughSmallSocketBuffers) {
+  std::string expected(4 << 20, 0);
+  std::ranges::generate(expected, std::mt19937{});
+  Peer server(loop, server_config, {kLoopback, 64 << 10});
+  Peer client(loop, client_config, {});
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, expected));
+  EXPECT_EQ(server.received.size(), expected.size());
+}
+
+TEST_F(UdpDriverTest, ServesMoreDriversThanOneIterationPolls) {
+  Peer server(loop, server_config);
+  std::deque<Peer> clients;
+  for (int index = 0; index < 400; ++index) {
+    clients.emplace_back(loop, client_config).connect_to(server);
+    clients.back().write_text("x");
+  }
+  EXPECT_TRUE(run_until(loop, [&] { return server.received.size() == clients.size(); }));
+}
+
+TEST_F(UdpDriverTest, BatchCallbackRunsBetweenEveryHandlerAndTheNextSend) {
+  Peer server(loop, server_config);
+  Peer client(loop, client_config);
+  bool is_committed = true;
+  server.event_callback = [&] { is_committed = false; };
+  loop.set_batch_callback([&] {
+    is_committed = true;
+    if (!server.received.empty()) server.endpoint.abort(server.handle);
+  });
+  const SendFaults observer([&](const msghdr&) {
+    EXPECT_TRUE(is_committed);
+    return 0;
+  });
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, "order"));
+  loop.run_once(TimePoint::min());
+  EXPECT_EQ(server.close_cause, CloseCause::kClosedLocally);
+}
+
+TEST_F(UdpDriverTest, FullSendBufferDoesNotStopReceiving) {
+  Peer server(loop, server_config);
+  Peer client(loop, client_config);
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, "first"));
+  const std::string bulk_text(1 << 20, 'x');
+  {
+    const SendFaults faults([&](const msghdr& message) {
+      return from_sockaddr(*static_cast<sockaddr*>(message.msg_name)) == server.driver->get_local_address()
+                 ? EAGAIN
+                 : 0;
+    });
+    client.write_text(bulk_text);
+    loop.run_once(TimePoint::min());
+    ASSERT_TRUE(transfer_text(server, client, "report"));
+    EXPECT_EQ(server.received, "first");
+  }
+  EXPECT_TRUE(run_until(loop, [&] { return server.received == "first" + bulk_text; }));
+}
+
+TEST_F(UdpDriverTest, ExpiredLivenessDeadlineAppliesBeforeQueuedDatagrams) {
+  server_config.liveness_timeout = 1s;
+  EventLoop server_loop;
+  Peer server(server_loop, server_config);
+  Peer client(loop, client_config);
+  loop.set_batch_callback([&] { server_loop.run_once(TimePoint::min()); });
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, "first"));
+
+  loop.set_batch_callback({});
+  client.write_text("stale");
+  loop.run_once(TimePoint::min());
+  std::this_thread::sleep_for(server_config.liveness_timeout + 200ms);
+  server_loop.run_once(TimePoint::min());
+  EXPECT_EQ(server.close_cause, CloseCause::kTimedOut);
+  EXPECT_EQ(server.received, "first");
+}
+
+TEST_F(UdpDriverTest, ConnectionSurvivesARebindAndAFailedRebind) {
+  Peer server(loop, server_config);
+  Peer client(loop, client_config);
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, "first"));
+  EXPECT_THROW(client.driver->rebind(server.driver->get_local_address()), Error);
+  ASSERT_TRUE(transfer_text(client, server, "second"));
+
+  const SocketAddress old_address = client.driver->get_local_address();
+  client.driver->rebind(kLoopback);
+  EXPECT_NE(client.driver->get_local_address(), old_address);
+  EXPECT_TRUE(transfer_text(client, server, "third"));
+  EXPECT_TRUE(transfer_text(server, client, "reply"));
+}
+
+TEST_F(UdpDriverTest, HandlerDestroysItsOwnDriver) {
+  Peer server(loop, server_config);
+  Peer client(loop, client_config);
+  server.event_callback = [&] { server.driver.reset(); };
+  client.connect_to(server);
+  client.write_text("unread");
+  ASSERT_TRUE(run_until(loop, [&] { return !server.driver; }));
+  EXPECT_EQ(server.endpoint.abort(server.handle), Status::kOk);
+  loop.run_once(TimePoint::min());
+  EXPECT_EQ(server.received, "");
+  EXPECT_EQ(server.close_cause, std::nullopt);
+}
+
+TEST_F(UdpDriverTest, SmallerSocketBufferGivesOneWarningWithBothSizes) {
+  std::vector<std::string> warnings;
+  Peer client(loop, client_config,
+              {kLoopback, 2'000'000'000, [&](auto text) { warnings.emplace_back(text); }});
+  client.driver->rebind(kLoopback);
+  EXPECT_THAT(warnings, testing::ElementsAre(
+                            testing::ContainsRegex("2000000000 bytes, but the kernel granted [0-9]+")));
+}
+
+}  // namespace
+}  // namespace hst
