@@ -7,6 +7,7 @@ target_link_libraries(hst_program PRIVATE
   CLI11::CLI11
   hst_cluster
   hst_common
+  hst_connect
   hst_control
   hst_proxy
   hst_runner

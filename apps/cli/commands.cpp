@@ -2,6 +2,7 @@
 
 #include "apps/cluster/init_command.h"
 #include "apps/cluster/up_command.h"
+#include "apps/connect/connect_command.h"
 #include "apps/control/ctl_command.h"
 #include "apps/proxy/proxy_command.h"
 #include "apps/runner/run_command.h"
@@ -12,6 +13,7 @@ std::vector<Command> make_commands() {
   std::vector<Command> commands;
   commands.push_back(runner::make_run_command());
   commands.push_back(make_up_command());
+  commands.push_back(make_connect_command());
   commands.push_back(make_init_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());

@@ -6,25 +6,17 @@
 
 #include "apps/common/errors.h"
 #include "apps/common/logging.h"
-#include "apps/venue/messages.h"
 
 namespace hst {
 namespace {
 
 constexpr std::size_t kMaxReadSize = 256 << 10;
-// Input that is sent before the logon reply saves a round trip, but must move with the admission handoff.
-constexpr std::size_t kMaxPipelinedSize = 8 << 10;
 
 void set_reset_on_close(const OwnedDescriptor& socket, bool is_enabled) {
   const linger option{.l_onoff = is_enabled, .l_linger = 0};
   if (setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option) != 0) {
     throw_from_errno("cannot set SO_LINGER");
   }
-}
-
-std::string describe_failure(const Closed& closed) {
-  const std::string cause = fmt::format("the connection failed ({})", to_string(closed.cause));
-  return closed.reason.empty() ? cause : fmt::format("{}: {:?}", cause, closed.reason);
 }
 
 }  // namespace
@@ -36,36 +28,47 @@ std::string format_failure(const BridgeResult& result) {
 }
 
 Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, ResultCallback callback)
-    : loop_(client.get_loop()),
+    : client_(client),
+      loop_(client.get_loop()),
       endpoint_(client.get_endpoint()),
       socket_(std::move(socket)),
       callback_(std::move(callback)) {
   set_reset_on_close(socket_, true);
-  logon_request_ = client.create_logon_request();
-  connector_.emplace(client, [this](Event& event) { handle_event(event); });
+  connector_.emplace(client, [this](const LogonConnector::Result& result) {
+    std::visit(Overloaded{[this](ConnectionHandle handle) { start_copying(handle); },
+                          [this](const std::string& failure) { abort(failure); }},
+               result);
+  });
 }
 
 Bridge::~Bridge() {
   loop_.cancel_timer(result_timer_);
+  client_.release_connection(handle_);
   close_socket();
 }
 
 void Bridge::abort(const std::string& reason) {
   if (phase_ == Phase::kEnded) return;
   result_.failure = reason;
-  if (phase_ == Phase::kConnecting) {
-    connector_.reset();
+  if (phase_ == Phase::kLoggingOn) {
+    connector_->cancel_logon();
     report_result(StreamOffset{0});
   } else {
-    result_.sent_offset = input_size_;  // An upper bound until Closed.
     endpoint_.abort(handle_, reason);
   }
   close_socket();
 }
 
+void Bridge::start_copying(ConnectionHandle handle) {
+  phase_ = Phase::kCopying;
+  handle_ = handle;
+  input_start_offset_ = endpoint_.get_info(handle).value().written_offset;
+  client_.set_event_handler(handle, [this](Event& event) { handle_event(event); });
+  resume_flows(Flow::kAwaitingConnection);
+}
+
 void Bridge::handle_event(Event& event) {
-  std::visit(Overloaded{[&](const Connected&) { send_logon_request(event.handle); },
-                        [&](const Closed& closed) { handle_close(closed); },
+  std::visit(Overloaded{[&](const Closed& closed) { handle_close(closed); },
                         [&](const FinalOffsetResolved& resolved) { report_result(resolved.final_offset); },
                         [](const HandoffFinished& handoff) {
                           log_debug("handoff finished",
@@ -73,48 +76,17 @@ void Bridge::handle_event(Event& event) {
                         },
                         [](const auto&) {}},
              event.details);
-  if (phase_ == Phase::kLoggingOn) read_logon_reply();
   resume_flows(Flow::kAwaitingConnection);
 }
 
 void Bridge::resume_flows(Flow state) {
   if (phase_ == Phase::kCopying && output_ == state) output_ = copy_output();
-  if (is_active() && input_ == state) input_ = copy_input();
-  if (is_active()) update_watch();
-}
-
-void Bridge::send_logon_request(ConnectionHandle handle) {
-  handle_ = handle;
-  phase_ = Phase::kLoggingOn;
-  write_to_connection(logon_request_);
-}
-
-void Bridge::write_to_connection(ByteView bytes) {
-  const WriteResult result = endpoint_.write(handle_, bytes);
-  // Any other status means that Closed follows.
-  if (result.status == Status::kOk && result.size != bytes.size()) {
-    abort(fmt::format("the send buffer accepted only {} of {} bytes", result.size, bytes.size()));
-  }
-}
-
-void Bridge::read_logon_reply() {
-  const venue::ParsedMessage parsed = venue::parse_message(endpoint_.peek(handle_));
-  if (std::holds_alternative<venue::Incomplete>(parsed.message) && !endpoint_.is_peer_finished(handle_))
-    return;
-  const auto* reply = std::get_if<venue::LogonReply>(&parsed.message);
-  if (reply == nullptr) {
-    abort("the server's first message is not a logon reply");
-  } else if (!reply->is_accepted()) {
-    abort(fmt::format("the logon was rejected: {:?}", reply->rejection_reason));
-  } else {
-    endpoint_.consume(handle_, parsed.size);
-    phase_ = Phase::kCopying;
-  }
+  if (phase_ == Phase::kCopying && input_ == state) input_ = copy_input();
+  if (phase_ == Phase::kCopying) update_watch();
 }
 
 Bridge::Flow Bridge::copy_input() {
-  const std::size_t limit = phase_ == Phase::kLoggingOn ? kMaxPipelinedSize - input_size_ : kMaxReadSize;
-  const std::size_t capacity = std::min(limit, endpoint_.get_send_capacity(handle_));
+  const std::size_t capacity = std::min(kMaxReadSize, endpoint_.get_send_capacity(handle_));
   if (capacity == 0) {
     endpoint_.request_writable(handle_);
     return Flow::kAwaitingConnection;
@@ -126,8 +98,9 @@ Bridge::Flow Bridge::copy_input() {
     return Flow::kFinished;
   }
   if (size > 0) {
-    input_size_ += size;
-    write_to_connection(ByteView{buffer}.first(size));
+    result_.sent_offset += size;  // An upper bound until Closed.
+    // The bytes are within the send capacity, and Closed follows any error.
+    std::ignore = endpoint_.write(handle_, ByteView{buffer}.first(size));
   } else if (errno != EAGAIN) {
     abort(fmt::format("cannot read from the local socket: {}", std::strerror(errno)));
   }
@@ -170,7 +143,7 @@ void Bridge::handle_close(const Closed& closed) {
     if (phase_ == Phase::kCopying) set_reset_on_close(socket_, false);
     report_result(closed.saved_offset);
   } else {
-    if (!result_.failure) result_.failure = describe_failure(closed);
+    if (!result_.failure) result_.failure = describe_close(closed);
     log_info("connection ended; resolving the final offset", {{"cause", to_string(closed.cause)}});
   }
   close_socket();
@@ -189,8 +162,7 @@ void Bridge::report_result(std::optional<StreamOffset> final_offset) {
 }
 
 std::uint64_t Bridge::to_input_offset(StreamOffset offset) const {
-  const StreamOffset input_start{logon_request_.size()};
-  return std::max(offset, input_start) - input_start;
+  return std::max(offset, input_start_offset_) - input_start_offset_;
 }
 
 }  // namespace hst

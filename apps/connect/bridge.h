@@ -1,7 +1,7 @@
 #pragma once
 
 #include "apps/common/files.h"
-#include "apps/connect/admission_connector.h"
+#include "apps/connect/logon_connector.h"
 
 namespace hst {
 
@@ -17,7 +17,8 @@ struct BridgeResult {
 std::string format_failure(const BridgeResult& result);
 
 // Logs on to the venue and copies between that connection and a local non-blocking stream socket. It has no
-// buffer of its own: a slow reader on either side applies backpressure to the writer on the other.
+// buffer of its own: a slow reader on either side applies backpressure to the writer on the other. It reads
+// no input before the logon reply, so a logon can be retried at another admission node.
 class Bridge {
  public:
   // Runs once, never inside the constructor or abort(), and may destroy the Bridge.
@@ -35,17 +36,14 @@ class Bridge {
   const BridgeResult& get_result() const { return result_; }
 
  private:
-  enum class Phase : std::uint8_t { kConnecting, kLoggingOn, kCopying, kEnded };
+  enum class Phase : std::uint8_t { kLoggingOn, kCopying, kEnded };
   // What one direction waits for.
   enum class Flow : std::uint8_t { kAwaitingSocket, kAwaitingConnection, kFinished };
 
-  bool is_active() const { return phase_ == Phase::kLoggingOn || phase_ == Phase::kCopying; }
+  void start_copying(ConnectionHandle handle);
   void handle_event(Event& event);
   // Continues each direction that is in `state`.
   void resume_flows(Flow state);
-  void send_logon_request(ConnectionHandle handle);
-  void write_to_connection(ByteView bytes);
-  void read_logon_reply();
   Flow copy_input();
   Flow copy_output();
   void update_watch();
@@ -54,18 +52,18 @@ class Bridge {
   void report_result(std::optional<StreamOffset> final_offset);
   std::uint64_t to_input_offset(StreamOffset offset) const;
 
+  VenueClient& client_;
   EventLoop& loop_;
   Endpoint& endpoint_;
   OwnedDescriptor socket_;
   ResultCallback callback_;
-  Bytes logon_request_;
-  std::optional<AdmissionConnector> connector_;
+  std::optional<LogonConnector> connector_;
   ConnectionHandle handle_;
-  Phase phase_ = Phase::kConnecting;
+  StreamOffset input_start_offset_;
+  Phase phase_ = Phase::kLoggingOn;
   Flow input_ = Flow::kAwaitingConnection;   // From the socket to the venue.
   Flow output_ = Flow::kAwaitingConnection;  // From the venue to the socket.
   Readiness watched_interest_;
-  std::uint64_t input_size_ = 0;
   BridgeResult result_;
   TimerId result_timer_;
 };

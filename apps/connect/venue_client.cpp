@@ -18,6 +18,7 @@ constexpr std::chrono::seconds kFlushTimeout{1};
 EndpointConfig create_endpoint_config(const ClusterConfig& cluster) {
   EndpointConfig config = cluster.settings.endpoint;
   config.credentials = load_terminal_credentials(cluster);
+  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, venue::kMaxLogonSize);
   return config;
 }
 
@@ -52,10 +53,8 @@ Bytes VenueClient::create_logon_request() const {
   return request;
 }
 
-ConnectionHandle VenueClient::open_connection(const ClusterNode& node, UdpDriver::EventHandler handler) {
-  const ConnectionHandle handle = endpoint_.connect(node.public_address, node.name);
-  handlers_.emplace(handle, std::move(handler));
-  return handle;
+void VenueClient::set_event_handler(ConnectionHandle handle, UdpDriver::EventHandler handler) {
+  handlers_[handle] = std::move(handler);
 }
 
 void VenueClient::release_connection(ConnectionHandle handle) {
@@ -71,7 +70,7 @@ void VenueClient::flush_packets() {
 void VenueClient::dispatch_event(Event& event) {
   const auto entry = handlers_.find(event.handle);
   if (entry == handlers_.end()) return;
-  const UdpDriver::EventHandler handler = entry->second;  // The handler may release its connection.
+  const UdpDriver::EventHandler handler = entry->second;  // The handler may replace or remove itself.
   handler(event);
 }
 

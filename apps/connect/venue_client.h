@@ -20,7 +20,7 @@ class VenueClient {
   // Reads the signing key anew, so that a long-running process follows a key rotation. Throws Error.
   Bytes create_logon_request() const;
 
-  ConnectionHandle open_connection(const ClusterNode& node, UdpDriver::EventHandler handler);
+  void set_event_handler(ConnectionHandle handle, UdpDriver::EventHandler handler);
   // Aborts the connection unless it has ended, and ignores its further events.
   void release_connection(ConnectionHandle handle);
   // Runs the loop briefly, so that servers receive the last packets of ended connections.
