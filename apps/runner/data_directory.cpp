@@ -38,7 +38,7 @@ void remove_results(const fs::path& output_directory) {
     const std::string name = entry.path().filename();
     const bool is_result =
         (name.starts_with("machine-") || name.starts_with("terminals-") || name.starts_with("logs-")) &&
-        (name.ends_with(".result") || name.ends_with(".history"));
+        (name.ends_with(".result") || name.ends_with(".history") || name.ends_with(".start"));
     if (is_result || name == "report.json" || name == "report.html") fs::remove(entry);
   }
 }
@@ -49,11 +49,15 @@ DataDirectory::DataDirectory(const RunConfig& config) : path_(fs::absolute(confi
   const std::string scenario_text = read_file(config.scenario_path);
   acquire_lock();
   fs::create_directories(config.output_directory);
-  const bool is_same_run = config.coordination && fs::exists(path_ / kIdentityFile) &&
-                           read_file(path_ / kIdentityFile) == format_identity(config) &&
-                           read_file(get_scenario_file()) == scenario_text;
-  if (is_same_run) {
+  is_resumed_ = config.coordination && fs::exists(path_ / kIdentityFile) &&
+                read_file(path_ / kIdentityFile) == format_identity(config) &&
+                read_file(get_scenario_file()) == scenario_text;
+  if (is_resumed_) {
     log_info("resuming the run on the existing delivery logs", {{"data_directory", path_.string()}});
+  } else if (config.coordination && config.coordination->start_time < std::chrono::system_clock::now()) {
+    throw_invalid_input(
+        "--start-time has passed, and {} has no run with this start time, scenario and seed to resume",
+        path_.string());
   } else {
     for (const char* entry : kEntries) fs::remove_all(path_ / entry);
     remove_results(config.output_directory);

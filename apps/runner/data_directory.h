@@ -12,6 +12,7 @@ class DataDirectory {
   // Throws Error rather than replace a file that no run created.
   explicit DataDirectory(const RunConfig& config);
 
+  bool is_resumed() const { return is_resumed_; }
   const ClusterConfig& get_cluster() const { return cluster_; }
   // A copy, so that every process reads the same scenario even if the original is edited.
   std::filesystem::path get_scenario_file() const;
@@ -31,6 +32,7 @@ class DataDirectory {
   std::filesystem::path path_;
   OwnedDescriptor lock_;
   ClusterConfig cluster_;
+  bool is_resumed_ = false;
 };
 
 }  // namespace hst::runner

@@ -60,17 +60,11 @@ class HostRun {
     terminals_.set_start_time(coordination.start_time);
     start_servers(replay_past_events(config_.scenario, elapsed_time));
     events_.schedule_events(*start_time_, elapsed_time);
-    if (elapsed_time > Duration::zero()) {
-      // New terminals would repeat the lost ones' order sequence numbers. The report names the missing
-      // shards.
-      print_progress("joined a run in progress, without terminals");
-      for (const NodeIndex node : config_.plan.local_nodes)
-        result_.crashed_nodes.push_back(config_.scenario.get_node_name(node));
-      return;
-    }
+    if (elapsed_time > config_.scenario.duration) return;
     wait_until_time(*start_time_ - coordination.setup_duration);
     start_terminals();
-    if (!wait_until(*start_time_, [&] { return terminals_.are_all_ready(); })) {
+    if (!context_.data.is_resumed() &&
+        !wait_until(*start_time_, [&] { return terminals_.are_all_ready(); })) {
       record_error(
           "the setup logons did not finish before --start-time; choose a later time and a longer "
           "--setup-duration");

@@ -84,6 +84,7 @@ void write_host_results(const RunConfig& config, const DataDirectory& data, repo
     const bool is_gateway = node.role == NodeRole::kGateway;
     add_node_results(node_results::read_node_results(data.get_node_results_file(node.name)), is_gateway,
                      result);
+    if (data.is_resumed()) result.crashed_nodes.push_back(node.name);
     logs.push_back({node.name, is_gateway, data.list_delivery_logs(node)});
   }
   if (result.is_log_enabled) history::summarize_logs(logs, config.output_directory, config.plan.host_index);
