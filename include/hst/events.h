@@ -68,9 +68,9 @@ enum class CloseCause : std::uint8_t {
   kTimedOut,              // The liveness timeout expired.
   kHandshakeFailed,       // Client: no stream byte was sent.
   kOwnerLost,             // Client: every possible owner has restarted or dropped the connection.
-  kFenced,                // Server: the client gave up and asked for the final offset.
+  kFenced,                // Server: the client gave up, or closed but its CLOSE was lost.
   kHandedOff,             // Source: the target and the client have confirmed the commit.
-  kHandedOffUnconfirmed,  // Source: committed, but a confirmation never arrived.
+  kHandedOffUnconfirmed,  // Source: committed, but a party ended or fell silent before it confirmed.
   kOutcomeUnknown,        // Source: the target may or may not own the connection.
   kNeverActivated,        // Target: the offered handoff was refused, aborted or expired.
 };

@@ -3,7 +3,7 @@
 namespace hst::core {
 namespace {
 
-// Long enough for a repeated message to get through 30% loss at the longest round-trip times. 
+// Long enough for a repeated message to get through 30% loss at the longest round-trip times.
 constexpr Duration kCloseTimeout = 3s;
 
 }  // namespace
@@ -55,10 +55,13 @@ void Closure::enter_phase(Phase phase) {
   close_timer_.stop();
   timeout_.stop();
   if (phase == Phase::kLingering) {
-// A peer that is paused or cut off must still learn the last ACK and the reason when it returns.
-timeout_.start(is_peer_informed() ? kCloseTimeout : context_.config.liveness_timeout);
-} else if (phase == Phase::kClosing) {
-timeout_.start(kCloseTimeout);
+    // A peer that is paused or cut off must still learn the last ACK and the reason when it returns.
+    // Without a store, nothing else can answer its final-offset query.
+    const EndpointConfig& config = context_.config;
+    const Duration query_time = config.delivery_store == nullptr ? config.final_offset_timeout : 0s;
+    timeout_.start(is_peer_informed() ? kCloseTimeout : config.liveness_timeout + query_time);
+  } else if (phase == Phase::kClosing) {
+    timeout_.start(kCloseTimeout);
     ++context_.closing_count;
     close_timer_.start();
   }

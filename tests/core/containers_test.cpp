@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <bitset>
+
+#include "base/range_set.h"
+#include "endpoint/scheduler.h"
+
+namespace hst::core {
+namespace {
+
+using Operations = std::vector<std::array<std::uint8_t, 3>>;
+
+TEST(RangeSetTest, MatchesABitset) {
+  EXPECT_TRUE(rc::check([](const Operations& operations) {
+    RangeSet<unsigned> actual;
+    std::bitset<80> expected;
+    for (const auto& [kind, begin, size] : operations) {
+      const Range<unsigned> range{begin % 64U, begin % 64U + size % 16U};
+      kind % 2 == 0 ? actual.insert(range) : actual.erase(range);
+      for (unsigned value = range.begin; value < range.end; ++value) expected[value] = kind % 2 == 0;
+      for (unsigned value = 0; value < expected.size(); ++value)
+        RC_ASSERT(actual.contains(value) == expected.test(value));
+      RC_ASSERT(actual.size() == (expected & ~(expected << 1)).count());
+    }
+  }));
+}
+
+TEST(SchedulerTest, ExpiresEachRouteAtItsEarliestDeadline) {
+  EXPECT_TRUE(rc::check([](const Operations& operations) {
+    constexpr Route kCount = 32;
+    Scheduler scheduler;
+    for (Route route = 0; route < kCount; ++route) scheduler.add_route();
+    std::vector<TimePoint> expected(kCount, kNever);
+    for (const auto& [kind, index, time] : operations) {
+      const Route route = index % kCount;
+      const TimePoint deadline{Duration{time}};
+      kind % 4 == 0 ? scheduler.cancel_timer(route) : scheduler.arm_timer(route, deadline);
+      expected[route] = kind % 4 == 0 ? kNever : std::min(expected[route], deadline);
+    }
+    for (TimePoint next; (next = *std::min_element(expected.begin(), expected.end())) != kNever;) {
+      RC_ASSERT(scheduler.get_next_deadline() == next);
+      RC_ASSERT(std::exchange(expected[scheduler.pop_next_timer()], kNever) == next);
+    }
+    RC_ASSERT(scheduler.get_next_deadline() == kNever);
+  }));
+}
+
+}  // namespace
+}  // namespace hst::core
