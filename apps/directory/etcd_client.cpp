@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -90,7 +91,9 @@ bool apply_watch_response(const Json& response, std::size_t prefix_size, EtcdSna
 
 // A random first endpoint spreads the nodes' watches over the members.
 EtcdClient::EtcdClient(EtcdConfig config)
-    : config_(std::move(config)), endpoint_index_(std::random_device{}()) {}
+    : config_(std::move(config)), endpoint_index_(std::random_device{}()) {
+  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+}
 
 std::string EtcdClient::post_request(const std::string& path, const std::string& body) {
   std::string failures;

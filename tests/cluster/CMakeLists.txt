@@ -1,0 +1,1 @@
+hst_add_test(cluster_test hst_cluster hst_test_support)

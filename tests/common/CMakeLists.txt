@@ -1,0 +1,1 @@
+hst_add_test(common_test hst_test_support)

@@ -1,0 +1,1 @@
+hst_add_test(directory_test hst_directory hst_test_support)

@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "apps/directory/directory.h"
+#include "tests/directory/gateways.h"
+#include "tests/support/assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace hst {
+namespace {
+
+class FileStoreTest : public testing::Test {
+ protected:
+  bool wait_for_mark(std::string_view name, bool is_marked, Duration timeout = kTestTimeout) {
+    return run_until(loop, [&] { return view.get_placement().has_drain_mark(name) == is_marked; }, timeout);
+  }
+
+  TemporaryDirectory directory;
+  ClusterConfig cluster = write_cluster_file(directory.get_path() / "cluster.toml", make_gateways(3), "");
+  std::unique_ptr<DirectoryStore> store = open_directory_store(cluster);
+  EventLoop loop;
+  int change_count = 0;
+  Directory view{loop, cluster, [this] { ++change_count; }};
+};
+
+TEST_F(FileStoreTest, SavedChangeReachesTheView) {
+  const DirectoryChange change{.drain_marks = {{"gateway-1", true}},
+                               .overrides = {{"a.b \"c\" \u00e9", "gateway-2"}}};
+  store->save_change(change);
+  ASSERT_TRUE(wait_for_mark("gateway-1", true));
+  EXPECT_EQ(view.get_placement().get_state().overrides.at(change.overrides.begin()->first), "gateway-2");
+  EXPECT_EQ(change_count, 1);
+}
+
+TEST_F(FileStoreTest, InvalidFileKeepsTheViewAndIsNotOverwritten) {
+  directory.write_file("directory.toml", "drained = 'gateway-[0-1]'");
+  ASSERT_TRUE(wait_for_mark("gateway-1", true));
+  directory.write_file("directory.toml", "draind = []");
+  EXPECT_FALSE(wait_for_mark("gateway-1", false, std::chrono::seconds{1}));
+  EXPECT_THAT(get_error_message([&] { store->save_change({}); }),
+              testing::HasSubstr("directory.toml:1: draind"));
+  directory.write_file("directory.toml", "drained = []");
+  EXPECT_TRUE(wait_for_mark("gateway-1", false));
+}
+
+TEST_F(FileStoreTest, MembershipChangeKeepsDirectlyAppliedMarks) {
+  store->save_change({.drain_marks = {{"gateway-0", true}}});
+  ASSERT_TRUE(wait_for_mark("gateway-0", true));
+  view.apply_change({.drain_marks = {{"gateway-1", true}}});
+  write_cluster_file(cluster.path, make_gateways(4), "");
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().find_node("gateway-3") != nullptr; }));
+  EXPECT_TRUE(view.get_placement().has_drain_mark("gateway-1"));
+}
+
+TEST_F(FileStoreTest, ConcurrentWritersLoseNoChange) {
+  std::vector<std::jthread> writers;
+  for (int index = 0; index < 16; ++index) {
+    writers.emplace_back([&, index] {
+      open_directory_store(cluster)->save_change({.overrides = {{std::to_string(index), "gateway-0"}}});
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(store->load_state().overrides.size(), 16);
+}
+
+}  // namespace
+}  // namespace hst
