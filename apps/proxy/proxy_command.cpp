@@ -1,15 +1,13 @@
 #include "apps/proxy/proxy_command.h"
 
-#include <unistd.h>
-
 #include <iostream>
 #include <set>
-#include <sstream>
 
 #include "apps/cluster/cluster_file.h"
 #include "apps/common/errors.h"
 #include "apps/common/node_range.h"
 #include "apps/common/signal_watcher.h"
+#include "apps/common/start_watcher.h"
 #include "apps/proxy/relay.h"
 
 namespace hst {
@@ -79,35 +77,17 @@ std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options,
   return nodes;
 }
 
-// Parses "start UNIX_NS".
-TimePoint parse_start_line(const std::string& line) {
-  std::istringstream stream(line);
-  std::string verb;
-  std::int64_t unix_ns = 0;
-  if (!(stream >> verb >> unix_ns) || verb != "start") {
-    throw_invalid_input("expected \"start UNIX_NS\" on stdin, not \"{}\"", line);
-  }
-  return read_clock() + (Duration{unix_ns} - std::chrono::system_clock::now().time_since_epoch());
-}
-
 int run_proxy(const ProxyOptions& options) {
   const scenario::Scenario scenario = create_scenario(options);
   EventLoop loop;
   proxy::Relay relay(loop, scenario, list_nodes(options, scenario));
   bool is_stopped = false;
   const SignalWatcher signal_watcher(loop, {SIGINT, SIGTERM}, [&](int) { is_stopped = true; });
-  std::string line;
+  std::optional<StartWatcher> start_watcher;
   if (options.is_controlled) {
-    loop.watch_descriptor(STDIN_FILENO, {.is_readable = true}, [&](Readiness) {
-      char character = 0;
-      if (read(STDIN_FILENO, &character, 1) <= 0) {
-        is_stopped = true;
-      } else if (character == '\n') {
-        relay.set_start_time(parse_start_line(std::exchange(line, {})));
-      } else {
-        line += character;
-      }
-    });
+    start_watcher.emplace(
+        loop, [&](TimePoint start_time, std::int64_t) { relay.set_start_time(start_time); },
+        [&] { is_stopped = true; });
   } else {
     relay.set_start_time(read_clock());
   }
