@@ -1,0 +1,8 @@
+find_package(CLI11 REQUIRED)
+
+hst_add_module(hst_bench_cases hst_bench_harness)
+
+add_executable(hst_bench main.cpp)
+set_target_properties(hst_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(hst_bench PRIVATE hst_bench_cases CLI11::CLI11)
+add_dependencies(hst_bench hst_program)

@@ -1,0 +1,20 @@
+// The arithmetic of the cases, without I/O.
+#pragma once
+
+#include "bench/harness/load.h"
+
+namespace hst::bench {
+
+// 5% of the connections send 90% of the orders, by Zipf's law, each at most 5,000 per second. The others
+// share the rest equally. Requires connection_count >= 2.
+std::vector<double> compute_skewed_rates(std::size_t connection_count, double total_rate);
+std::vector<double> compute_equal_rates(std::size_t connection_count, double total_rate);
+
+// Doubles `initial_rate` until `is_sustained` fails, and then bisects five times. Returns the highest rate
+// that passed, or 0.
+double find_highest_rate(double initial_rate, const std::function<bool(double)>& is_sustained);
+
+// The largest latency of the `orders` that were outstanding at some time in [begin, end].
+Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, TimePoint end);
+
+}  // namespace hst::bench

@@ -1,0 +1,71 @@
+#include "bench/cases/catalog.h"
+
+namespace hst::bench {
+namespace {
+
+std::vector<CaseImplementation> bind_implementations(MeasureFunction measure,
+                                                     const std::vector<Implementation>& implementations) {
+  std::vector<CaseImplementation> result;
+  for (const Implementation implementation : implementations) {
+    result.push_back({to_string(implementation), std::bind_front(measure, implementation)});
+  }
+  return result;
+}
+
+}  // namespace
+
+std::vector<BenchmarkCase> list_cases() {
+  using namespace std::chrono_literals;
+  using enum Implementation;
+  const std::vector transports{kHst, kRawUdp, kTcpTls, kEnet};
+  const std::vector handoff_methods{kHst, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
+  auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpTlsReconnect});
+  handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
+  return {
+      {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 5s, 1334,
+       bind_implementations(measure_handoff_delay, handoff_methods)},
+      {"handoff_floor",
+       "The same at every RTT, against no-op requests",
+       1100ms,
+       334,
+       {{"hst", std::bind_front(measure_handoff_floor, false)},
+        {"no_op", std::bind_front(measure_handoff_floor, true)},
+        {"floor", measure_stall_floor}}},
+      {"background_latency",
+       "p99 excess latency of unmoved connections during a drain",
+       8s,
+       1334,
+       {{"hst", std::bind_front(measure_background_latency, true)},
+        {"no_handoffs", std::bind_front(measure_background_latency, false)}}},
+      {"handoff_duration",
+       "p99 duration at 2,000 handoffs/s and 30% loss",
+       3s,
+       6000,
+       {{"hst", measure_handoff_duration}}},
+      {"drain", "Time to drain 30 gateways at 30% loss", 5s, 20'000, {{"hst", measure_drain}}},
+      {"order_rate", "Highest rate of one core with p99 under 5 ms", 500ms, 10'000,
+       bind_implementations(measure_order_rate, transports)},
+      {"order_rate_skewed", "The same with skewed rates", 500ms, 10'000,
+       bind_implementations(measure_order_rate_skewed, transports)},
+      {"order_rate_log", "The same with the delivery log", 500ms, 10'000,
+       bind_implementations(measure_order_rate_log, transports)},
+      {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667,
+       bind_implementations(measure_order_cpu, transports)},
+      {"handoff_cpu", "CPU per handoff, source and target", 3s, 2000, handoff_cpu},
+      {"handoff_rate", "Handoffs per second of one source core", 500ms, 20'000,
+       bind_implementations(measure_handoff_rate, {kHst, kRawUdp})},
+      {"idle_memory", "Server memory per idle connection", 3s, 10'000,
+       bind_implementations(measure_idle_memory, {kHst, kTcpTls})},
+      {"bulk", "Throughput of one connection", 8s, 1, bind_implementations(measure_bulk, {kHst, kTcpTls})},
+      {"bulk_handoff", "Share of 1 Gbit/s delivered at 10 handoffs/s", 6s, 1,
+       bind_implementations(measure_bulk_handoff, handoff_methods)},
+      {"logon_rate",
+       "Logons per second of one core, against bare TLS accepts",
+       {},
+       15'000,
+       bind_implementations(measure_logon_rate, {kHst, kTcpTls})},
+      {"wire_overhead", "Bytes per datagram above the payload", 15s, 1, {{"hst", measure_wire_overhead}}},
+  };
+}
+
+}  // namespace hst::bench

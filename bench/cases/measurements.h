@@ -1,0 +1,66 @@
+// Each function makes one repetition of one case for one implementation. docs/benchmarks.md has the method.
+#pragma once
+
+#include <limits>
+
+#include "apps/common/units.h"
+#include "bench/harness/testbed.h"
+
+namespace hst::bench {
+
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+struct Metric {
+  std::string name;
+  double value = 0;
+  std::string unit;
+};
+
+struct Measurement {
+  std::vector<Metric>
+      metrics;           // The first is the case's result. Empty if the system does not permit the case.
+  bool is_valid = true;  // False if the load generator limited the result.
+};
+
+inline double get_p99_ms(const LatencyHistogram& histogram) {
+  const std::optional<Duration> p99 = histogram.get_percentile(0.99);
+  return p99 ? to_milliseconds(*p99) : kInfinity;
+}
+
+inline bool is_generator_on_time(const LoadResult& result) { return get_p99_ms(result.generator_lag) <= 1; }
+
+inline double get_microseconds_each(Duration total, std::uint64_t count) {
+  return 1e6 * to_seconds(total) / static_cast<double>(count);
+}
+
+using MeasureFunction = Measurement(Implementation, const RunOptions&);
+
+// order_cases.cpp
+MeasureFunction measure_order_rate;
+MeasureFunction measure_order_rate_skewed;
+MeasureFunction measure_order_rate_log;
+MeasureFunction measure_order_cpu;
+MeasureFunction measure_bulk;
+MeasureFunction measure_bulk_handoff;
+
+// connection_cases.cpp
+MeasureFunction measure_idle_memory;
+MeasureFunction measure_logon_rate;
+MeasureFunction measure_handoff_cpu;
+MeasureFunction measure_handoff_rate;
+
+// latency_cases.cpp
+MeasureFunction measure_handoff_delay;
+Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options);
+Measurement measure_stall_floor(const RunOptions& options);
+Measurement measure_background_latency(bool has_drain, const RunOptions& options);
+
+// scenario_cases.cpp
+Measurement measure_handoff_duration(const RunOptions& options);
+Measurement measure_drain(const RunOptions& options);
+Measurement measure_wire_overhead(const RunOptions& options);
+
+// tcp_repair.cpp
+Measurement measure_tcp_repair(const RunOptions& options);
+
+}  // namespace hst::bench

@@ -1,0 +1,112 @@
+// Throughput and CPU cost of orders and bulk data.
+#include "bench/cases/analysis.h"
+#include "bench/cases/measurements.h"
+
+namespace hst::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kMaxP99Ms = 5;
+constexpr double kInitialRate = 16'000;
+constexpr std::uint32_t kBulkReplySize = 64 << 10;
+
+struct Trial {
+  double p99_ms = 0;
+  double cpu_us_per_order = 0;
+  bool is_generator_on_time = true;
+};
+
+Trial run_trial(Testbed& testbed, const Load& load) {
+  const Duration initial_cpu_time = testbed.read_node_cpu_time("gateway-0");
+  const LoadResult result = testbed.run_load(load);
+  const Duration cpu_time = testbed.read_node_cpu_time("gateway-0") - initial_cpu_time;
+  return {get_p99_ms(result.latency), get_microseconds_each(cpu_time, result.latency.get_count()),
+          is_generator_on_time(result)};
+}
+
+Measurement search_order_rate(const ServerLayout& layout, const RunOptions& options,
+                              decltype(compute_equal_rates) compute_rates) {
+  Testbed testbed(layout, options);
+  testbed.connect_terminals(options.connection_count);
+  testbed.run_load({options.duration, compute_equal_rates(options.connection_count, kInitialRate)});
+  Trial passed_trial;
+  Trial failed_trial;
+  const double highest_rate = find_highest_rate(kInitialRate, [&](double rate) {
+    const Load load{options.duration, compute_rates(options.connection_count, rate)};
+    Trial trial = run_trial(testbed, load);
+    // A failure below saturation may be one stall of the machine, which would misdirect the whole search.
+    if (trial.p99_ms >= kMaxP99Ms && trial.cpu_us_per_order * rate < 0.95e6) trial = run_trial(testbed, load);
+    (trial.p99_ms < kMaxP99Ms ? passed_trial : failed_trial) = trial;
+    return trial.p99_ms < kMaxP99Ms;
+  });
+  return {{{"order_rate", highest_rate, "orders/s"},
+           {"p99_latency", passed_trial.p99_ms, "ms"},
+           {"cpu_per_order", passed_trial.cpu_us_per_order, "us"}},
+          failed_trial.is_generator_on_time};
+}
+
+}  // namespace
+
+Measurement measure_order_rate(Implementation implementation, const RunOptions& options) {
+  return search_order_rate({implementation}, options, compute_equal_rates);
+}
+
+Measurement measure_order_rate_skewed(Implementation implementation, const RunOptions& options) {
+  return search_order_rate({implementation}, options, compute_skewed_rates);
+}
+
+Measurement measure_order_rate_log(Implementation implementation, const RunOptions& options) {
+  return search_order_rate({.implementation = implementation, .is_log_enabled = true}, options,
+                           compute_equal_rates);
+}
+
+Measurement measure_order_cpu(Implementation implementation, const RunOptions& options) {
+  Testbed testbed({.implementation = implementation, .is_log_enabled = true}, options);
+  testbed.connect_terminals(options.connection_count);
+  const std::vector<double> rates = compute_skewed_rates(options.connection_count, 3333);
+  testbed.run_load({options.duration / 8, rates});
+  const Trial trial = run_trial(testbed, {options.duration, rates});
+  return {{{"cpu_per_order", trial.cpu_us_per_order, "us"}, {"p99_latency", trial.p99_ms, "ms"}},
+          trial.is_generator_on_time};
+}
+
+Measurement measure_bulk(Implementation implementation, const RunOptions& options) {
+  Testbed testbed({implementation}, options);
+  testbed.connect_terminals(1);
+  Load load{.duration = options.duration / 8,
+            .closed_loop_depth = 32,
+            .min_reply_size = kBulkReplySize,
+            .max_reply_size = kBulkReplySize};
+  testbed.run_load(load);
+  load.duration = options.duration;
+  const Duration initial_cpu_time = testbed.read_node_cpu_time("gateway-0");
+  const LoadResult result = testbed.run_load(load);
+  const Duration cpu_time = testbed.read_node_cpu_time("gateway-0") - initial_cpu_time;
+  return {{{"throughput", 8e-9 * result.reply_bytes / to_seconds(options.duration), "Gbit/s"},
+           {"server_cpu", 100.0 * cpu_time / options.duration, "%"}}};
+}
+
+Measurement measure_bulk_handoff(Implementation implementation, const RunOptions& options) {
+  constexpr double kOfferedBitRate = 1e9;
+  constexpr Duration kHandoffInterval = 100ms;
+  Testbed testbed({.implementation = implementation, .gateway_count = 2}, options);
+  testbed.connect_terminals(1);
+  testbed.gather_terminals();
+  const TimePoint start_time = testbed.start_load({.duration = options.duration,
+                                                   .order_rates = {kOfferedBitRate / 8 / kBulkReplySize},
+                                                   .min_reply_size = kBulkReplySize,
+                                                   .max_reply_size = kBulkReplySize});
+  int handoff_count = 0;
+  while (read_clock() < start_time + options.duration) {
+    testbed.request_handoffs({0}, handoff_count++ % 2);
+    testbed.wait_for_handoffs();
+    testbed.run_until(start_time + handoff_count * kHandoffInterval);
+  }
+  const LoadResult result = testbed.finish_load();
+  return {{{"delivered", 100.0 * result.reply_bytes / kBulkReplySize / result.latency.get_count(), "%"},
+           {"handoff_rate", handoff_count / to_seconds(options.duration), "handoffs/s"},
+           {"p99_latency", get_p99_ms(result.latency), "ms"}}};
+}
+
+}  // namespace hst::bench

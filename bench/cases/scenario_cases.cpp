@@ -1,0 +1,131 @@
+// Cases without a peer: `hst run` measures them and checks the history.
+#include <nlohmann/json.hpp>
+
+#include "apps/common/errors.h"
+#include "bench/cases/measurements.h"
+
+namespace hst::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kHandoffDurationScenario = R"(duration = "{duration}"
+admission_count = 2
+gateway_count = 4
+server_link.rtt = "0.3ms"
+events = [
+  {{ at = "0s", action = "set_link", link.loss = 0.3 }},
+  {{ at = "0s", action = "set_link", class = "bench", link.loss = 0.3 }},
+  {{ at = "1s", action = "move", class = "bench", rate = {move_rate}, duration = "{move_duration}" }},
+]
+[[terminals]]
+name = "bench"
+count = {count}
+order_rate = {count}
+zipf_exponent = 1.0
+link.rtt = "{rtt}"
+)";
+
+constexpr std::string_view kDrainScenario = R"(duration = "{duration}"
+admission_count = 4
+gateway_count = {gateway_count}
+server_link.rtt = "0.3ms"
+events = [
+  {{ at = "0s", action = "set_link", link.loss = 0.3 }},
+  {{ at = "0s", action = "set_link", class = "bench", link.loss = 0.3 }},
+  {{ at = "1s", action = "drain", nodes = "gateway-[0-{last_source}]" }},
+]
+[[terminals]]
+name = "bench"
+count = {count}
+order_rate = {count}
+link.rtt = ["0.2ms", "30ms"]
+)";
+
+constexpr std::string_view kWireOverheadScenario = R"(duration = "{duration}"
+admission_count = 1
+gateway_count = 1
+[[terminals]]
+name = "bench"
+count = 1
+order_rate = 2000
+link.rtt = "30ms"
+)";
+
+class Report {
+ public:
+  Report(const std::string& scenario, const RunOptions& options) {
+    const TemporaryDirectory directory;
+    const std::filesystem::path& path = directory.get_path();
+    ChildProcess process(
+        {.arguments = {options.hst_program, "run", directory.write_file("scenario.toml", scenario), "--json",
+                       "--seed", std::to_string(options.seed), "--output-directory", path / "output"},
+         .output_path = path / "stdout",
+         .error_path = path / "stderr"});
+    process.wait_for_exit(options.duration + 10min);
+    json_ = nlohmann::json::parse(read_file(path / "stdout"), nullptr, /*allow_exceptions=*/false);
+    if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0) {
+      throw std::runtime_error("hst run failed:\n" + read_file(path / "stderr") + read_file(path / "stdout"));
+    }
+  }
+
+  double get_number(const std::string& pointer) const {
+    const nlohmann::json& value = json_.at(nlohmann::json::json_pointer(pointer));
+    return value.is_null() ? kInfinity : value.get<double>();
+  }
+
+  bool has_passed() const { return json_.at("passed"); }
+
+ private:
+  nlohmann::json json_;
+};
+
+}  // namespace
+
+Measurement measure_handoff_duration(const RunOptions& options) {
+  Measurement measurement;
+  for (const std::string rtt : {"30ms", "230ms"}) {
+    const Report report(
+        fmt::format(kHandoffDurationScenario, fmt::arg("duration", format_duration(options.duration + 3s)),
+                    fmt::arg("move_rate", options.connection_count / 3.0),
+                    fmt::arg("move_duration", format_duration(options.duration)),
+                    fmt::arg("count", options.connection_count), fmt::arg("rtt", rtt)),
+        options);
+    measurement.metrics.push_back(
+        {"p99_duration_at_" + rtt, report.get_number("/handoffs/duration_ms/p99") / 1000, "s"});
+    measurement.metrics.push_back(
+        {"sample_count_at_" + rtt, report.get_number("/handoffs/duration_ms/count"), "handoffs"});
+    measurement.is_valid &= report.has_passed();
+  }
+  return measurement;
+}
+
+Measurement measure_drain(const RunOptions& options) {
+  constexpr std::uint32_t kConnectionsPerGateway = 667;
+  const std::uint32_t source_count =
+      (options.connection_count + kConnectionsPerGateway - 1) / kConnectionsPerGateway;
+  const std::uint32_t gateway_count = source_count + (source_count + 2) / 3;
+  // The extra 1% covers the variance of the placement.
+  const auto terminal_count =
+      static_cast<std::uint32_t>(1.01 * options.connection_count * gateway_count / source_count);
+  const Report report(
+      fmt::format(kDrainScenario, fmt::arg("duration", format_duration(options.duration + 1s)),
+                  fmt::arg("gateway_count", gateway_count), fmt::arg("last_source", source_count - 1),
+                  fmt::arg("count", terminal_count)),
+      options);
+  return {{{"drain_duration", report.get_number("/drains/max_duration_s"), "s"},
+           {"connection_count", report.get_number("/drains/connection_count"), "connections"}},
+          report.has_passed()};
+}
+
+Measurement measure_wire_overhead(const RunOptions& options) {
+  const Report report(
+      fmt::format(kWireOverheadScenario, fmt::arg("duration", format_duration(options.duration))), options);
+  const double datagram_count = report.get_number("/wire/datagrams");
+  const double overhead_bytes = report.get_number("/wire/bytes") - report.get_number("/wire/payload_bytes");
+  return {{{"overhead_per_datagram", overhead_bytes / datagram_count, "bytes"},
+           {"datagrams_per_order", datagram_count / report.get_number("/orders/sent"), "datagrams"}},
+          report.has_passed()};
+}
+
+}  // namespace hst::bench

@@ -1,0 +1,136 @@
+#include "bench/harness/peer_server.h"
+
+#include <deque>
+#include <iostream>
+#include <unordered_map>
+
+#include "apps/cluster/cluster_credentials.h"
+#include "apps/venue/messages.h"
+#include "apps/venue/token.h"
+#include "bench/transports/sockets.h"
+#include "hst/delivery_log.h"
+
+namespace hst::bench {
+namespace {
+
+// Without a log, replies are sent once they reach this size, while they are in the cache.
+constexpr std::size_t kMaxOutputSize = 128 << 10;
+
+class Session;
+
+struct ServerState {
+  std::vector<Secret> token_keys;
+  std::optional<DeliveryLog> log;
+  std::unordered_map<venue::AccountHash, Session*> sessions;
+  Bytes output;                                              // The messages that wait for the next commit.
+  std::vector<std::pair<Stream*, std::size_t>> output_ends;  // Each stream's end offset in `output`.
+
+  void queue_output(Stream& stream) {
+    const std::size_t begin = output_ends.empty() ? 0 : output_ends.back().second;
+    if (output.size() > begin) output_ends.emplace_back(&stream, output.size());
+  }
+
+  void commit_output() {
+    if (log) log->commit();
+    std::size_t begin = 0;
+    for (const auto& [stream, end] : output_ends) {
+      stream->send_data(ByteView{output}.subspan(begin, end - begin));
+      begin = end;
+    }
+    output.clear();
+    output_ends.clear();
+  }
+};
+
+class Session final : public StreamHandler {
+ public:
+  Session(ServerState& server, ConnectionId id) : server_(server), id_(id) {}
+
+  void handle_connect(Stream& stream) override { stream_ = &stream; }
+  void handle_close(std::string_view) override { stream_ = nullptr; }
+
+  std::size_t handle_data(Stream& stream, ByteView data) override {
+    if (is_logged_out_) return data.size();
+    std::size_t size = 0;
+    while (const std::size_t message_size = handle_message(data.subspan(size))) {
+      size += message_size;
+      if (server_.log || server_.output.size() < kMaxOutputSize) continue;
+      server_.queue_output(stream);
+      server_.commit_output();
+    }
+    if (server_.log && size > 0)
+      server_.log->append({id_, Epoch{1}, offset_, offset_ + size, data.first(size)});
+    offset_ += size;
+    server_.queue_output(stream);
+    return size;
+  }
+
+  void send_redirect(bool is_logout) {
+    check_condition(stream_ != nullptr, "the redirected account is not connected");
+    venue::append_message(server_.output, account_, venue::Report{});
+    server_.queue_output(*stream_);
+    is_logged_out_ = is_logout;
+  }
+
+ private:
+  std::size_t handle_message(ByteView data) {
+    const venue::ParsedMessage parsed = venue::parse_message(data);
+    if (const auto* order = std::get_if<venue::Order>(&parsed.message)) {
+      // The terminal resumes by sequence number, so servers need not exchange the order count.
+      venue::append_message(
+          server_.output, account_,
+          venue::Reply{order->reply_size, order->sequence, static_cast<std::uint32_t>(order->sequence)});
+    } else if (const auto* request = std::get_if<venue::LogonRequest>(&parsed.message)) {
+      const auto account =
+          venue::verify_token(server_.token_keys, request->token, std::chrono::system_clock::now());
+      check_condition(std::holds_alternative<std::string>(account), "a logon token is invalid");
+      account_ = venue::hash_account(std::get<std::string>(account));
+      server_.sessions[account_] = this;
+      venue::append_message(server_.output, venue::LogonReply{});
+    } else {
+      check_condition(std::holds_alternative<venue::Incomplete>(parsed.message), "a message is malformed");
+    }
+    return parsed.size;
+  }
+
+  ServerState& server_;
+  ConnectionId id_;
+  Stream* stream_ = nullptr;
+  venue::AccountHash account_;
+  StreamOffset offset_;
+  bool is_logged_out_ = false;
+};
+
+}  // namespace
+
+void run_peer_server(Implementation implementation, const ClusterConfig& cluster, const ClusterNode& node) {
+  ServerState server{load_token_keys(cluster)};
+  if (cluster.settings.is_log_enabled) {
+    server.log.emplace(node.log_directory,
+                       DeliveryLogConfig{.segment_size = cluster.settings.log_segment_size});
+  }
+  EventLoop loop;
+  std::deque<Session> sessions;
+  const auto create_session = [&]() -> StreamHandler& {
+    return sessions.emplace_back(server, ConnectionId{sessions.size() + 1});
+  };
+  const auto transport = create_transport(implementation, {loop, cluster, &node, create_session});
+  loop.set_batch_callback([&] {
+    server.commit_output();
+    transport->flush_output();
+  });
+
+  const OwnedDescriptor control_socket = create_socket(SOCK_DGRAM);
+  set_socket_option(control_socket, SOL_SOCKET, SO_RCVBUF, 4 << 20);
+  bind_socket(control_socket, node.control_address);
+  loop.watch_descriptor(control_socket.get(), {.is_readable = true}, [&](Readiness) {
+    std::string account(venue::kMaxAccountSize, '\0');
+    account.resize(recv(control_socket.get(), account.data(), account.size(), 0));
+    server.sessions.at(venue::hash_account(account))
+        ->send_redirect(implementation == Implementation::kTcpTlsReconnect);
+  });
+  std::cout << "ready" << std::endl;
+  loop.run();
+}
+
+}  // namespace hst::bench

@@ -1,0 +1,95 @@
+#include "bench/harness/server_group.h"
+
+#include <thread>
+
+#include "apps/cluster/cluster_credentials.h"
+#include "apps/common/units.h"
+#include "bench/transports/sockets.h"
+
+namespace hst::bench {
+namespace {
+
+using Arguments = std::vector<std::string>;
+
+// The proxy reads only the links.
+constexpr std::string_view kLinkScenario = R"(duration = "1s"
+admission_count = {}
+gateway_count = {}
+server_link.rtt = "{}"
+[[terminals]]
+name = "bench"
+count = 1
+link.rtt = "{}"
+)";
+
+}  // namespace
+
+ServerGroup::ServerGroup(const ServerLayout& layout, const std::string& hst_program, int pinned_cpu) {
+  write_cluster(layout);
+  const bool is_hst = layout.implementation == Implementation::kHst;
+  const std::string rtt = format_duration(layout.client_rtt.value_or(Duration::zero()));
+  const std::string scenario_path = directory_.write_file(
+      "links.toml", fmt::format(kLinkScenario, layout.admission_count, layout.gateway_count,
+                                format_duration(kServerRtt), rtt));
+  for (const ClusterNode& node : is_hst ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
+    Arguments arguments =
+        is_hst ? Arguments{hst_program, "node", "--name", node.name}
+               : Arguments{get_program_path(), "serve", node.name, to_string(layout.implementation)};
+    if (node.name == layout.pinned_node)
+      arguments.insert(arguments.begin(), {"taskset", "-c", std::to_string(pinned_cpu)});
+    start_process(node.name, arguments);
+    if (!layout.client_rtt) continue;
+    start_process("proxy-" + node.name,
+                  is_hst ? Arguments{hst_program, "proxy", "--scenario", scenario_path, "--nodes", node.name}
+                         : Arguments{get_program_path(), "relay", node.name, rtt});
+  }
+
+  const TimePoint deadline = read_clock() + std::chrono::seconds{60};
+  for (const auto& [name, process] : processes_) {
+    while (!read_file(get_output_path(name, "stdout")).starts_with("ready")) {
+      check_processes();
+      check_condition(read_clock() < deadline, "a server was not ready within 60 s");
+      std::this_thread::sleep_for(std::chrono::milliseconds{2});
+    }
+  }
+}
+
+void ServerGroup::write_cluster(const ServerLayout& layout) {
+  std::vector<ClusterNode> nodes;
+  for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, layout.admission_count},
+                                    {NodeRole::kGateway, layout.gateway_count}}) {
+    for (std::size_t index = 0; index < count; ++index) {
+      ClusterNode& node = nodes.emplace_back(make_cluster_node(role, index, ports_.reserve_address()));
+      if (layout.implementation != Implementation::kHst) node.control_address = ports_.reserve_address();
+      if (!layout.client_rtt) continue;
+      node.public_address = ports_.reserve_address();
+      node.peer_address = ports_.reserve_address();
+    }
+  }
+  cluster_ = write_cluster_file(directory_.get_path() / "cluster.toml", nodes,
+                                fmt::format("log = {}\n", layout.is_log_enabled));
+  create_missing_credentials(cluster_);
+}
+
+void ServerGroup::start_process(const std::string& name, Arguments arguments) {
+  arguments.insert(arguments.end(), {"--cluster", cluster_.path});
+  processes_.try_emplace(name, ProcessOptions{.arguments = arguments,
+                                              .output_path = get_output_path(name, "stdout"),
+                                              .error_path = get_output_path(name, "stderr")});
+}
+
+void ServerGroup::check_processes() {
+  for (auto& [name, process] : processes_) {
+    if (const std::optional<int> status = process.poll_exit()) {
+      throw std::runtime_error(fmt::format("{} exited with status {}:\n{}", name, *status,
+                                           read_file(get_output_path(name, "stderr"))));
+    }
+  }
+}
+
+std::filesystem::path ServerGroup::get_output_path(const std::string& name,
+                                                   std::string_view extension) const {
+  return directory_.get_path() / fmt::format("{}.{}", name, extension);
+}
+
+}  // namespace hst::bench

@@ -1,0 +1,143 @@
+#include "bench/harness/testbed.h"
+
+#include <algorithm>
+
+#include "apps/cluster/cluster_credentials.h"
+#include "bench/transports/sockets.h"
+
+namespace hst::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProgressTimeout = 30s;
+constexpr std::size_t kMaxThreadCount = 12;
+
+std::string get_gateway_name(std::size_t index) { return "gateway-" + std::to_string(index); }
+
+TerminalConfig create_terminal_config(Implementation implementation, const ClusterConfig& cluster,
+                                      bool is_logon_skipped) {
+  const auto list_addresses = [&](NodeRole role) {
+    std::vector<SocketAddress> addresses;
+    for (const ClusterNode& node : cluster.get_nodes(role)) addresses.push_back(node.public_address);
+    return addresses;
+  };
+  const std::vector<SocketAddress> gateways = list_addresses(NodeRole::kGateway);
+  return {implementation,
+          implementation == Implementation::kHst ? list_addresses(NodeRole::kAdmission)
+                                                 : std::vector{gateways[0]},
+          gateways, load_token_keys(cluster).front(), is_logon_skipped};
+}
+
+}  // namespace
+
+Testbed::Testbed(const ServerLayout& layout, const RunOptions& options, bool is_logon_skipped)
+    : layout_(layout),
+      servers_(layout, options.hst_program, cpus_.get_reserved_cpu()),
+      control_socket_(create_socket(SOCK_DGRAM)),
+      generator_(servers_.get_cluster(),
+                 create_terminal_config(layout.implementation, servers_.get_cluster(), is_logon_skipped),
+                 std::min(cpus_.get_other_cpu_count(), kMaxThreadCount), options.seed) {
+  if (layout.implementation == Implementation::kHst)
+    controller_.emplace(loop_, servers_.get_cluster(), kProgressTimeout);
+}
+
+void Testbed::connect_terminals(std::uint32_t terminal_count) {
+  generator_.start_logons(terminal_count);
+  check_condition(
+      wait_for_zero([&] { return terminal_count - generator_.get_counters().logon_count; }, kProgressTimeout),
+      "logons made no progress for 30 s");
+}
+
+void Testbed::gather_terminals() {
+  if (!controller_) return;
+  send_move_request(controller_->get_node_names(NodeRole::kGateway),
+                    {.policy = {.targets = {get_gateway_name(0)}}});
+  wait_for_handoffs();
+  expected_handoff_count_ = generator_.get_counters().handoff_count;
+}
+
+void Testbed::request_handoffs(const std::vector<std::uint32_t>& terminals, std::size_t source,
+                               std::optional<std::size_t> target, Duration duration) {
+  if (target != source) expected_handoff_count_ += terminals.size();
+  if (controller_) {
+    MoveRequest request{.policy = {.duration = duration}};
+    std::ranges::transform(terminals, std::back_inserter(request.accounts), get_account_name);
+    if (target) request.policy.targets = {get_gateway_name(*target)};
+    return send_move_request({get_gateway_name(source)}, request);
+  }
+  sockaddr_storage address;
+  const unsigned address_size =
+      to_sockaddr(servers_.get_cluster().get_node(get_gateway_name(source)).control_address, address);
+  TimePoint time = read_clock();
+  for (const std::uint32_t terminal : terminals) {
+    loop_.add_timer(time, [=, this, account = get_account_name(terminal)] {
+      sendto(control_socket_.get(), account.data(), account.size(), 0,
+             reinterpret_cast<const sockaddr*>(&address), address_size);
+    });
+    time += duration / std::ssize(terminals);
+  }
+}
+
+void Testbed::send_move_request(const std::vector<std::string>& sources, const MoveRequest& request) {
+  ++pending_request_count_;
+  controller_->move_connections(sources, request, [this](const OperationResult& result) {
+    for (const auto& [node, reason] : result.failures) {
+      throw std::runtime_error(fmt::format("a move request failed on {}: {}", node, reason));
+    }
+    check_condition(result.sum_progress().unmoved_count == 0, "a connection could not be moved");
+    --pending_request_count_;
+  });
+}
+
+void Testbed::wait_for_handoffs() {
+  const auto count_pending = [&] {
+    return pending_request_count_ + expected_handoff_count_ -
+           std::min(expected_handoff_count_, generator_.get_counters().handoff_count);
+  };
+  check_condition(wait_for_zero(count_pending, kProgressTimeout), "handoffs made no progress for 30 s");
+}
+
+TimePoint Testbed::start_load(const Load& load) {
+  const TimePoint start_time = read_clock() + 20ms;  // Time for the threads to prepare.
+  load_end_time_ = start_time + load.duration;
+  generator_.start_load(load, start_time);
+  return start_time;
+}
+
+LoadResult Testbed::finish_load() {
+  run_until(load_end_time_);
+  check_condition(wait_for_zero([&] { return generator_.get_counters().is_generating; }, kProgressTimeout),
+                  "the load generator is more than 30 s behind");
+  const bool is_reliable = layout_.implementation != Implementation::kRawUdp;
+  const bool is_answered = wait_for_zero([&] { return generator_.get_counters().outstanding_count; },
+                                         is_reliable ? kProgressTimeout : 100ms);
+  check_condition(is_answered || !is_reliable, "orders were not answered for 30 s");
+  return generator_.take_result();
+}
+
+LoadResult Testbed::run_load(const Load& load) {
+  start_load(load);
+  return finish_load();
+}
+
+void Testbed::run_until(TimePoint deadline) {
+  do {
+    loop_.run_once(std::min<TimePoint>(deadline, read_clock() + 100ms));
+    servers_.check_processes();
+    generator_.get_counters();
+  } while (read_clock() < deadline);
+}
+
+bool Testbed::wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout) {
+  TimePoint deadline;
+  std::int64_t previous_count = 0;
+  while (const std::int64_t count = get_count()) {
+    if (count != std::exchange(previous_count, count)) deadline = read_clock() + timeout;
+    if (read_clock() > deadline) return false;
+    run_until(read_clock() + 1ms);
+  }
+  return true;
+}
+
+}  // namespace hst::bench

@@ -1,0 +1,63 @@
+// The servers and terminals of one measurement, with the same operations for every implementation.
+#pragma once
+
+#include "apps/control/cluster_controller.h"
+#include "bench/harness/load_generator.h"
+#include "bench/harness/server_group.h"
+#include "bench/harness/system_usage.h"
+
+namespace hst::bench {
+
+struct RunOptions {
+  std::string hst_program;
+  Duration duration{};
+  std::uint32_t connection_count = 0;
+  std::uint64_t seed = 1;
+};
+
+class Testbed {
+ public:
+  Testbed(const ServerLayout& layout, const RunOptions& options, bool is_logon_skipped = false);
+
+  // Returns when `terminal_count` terminals in total have logged on.
+  void connect_terminals(std::uint32_t terminal_count);
+  // Returns when every terminal is on gateway 0.
+  void gather_terminals();
+  // Asks gateway `source` to move `terminals`, evenly over `duration`, and returns at once. An empty `target`
+  // allows any other gateway.
+  void request_handoffs(const std::vector<std::uint32_t>& terminals, std::size_t source,
+                        std::optional<std::size_t> target = {}, Duration duration = {});
+  // Returns when every requested handoff is complete.
+  void wait_for_handoffs();
+
+  // Returns the time at which the load starts.
+  TimePoint start_load(const Load& load);
+  // Waits for the end of the load and for its replies.
+  LoadResult finish_load();
+  LoadResult run_load(const Load& load);
+
+  // Throws if a process or a terminal fails meanwhile.
+  void run_until(TimePoint deadline);
+  int get_pid(const std::string& node_name) const { return servers_.get_pid(node_name); }
+  Duration read_node_cpu_time(const std::string& node_name) const {
+    return read_cpu_time(get_pid(node_name));
+  }
+
+ private:
+  // Returns false if `get_count` stays at one positive value for `timeout`.
+  bool wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout);
+  void send_move_request(const std::vector<std::string>& sources, const MoveRequest& request);
+
+  ServerLayout layout_;
+  CpuReservation cpus_;
+  ServerGroup servers_;
+  EventLoop loop_;
+  std::optional<ClusterController> controller_;  // For HST.
+  OwnedDescriptor control_socket_;               // For the other implementations.
+  LoadGenerator generator_;
+  TimePoint load_end_time_;
+  std::uint64_t expected_handoff_count_ = 0;
+  std::uint64_t pending_request_count_ = 0;
+};
+
+}  // namespace hst::bench

@@ -1,0 +1,34 @@
+// IPv4 socket calls that throw on failure.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <stdexcept>
+
+#include "apps/common/errors.h"
+#include "apps/common/files.h"
+#include "hst/address.h"
+
+namespace hst::bench {
+
+// A failed check invalidates the whole measurement.
+inline void check_condition(bool condition, const char* failure) {
+  if (!condition) throw std::runtime_error(failure);
+}
+
+template <typename Value>
+void set_socket_option(const OwnedDescriptor& socket, int level, int name, Value value) {
+  if (setsockopt(socket.get(), level, name, &value, sizeof value) != 0) {
+    throw_from_errno(fmt::format("cannot set socket option {}", name));
+  }
+}
+
+// `type` is the argument of socket(2). A TCP socket has TCP_NODELAY and the segment size of a 1,500-byte MTU.
+OwnedDescriptor create_socket(int type);
+void bind_socket(const OwnedDescriptor& socket, const SocketAddress& address);
+void connect_socket(const OwnedDescriptor& socket, const SocketAddress& address);
+SocketAddress get_local_address(const OwnedDescriptor& socket);
+OwnedDescriptor create_listener(const SocketAddress& address);
+OwnedDescriptor accept_socket(const OwnedDescriptor& listener, int flags);
+
+}  // namespace hst::bench

@@ -1,0 +1,89 @@
+// The interface behind which every implementation carries the same traffic.
+#pragma once
+
+#include <memory>
+
+#include "apps/cluster/cluster_file.h"
+#include "hst/event_loop.h"
+
+namespace hst::bench {
+
+enum class Implementation : std::uint8_t {
+  kHst,
+  kRawUdp,
+  kEnet,
+  kTcpTls,
+  kTcpTlsReconnect,
+  kTcpTlsMakeBeforeBreak
+};
+
+// Indexed by Implementation.
+inline constexpr std::array<std::string_view, 6> kImplementationNames{
+    "hst", "raw_udp", "enet", "tcp_tls", "tcp_tls_reconnect", "tcp_tls_make_before_break"};
+
+inline std::string to_string(Implementation implementation) {
+  return std::string{kImplementationNames[static_cast<std::size_t>(implementation)]};
+}
+
+// One connection. Its Transport owns it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  // `data` holds whole messages. Requires handle_connect() to have run.
+  virtual void send_data(ByteView data) = 0;
+  // Only the TCP implementations replace connections.
+  virtual void close_stream() {}
+};
+
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+  virtual void handle_connect(Stream& stream) = 0;
+  // Returns the number of bytes consumed. The next call starts with the rest.
+  virtual std::size_t handle_data(Stream& stream, ByteView data) = 0;
+  virtual void handle_close(std::string_view reason) = 0;
+  // The transport has moved the connection by itself.
+  virtual void handle_handoff() {}
+};
+
+// Returns the handler of a new connection.
+using HandlerFactory = std::function<StreamHandler&()>;
+
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual void open_stream(std::uint32_t terminal_index, const SocketAddress& address,
+                           StreamHandler& handler) = 0;
+  // Call at the end of each loop iteration.
+  virtual void flush_output() {}
+};
+
+struct TransportConfig {
+  EventLoop& loop;
+  const ClusterConfig& cluster;
+  // For a server. HST has none here, because its server is `hst node`.
+  const ClusterNode* node = nullptr;
+  HandlerFactory handler_factory;
+};
+
+std::unique_ptr<Transport> create_hst_transport(const TransportConfig& config);
+std::unique_ptr<Transport> create_raw_udp_transport(const TransportConfig& config);
+std::unique_ptr<Transport> create_enet_transport(const TransportConfig& config);
+std::unique_ptr<Transport> create_tcp_tls_transport(const TransportConfig& config,
+                                                    bool is_resumption_enabled);
+
+inline std::unique_ptr<Transport> create_transport(Implementation implementation,
+                                                   const TransportConfig& config) {
+  switch (implementation) {
+    case Implementation::kHst:
+      return create_hst_transport(config);
+    case Implementation::kRawUdp:
+      return create_raw_udp_transport(config);
+    case Implementation::kEnet:
+      return create_enet_transport(config);
+    default:
+      return create_tcp_tls_transport(config, implementation != Implementation::kTcpTls);
+  }
+}
+
+}  // namespace hst::bench
