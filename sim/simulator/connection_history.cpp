@@ -105,13 +105,16 @@ void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) cons
     is_justified = is_ended_by(side);
   } else if (closed.cause == CloseCause::kClosedByPeer && closed.reason == kCloseReason) {
     is_justified = is_ended_by(get_peer(side));
+  } else if (closed.cause == CloseCause::kFenced) {
+    // A client that closes also asks for the final offset, and that query may overtake its CLOSE.
+    is_justified = may_client_leave();
   }
   SIM_REQUIRE(is_justified, "availability: connection {}: nothing justifies that the {} closed with {} ({})",
               index_, to_string(side), to_string(closed.cause), closed.reason);
 }
 
 void ConnectionHistory::record_resolution(const FinalOffsetResolved& resolution) {
-  SIM_REQUIRE(resolution.final_offset || may_lack_final_offset_,
+  SIM_REQUIRE(resolution.final_offset || may_lack_final_offset_ || (may_fail_ && has_server_without_log_),
               "final offset: connection {}: it is unknown, although every owner could answer", index_);
   resolution_ = resolution;
   verify_final_offset();
@@ -198,10 +201,10 @@ void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finishe
 
 void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now) {
   HandoffAttempt& attempt = get_attempt(attempt_epoch);
-  const bool is_justified =
-      attempt.source_outcome == HandoffOutcome::kCommitted
-          ? cause == CloseCause::kHandedOff || (cause == CloseCause::kHandedOffUnconfirmed && may_fail_)
-          : cause == CloseCause::kOutcomeUnknown && (may_fail_ || is_ended_by(Side::kClient));
+  const bool is_justified = attempt.source_outcome == HandoffOutcome::kCommitted
+                                ? cause == CloseCause::kHandedOff ||
+                                      (cause == CloseCause::kHandedOffUnconfirmed && may_client_leave())
+                                : cause == CloseCause::kOutcomeUnknown && may_client_leave();
   SIM_REQUIRE(is_justified,
               "P4: connection {}: nothing justifies that the frozen source of epoch {} closed with {}",
               index_, attempt_epoch.get_value(), to_string(cause));
@@ -213,13 +216,12 @@ bool ConnectionHistory::has_involved(HostIndex server) const {
 }
 
 // The crash of a former owner, or of a target that cannot have voted to commit, justifies no failure.
-void ConnectionHistory::record_crash(HostIndex host, bool has_log) {
+void ConnectionHistory::record_crash(HostIndex host) {
   const bool is_owner = host == (ownerships_.empty() ? first_server_ : ownerships_.back().host);
   const bool may_have_voted = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kFrozen &&
                               host == attempts_.back().target;
   has_client_crashed_ |= host == client_;
   may_fail_ |= host == client_ || is_owner || may_have_voted;
-  may_lack_final_offset_ |= !has_log && has_involved(host);
   if (is_owner && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
 }
 
@@ -246,7 +248,7 @@ void ConnectionHistory::verify_termination() const {
   SIM_REQUIRE(has_client_crashed_ || (closed && (closed->cause == CloseCause::kCompleted || resolution_)),
               "events: connection {}: the client has neither completed nor resolved its final offset",
               index_);
-  if (may_fail_ || is_ended_by(Side::kClient)) return;
+  if (may_client_leave()) return;
   SIM_REQUIRE(get_stream(Side::kServer).closed, "P4: connection {}: it was lost between two owners", index_);
 }
 

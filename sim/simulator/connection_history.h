@@ -96,7 +96,9 @@ class ConnectionHistory {
   void record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now);
 
   // --- Faults ---
-  void record_crash(HostIndex host, bool has_log);
+  void record_crash(HostIndex host);
+  // Such a server can tell the final offset only while it remembers the connection.
+  void record_server_without_log() { has_server_without_log_ = true; }
   // `end_offset` is the end of the epoch's last record in the recovered log, or 0.
   void record_recovered_log(Epoch epoch, std::uint64_t end_offset, bool is_damaged);
   void record_disk_damage(HostIndex host);
@@ -110,6 +112,7 @@ class ConnectionHistory {
   StreamHistory& get_mutable_stream(Side writer) { return streams_[static_cast<std::size_t>(writer)]; }
   HandoffAttempt& get_attempt(Epoch epoch);
   bool has_involved(HostIndex server) const;
+  bool may_client_leave() const { return may_fail_ || is_ended_by(Side::kClient); }
 
   void record_decision(Epoch epoch, bool is_committed, std::string_view party);
   void verify_close_cause(Side side, const Closed& closed) const;
@@ -128,6 +131,7 @@ class ConnectionHistory {
   // record all the same, so its end is a correct final offset.
   std::vector<std::uint64_t> rolled_back_offsets_;
   bool has_client_crashed_ = false;
+  bool has_server_without_log_ = false;
   bool may_fail_ = false;
   bool may_lack_final_offset_ = false;
 };

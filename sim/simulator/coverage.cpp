@@ -25,6 +25,12 @@ void append_transitions(std::vector<std::string>& names) {
 
 }  // namespace
 
+std::string_view draw_handoff_state(Random& random) {
+  const auto names = random.draw_choice<std::span<const char* const>>(
+      {core::SourceTable::kStateNames, core::TargetTable::kStateNames, core::ClientTable::kStateNames});
+  return names[random.draw_index(names.size())];
+}
+
 void count_transition(const TraceRecord& record, Coverage& coverage) {
   ++coverage[format_transition(record)];
 }

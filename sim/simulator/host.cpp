@@ -77,7 +77,7 @@ void Host::crash_process(Duration downtime, DiskFault fault) {
   if (!is_running()) return;
   SIM_TRACE(environment_.scheduler, name_, "FAULT crash for {:.6f} s; the disk is {}", to_seconds(downtime),
             kFaultNames[static_cast<std::size_t>(fault)]);
-  for (ConnectionHistory& history : environment_.histories) history.record_crash(index_, storage_ != nullptr);
+  for (ConnectionHistory& history : environment_.histories) history.record_crash(index_);
   ++crash_count_;
   application_.reset();
   endpoint_.reset();
@@ -131,6 +131,8 @@ void Host::schedule_step(TimePoint time) {
 void Host::run_step() {
   const TimePoint now = environment_.scheduler.get_time() + clock_offset_;
   has_woken_ = false;
+  // An application's timer may call an Endpoint whose time is stale and whose datagrams are still unread.
+  if (environment_.scheduler.get_random().draw_bool(0.5)) run_due_tasks();
   endpoint_->advance_time(now);
   for (const Datagram& datagram : socket_buffer_) endpoint_->handle_datagram(datagram.source, datagram.bytes);
   socket_buffer_.clear();
@@ -153,14 +155,15 @@ void Host::run_step() {
   if (deadline != kNever) schedule_step(std::max(deadline, now) - clock_offset_);
 }
 
+void Host::run_due_tasks() {
+  for (; !due_tasks_.empty(); due_tasks_.pop_front()) due_tasks_.front()();
+}
+
 // Tasks run before waiting events, so the application also acts on outdated knowledge, as a real one does.
 std::size_t Host::run_application() {
   for (std::size_t event_count = 0;; ++event_count) {
     SIM_REQUIRE(event_count < kMaxOutputCountPerStep, "busy loop: poll_event() of {} is never empty", name_);
-    while (!due_tasks_.empty()) {
-      due_tasks_.front()();
-      due_tasks_.pop_front();
-    }
+    run_due_tasks();
     const std::optional<Event> event = endpoint_->poll_event();
     if (!event) return event_count;
     application_->handle_event(*event);

@@ -20,7 +20,7 @@ class Host {
   HostConfig& get_config() { return config_; }
   HandoffTarget get_target() const;
   // Null unless the host has a delivery log.
-  LogStorage* get_storage() { return storage_.get(); }
+  LogStorage* get_storage() const { return storage_.get(); }
   // The real time that the host's steps took, including its application and the checkers.
   Duration get_busy_time() const { return busy_time_; }
   bool is_running() const { return endpoint_ != nullptr; }
@@ -44,6 +44,7 @@ class Host {
   void receive_datagram(Datagram datagram);
   void schedule_step(TimePoint time);
   void run_step();
+  void run_due_tasks();
   // Each returns the number of events or datagrams.
   std::size_t run_application();
   std::size_t flush_datagrams();

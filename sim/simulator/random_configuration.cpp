@@ -12,7 +12,8 @@ std::size_t draw_buffer_size(Random& random, std::size_t default_size) {
 SideWorkload draw_side_workload(Random& random, TimePoint start_time, Duration duration) {
   SideWorkload workload;
   if (random.draw_bool(0.25)) {
-    workload.total_size = random.draw_log_uniform(1000, random.draw_bool(0.05) ? 1'000'000 : 100'000);
+    workload.total_size = random.draw_bool(0.02) ? random.draw_log_uniform(100'000, 4'000'000)
+                                                 : random.draw_log_uniform(4000, 200'000);
     workload.write_size = random.draw_log_uniform(500, 1 << 20);
   } else if (random.draw_bool(0.9)) {
     const std::int64_t write_count = random.draw_log_uniform(1, 40);
@@ -70,8 +71,14 @@ HostConfig draw_host_config(Random& random, Side side) {
   if (random.draw_bool(0.3)) config.max_freeze_delay = random.draw_log_uniform(100us, 3s);
   if (random.draw_bool(0.15)) config.refusal_probability = 0.4;
   if (random.draw_bool(0.2)) config.max_state_size = random.draw_log_uniform(500, 100'000);
+  if (random.draw_bool(0.15)) endpoint.max_application_state_size = config.max_state_size;
   config.log.segment_size = random.draw_choice({4 << 10, 16 << 10});
   return config;
+}
+
+void draw_tight_limits(Random& random, EndpointConfig& config) {
+  if (random.draw_bool(0.5)) config.liveness_timeout = random.draw_log_uniform(20ms, 10s);
+  if (random.draw_bool(0.1)) config.max_connections = random.draw_integer(1, 3);
 }
 
 Workload draw_workload(Random& random, TimePoint start_time, Duration duration) {
@@ -101,11 +108,12 @@ std::string describe_host(const HostConfig& config) {
   const EndpointConfig& endpoint = config.endpoint;
   return fmt::format(
       "defer_acknowledgement={} send_buffer_size={} receive_buffer_size={} max_buffered_bytes={} max_mtu={} "
-      "max_pending_handshakes={} prepare_timeout={:.3f} freeze_timeout={:.3f} vote_timeout={:.3f}",
+      "max_pending_handshakes={} max_connections={} liveness_timeout={:.3f} prepare_timeout={:.3f} "
+      "freeze_timeout={:.3f} vote_timeout={:.3f}",
       endpoint.defer_acknowledgement, endpoint.send_buffer_size, endpoint.receive_buffer_size,
       endpoint.max_buffered_bytes, endpoint.max_mtu, endpoint.max_pending_handshakes,
-      to_seconds(endpoint.prepare_timeout), to_seconds(endpoint.freeze_timeout),
-      to_seconds(endpoint.vote_timeout));
+      endpoint.max_connections, to_seconds(endpoint.liveness_timeout), to_seconds(endpoint.prepare_timeout),
+      to_seconds(endpoint.freeze_timeout), to_seconds(endpoint.vote_timeout));
 }
 
 std::string describe_workload(const SideWorkload& workload) {

@@ -40,20 +40,24 @@ class RandomRun {
     SIM_TRACE(scheduler_, "network", "server link: {}", describe_link(server_link));
     simulation_.get_network().get_server_link() = server_link;
     for (std::uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
-      Host& server =
-          *servers_.emplace_back(&simulation_.add_server(draw_host_config(random_, Side::kServer)));
+      Host& server = *servers_.emplace_back(&simulation_.add_server(draw_config(Side::kServer)));
       SIM_TRACE(scheduler_, server.get_name(), "{}", describe_host(server.get_config()));
     }
     Duration max_delay = server_link.delay;
     for (std::uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
       const LinkConditions link = draw_link_conditions(random_, 100us, 115ms);
-      Host& client =
-          *clients_.emplace_back(&simulation_.add_client(draw_host_config(random_, Side::kClient), link));
+      Host& client = *clients_.emplace_back(&simulation_.add_client(draw_config(Side::kClient), link));
       SIM_TRACE(scheduler_, client.get_name(), "{}; {}", describe_host(client.get_config()),
                 describe_link(link));
       max_delay = std::max(max_delay, link.delay);
     }
     duration_ = random_.draw_bool(0.03) ? 40s : random_.draw_log_uniform(20 * max_delay, 200 * max_delay);
+  }
+
+  HostConfig draw_config(Side side) {
+    HostConfig config = draw_host_config(random_, side);
+    if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
+    return config;
   }
 
   Host& draw_host(const std::vector<Host*>& hosts) { return *hosts[random_.draw_index(hosts.size())]; }
@@ -66,6 +70,7 @@ class RandomRun {
     SIM_TRACE(scheduler_, client.get_name(), "connection {}: client {}; server {}", history.get_index(),
               describe_workload(workload.client), describe_workload(workload.server));
     faults_.register_connection(history);
+    if (has_tight_limits_) history.allow_failure();
     for (std::uint64_t count = random_.draw_integer(0, 6); count > 0; --count)
       schedule_handoff(history, duration_);
     for (std::uint64_t count = random_.draw_integer(0, 1); count > 0; --count)
@@ -89,7 +94,9 @@ class RandomRun {
   void handle_transition(const TraceRecord& record) {
     count_transition(record, coverage_);
     ConnectionHistory* history = simulation_.find_history(record.connection);
-    if (!history || !random_.draw_bool(transition_fault_probability_)) return;
+    if (!history ||
+        !random_.draw_bool(record.to_state == focused_state_ ? 0.5 : transition_fault_probability_))
+      return;
     do {
       schedule_fault(*history, random_.draw_choice<Duration>({0us, 0us, 500us}));
     } while (random_.draw_bool(0.4));
@@ -118,6 +125,8 @@ class RandomRun {
   Scheduler& scheduler_ = simulation_.get_scheduler();
   Random& random_ = scheduler_.get_random();
   FaultInjector faults_{simulation_};
+  bool has_tight_limits_ = random_.draw_bool(0.15);
+  std::string_view focused_state_ = draw_handoff_state(random_);
   double chain_probability_ = random_.draw_choice({0.0, 0.5, 0.9});
   double transition_fault_probability_ = random_.draw_choice({0.0, 0.02, 0.05, 0.15});
   std::vector<Host*> servers_;

@@ -31,6 +31,7 @@ Host& Simulation::add_client(const HostConfig& config, const LinkConditions& acc
 ConnectionHistory& Simulation::open_connection(Host& client, const Host& server, const Workload& workload) {
   ConnectionHistory& history = environment_.histories.emplace_back(
       environment_.histories.size(), client.get_index(), server.get_index(), workload, get_time());
+  if (!server.get_storage()) history.record_server_without_log();
   client.schedule_task(get_time(),
                        [&] { client.get_application().open_connection(history, server.get_target()); });
   return history;
@@ -39,6 +40,7 @@ ConnectionHistory& Simulation::open_connection(Host& client, const Host& server,
 void Simulation::start_handoff(ConnectionHistory& history, const Host& target) {
   const Ownership* owner = history.find_active_owner();
   if (!owner || owner->host == target.get_index()) return;
+  if (!target.get_storage()) history.record_server_without_log();
   Host& source = hosts_[owner->host];
   source.schedule_task(get_time(), [&, handle = owner->handle] {
     source.get_application().start_handoff(handle, target.get_index(), target.get_target());

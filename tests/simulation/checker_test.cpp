@@ -75,9 +75,9 @@ TEST_F(ConnectionHistoryTest, RejectsDifferentOutcomes) {
 }
 
 TEST_F(ConnectionHistoryTest, AcceptsAFailureOnlyAfterARelevantFault) {
-  history.record_crash(kTarget, /*has_log=*/true);
+  history.record_crash(kTarget);
   EXPECT_THAT([&] { time_out_client(10); }, violates("availability"));
-  history.record_crash(kSource, /*has_log=*/true);
+  history.record_crash(kSource);
   EXPECT_NO_THROW(time_out_client(10));
 }
 

@@ -88,7 +88,8 @@ TEST(CrashTest, ConnectionSurvivesTheTargetUntilItMayHaveVoted) {
 
 TEST(CrashTest, SuspendedClientFailsAsSoonAsItResumes) {
   Testbed bed;
-  const ConnectionHistory& history = send_second_order(bed);
+  ConnectionHistory& history = send_second_order(bed);
+  history.allow_failure();
   bed.client.pause_process(100s);
   bed.run_for(100s);
   const Closed closed = history.get_stream(Side::kClient).closed.value();

@@ -136,7 +136,7 @@ TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
 
 TEST(PerformanceTest, IdleConnectionsCostOnlyTheirKeepalives) {
   constexpr std::uint64_t kConnectionCount = 100'000;
-  Testbed bed;
+  Testbed bed({.access_link = {}});
   for (std::uint64_t index = 0; index < kConnectionCount; ++index) {
     bed.open_connection(bed.client, bed.source,
                         {.client = {.end_time = kNever}, .server = {.end_time = kNever}});
