@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kProgressLineInterval = std::chrono::milliseconds{500};
 constexpr std::uint64_t kLevelingAccountsPerGateway = 100;
+constexpr const char* kNoReplyProblem = "no node replied; check that the cluster is running";
 
 }  // namespace
 
@@ -28,16 +29,16 @@ CtlSession::CtlSession(CtlOptions options)
 }
 
 int CtlSession::show_status() {
-  print_status(format_, controller_.get_placement(),
-               query_nodes(controller_.get_node_names(), StatusRequest{}));
-  return finish_command();
+  const OperationResult result = query_nodes(controller_.get_node_names(), StatusRequest{});
+  print_status(format_, controller_.get_placement(), result);
+  return finish_command(result.replies.empty() ? kNoReplyProblem : "");
 }
 
 int CtlSession::locate_account() {
   const OperationResult result =
       query_nodes(controller_.get_node_names(NodeRole::kGateway), LocateRequest{get_account()});
   print_location(format_, controller_.get_placement(), get_account(), result);
-  return finish_command();
+  return finish_command(result.replies.empty() ? kNoReplyProblem : "");
 }
 
 int CtlSession::drain_nodes() {
@@ -163,14 +164,17 @@ void CtlSession::show_progress(const OperationResult& result) {
 int CtlSession::finish_moves(const OperationResult& result, const NodeNames& required_nodes,
                              const std::vector<AccountMove>& plan) {
   print_moves(format_, result, options_.is_dry_run, plan);
-  const auto has_failed = [&](const std::string& name) { return result.failures.contains(name); };
-  return finish_command(result.sum_progress().unmoved_count == 0 &&
-                        std::ranges::none_of(required_nodes, has_failed));
+  for (const std::string& name : required_nodes) {
+    if (result.failures.contains(name)) return finish_command(name + ": " + result.failures.at(name));
+  }
+  const std::uint64_t unmoved_count = result.sum_progress().unmoved_count;
+  return finish_command(unmoved_count > 0 ? fmt::format("connections not moved: {}", unmoved_count) : "");
 }
 
-int CtlSession::finish_command(bool is_successful) {
+int CtlSession::finish_command(std::string_view problem) {
   controller_.close_connections();
-  return is_successful && !controller_.has_unsaved_change() ? kExitSuccess : kExitFailure;
+  if (!problem.empty()) fmt::print(stderr, "hst: {}\n", problem);
+  return problem.empty() && !controller_.has_unsaved_change() ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace hst

@@ -46,7 +46,7 @@ class CtlSession {
   // Succeeds if no connection is unmoved and none of `required_nodes` failed.
   int finish_moves(const OperationResult& result, const NodeNames& required_nodes,
                    const std::vector<AccountMove>& plan = {});
-  int finish_command(bool is_successful = true);
+  int finish_command(std::string_view problem = {});
 
   CtlOptions options_;
   OutputFormat format_;

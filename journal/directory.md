@@ -1,0 +1,24 @@
+# How a drain mark reaches the nodes
+
+**Problem.** A drain should start within milliseconds, at the requested rate, on a cluster that may have a shared file, etcd or neither.
+
+| Option | Assessment (reasoned, not measured) |
+|---|---|
+| Nodes only watch the store | Needs a shared file system or etcd, and cannot report progress |
+| inotify for the file | Misses writes on network file systems; the default of 128 instances per user is below the node count of one test machine |
+| `hst ctl` only tells the nodes | A restarted node forgets that it is drained |
+| Each node saves what it is told | A delayed request can overwrite a newer state in a shared file |
+
+**Choice.** `hst ctl` is the only writer. It saves the change and also sends it to every node, which applies it in memory. Nodes poll
+the file twice a second or watch etcd, on a separate thread.
+
+The order matters. A node that sees its own mark starts an unpaced drain, so the controller sends the drain request first and saves
+the marks after the first replies. Before the request, each node receives the marks of the others in the same drain, so that it does
+not offer them connections.
+
+**etcd.** A watch resumes from its last revision after a clean end or 30 s of silence. After any other failure (refused connection,
+compaction, lost leader, a revision below the last one seen) the node reads a new snapshot. The membership is one key: with one key per
+node, publishing 1,000 nodes takes eight transactions, and accounts would be placed on the partial lists in between.
+
+**What failed.** The first test against a real etcd ended with SIGPIPE, because cpp-httplib writes through OpenSSL, which does not use
+`MSG_NOSIGNAL`. The client now ignores that signal.

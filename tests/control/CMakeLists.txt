@@ -1,0 +1,1 @@
+hst_add_test(control_test hst_control hst_test_support)
