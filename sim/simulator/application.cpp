@@ -130,6 +130,8 @@ void Application::answer_offer(Session& session) {
 
 void Application::handle_freeze_request(Session& session) {
   session.phase = Phase::kFreezeRequested;
+  const SideWorkload& workload = session.history->get_workload(Side::kServer);
+  if (workload.flushes_before_freeze) get_worker(session).write_up_to(workload.total_size);
   schedule_action(session, draw_time(process_.config.max_freeze_delay),
                   [this, epoch = session.attempt_epoch](Session& source) {
                     if (source.phase == Phase::kFreezeRequested && source.attempt_epoch == epoch)

@@ -201,9 +201,12 @@ void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finishe
 
 void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now) {
   HandoffAttempt& attempt = get_attempt(attempt_epoch);
+  // A source whose last reply was lost cannot reach a client that has since ended or changed its address.
+  const bool may_lack_confirmation =
+      may_client_leave() || get_stream(Side::kClient).closed || attempt.has_client_rebound;
   const bool is_justified = attempt.source_outcome == HandoffOutcome::kCommitted
                                 ? cause == CloseCause::kHandedOff ||
-                                      (cause == CloseCause::kHandedOffUnconfirmed && may_client_leave())
+                                      (cause == CloseCause::kHandedOffUnconfirmed && may_lack_confirmation)
                                 : cause == CloseCause::kOutcomeUnknown && may_client_leave();
   SIM_REQUIRE(is_justified,
               "P4: connection {}: nothing justifies that the frozen source of epoch {} closed with {}",
@@ -226,6 +229,14 @@ void ConnectionHistory::record_crash(HostIndex host) {
 }
 
 void ConnectionHistory::record_disk_damage(HostIndex host) { may_lack_final_offset_ |= has_involved(host); }
+
+// A server learns a new address only from authenticated packets, which a client sends between the handshake
+// and its close.
+void ConnectionHistory::record_rebinding(HostIndex client) {
+  if (client != client_) return;
+  may_fail_ |= ownerships_.empty() || get_stream(Side::kClient).closed;
+  for (HandoffAttempt& attempt : attempts_) attempt.has_client_rebound = attempt.freeze_time != kNever;
+}
 
 void ConnectionHistory::record_recovered_log(Epoch epoch, std::uint64_t end_offset, bool is_damaged) {
   Ownership& ownership = *std::ranges::find(ownerships_, epoch, &Ownership::epoch);

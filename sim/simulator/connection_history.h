@@ -41,6 +41,7 @@ struct HandoffAttempt {
   TimePoint activation_time = kNever;
   TimePoint confirmation_time = kNever;  // When the source's handle closed with kHandedOff.
   std::size_t state_size = 0;
+  bool has_client_rebound = false;  // After the freeze.
   std::optional<HandoffOutcome> source_outcome;
   std::optional<bool> is_committed;  // According to the first party that reported an outcome.
 };
@@ -102,6 +103,7 @@ class ConnectionHistory {
   // `end_offset` is the end of the epoch's last record in the recovered log, or 0.
   void record_recovered_log(Epoch epoch, std::uint64_t end_offset, bool is_damaged);
   void record_disk_damage(HostIndex host);
+  void record_rebinding(HostIndex client);
   void allow_failure() { may_fail_ = true; }
   void allow_unknown_final_offset() { may_lack_final_offset_ = true; }
 

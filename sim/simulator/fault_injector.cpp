@@ -115,12 +115,9 @@ void FaultInjector::fail_disk(Host& host) {
   }
 }
 
-// An address change can be authenticated only after the handshake.
 void FaultInjector::rebind_port(HostIndex client) {
   simulation_.get_network().rebind_port(client);
-  for (ConnectionHistory& history : simulation_.get_histories()) {
-    if (history.get_client() == client && history.get_ownerships().empty()) history.allow_failure();
-  }
+  for (ConnectionHistory& history : simulation_.get_histories()) history.record_rebinding(client);
 }
 
 }  // namespace hst::sim

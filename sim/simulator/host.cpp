@@ -122,6 +122,8 @@ void Host::schedule_step(TimePoint time) {
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kStorage) throw;
       SIM_TRACE(environment_.scheduler, name_, "storage failure: {}", error.what());
+      // Recovery cannot tell a file whose last write was lost from a file that was restored.
+      for (ConnectionHistory& history : environment_.histories) history.record_disk_damage(index_);
       crash_process(kStorageFailureDowntime, environment_.scheduler.get_random().draw_choice(
                                                  {DiskFault::kNone, DiskFault::kPowerLoss}));
     }

@@ -12,8 +12,7 @@ std::size_t draw_buffer_size(Random& random, std::size_t default_size) {
 SideWorkload draw_side_workload(Random& random, TimePoint start_time, Duration duration) {
   SideWorkload workload;
   if (random.draw_bool(0.25)) {
-    workload.total_size = random.draw_bool(0.02) ? random.draw_log_uniform(100'000, 4'000'000)
-                                                 : random.draw_log_uniform(4000, 200'000);
+    workload.total_size = random.draw_log_uniform(4000, random.draw_bool(0.03) ? 4'000'000 : 130'000);
     workload.write_size = random.draw_log_uniform(500, 1 << 20);
   } else if (random.draw_bool(0.9)) {
     const std::int64_t write_count = random.draw_log_uniform(1, 40);
@@ -89,6 +88,7 @@ Workload draw_workload(Random& random, TimePoint start_time, Duration duration) 
     workload.server.total_size = workload.client.total_size;
     workload.server.write_size = workload.client.write_size;
   }
+  workload.server.flushes_before_freeze = random.draw_bool(0.2);
   SideWorkload& follower = random.draw_bool(0.7) ? workload.server : workload.client;
   if (follower.ending == Ending::kFinish && random.draw_bool(0.5)) follower.ending = Ending::kFinishAfterPeer;
   return workload;

@@ -57,15 +57,32 @@ class RandomRun {
   HostConfig draw_config(Side side) {
     HostConfig config = draw_host_config(random_, side);
     if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
+    // Keeps attempts in the focused state for long enough that a timeout or a message can end it.
+    if (focused_state_.starts_with("offer")) config.max_offer_delay = 20s;
+    if (focused_state_ == "freezing") config.max_freeze_delay = 1s;
+    if (has_large_transfers()) {
+      config.endpoint.send_buffer_size = config.endpoint.receive_buffer_size = 16 << 20;
+      if (side == Side::kServer && random_.draw_bool(0.3))
+        config.endpoint.max_buffered_bytes = random_.draw_log_uniform(64 << 10, 1 << 20);
+    }
     return config;
   }
+
+  bool has_large_transfers() const { return focused_state_ == "copying" || focused_state_ == "transferring"; }
 
   Host& draw_host(const std::vector<Host*>& hosts) { return *hosts[random_.draw_index(hosts.size())]; }
 
   void open_connection() {
     Host& client = draw_host(clients_);
     if (!client.is_running()) return;
-    const Workload workload = draw_workload(random_, simulation_.get_time(), duration_);
+    Workload workload = draw_workload(random_, simulation_.get_time(), duration_);
+    if (has_large_transfers() && simulation_.get_histories().empty()) {
+      workload.client = {.read_start_time = simulation_.get_time() + duration_};
+      workload.server = {.total_size = 1'600'000,
+                         .write_size = 20'000,
+                         .write_interval = duration_ / 80,
+                         .flushes_before_freeze = focused_state_ == "transferring"};
+    }
     ConnectionHistory& history = simulation_.open_connection(client, draw_host(servers_), workload);
     SIM_TRACE(scheduler_, client.get_name(), "connection {}: client {}; server {}", history.get_index(),
               describe_workload(workload.client), describe_workload(workload.server));
@@ -125,8 +142,8 @@ class RandomRun {
   Scheduler& scheduler_ = simulation_.get_scheduler();
   Random& random_ = scheduler_.get_random();
   FaultInjector faults_{simulation_};
-  bool has_tight_limits_ = random_.draw_bool(0.15);
   std::string_view focused_state_ = draw_handoff_state(random_);
+  bool has_tight_limits_ = random_.draw_bool(focused_state_ == "offered" ? 0.7 : 0.12);
   double chain_probability_ = random_.draw_choice({0.0, 0.5, 0.9});
   double transition_fault_probability_ = random_.draw_choice({0.0, 0.02, 0.05, 0.15});
   std::vector<Host*> servers_;

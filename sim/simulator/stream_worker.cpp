@@ -5,9 +5,19 @@
 namespace hst::sim {
 namespace {
 
-// Returns false on backpressure, and if the connection is closing.
-bool write_up_to(const StreamWorker& worker, std::uint64_t end_offset) {
+void apply_ending(const StreamWorker& worker, TimePoint now) {
   const auto& [endpoint, handle, history, side] = worker;
+  const Ending ending = history.get_workload(side).ending;
+  if (ending == Ending::kClose) {
+    if (endpoint.close(handle, kCloseReason) == Status::kOk) history.record_close(side, now);
+  } else if (ending == Ending::kFinish || history.get_stream(get_peer(side)).is_finish_received) {
+    if (endpoint.finish(handle) == Status::kOk) history.record_finish(side);
+  }
+}
+
+}  // namespace
+
+bool StreamWorker::write_up_to(std::uint64_t end_offset) const {
   const StreamHistory& stream = history.get_stream(side);
   while (stream.written_offset < end_offset) {
     const std::size_t capacity = endpoint.get_send_capacity(handle);
@@ -26,18 +36,6 @@ bool write_up_to(const StreamWorker& worker, std::uint64_t end_offset) {
   return true;
 }
 
-void apply_ending(const StreamWorker& worker, TimePoint now) {
-  const auto& [endpoint, handle, history, side] = worker;
-  const Ending ending = history.get_workload(side).ending;
-  if (ending == Ending::kClose) {
-    if (endpoint.close(handle, kCloseReason) == Status::kOk) history.record_close(side, now);
-  } else if (ending == Ending::kFinish || history.get_stream(get_peer(side)).is_finish_received) {
-    if (endpoint.finish(handle) == Status::kOk) history.record_finish(side);
-  }
-}
-
-}  // namespace
-
 TimePoint StreamWorker::write_due_bytes(TimePoint now) const {
   if (history.get_stream(side).is_finished || history.is_ended_by(side)) return kNever;
   const SideWorkload& workload = history.get_workload(side);
@@ -50,7 +48,7 @@ TimePoint StreamWorker::write_due_bytes(TimePoint now) const {
     due_offset = std::min(due_offset, write_count * workload.write_size);
     next_write_time = history.get_start_time() + write_count * workload.write_interval;
   }
-  if (!write_up_to(*this, due_offset)) return kNever;
+  if (!write_up_to(due_offset)) return kNever;
   if (due_offset < workload.total_size) return next_write_time;
   if (now < workload.end_time) return workload.end_time;
   apply_ending(*this, now);

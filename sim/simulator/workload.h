@@ -19,7 +19,8 @@ struct SideWorkload {
   // Open loop: `write_size` more bytes become due each `write_interval`. With a zero interval all are due.
   std::uint64_t write_size = 1 << 20;
   Duration write_interval{};
-  bool is_replying = false;  // Writes only as many bytes as it has acknowledged.
+  bool is_replying = false;            // Writes only as many bytes as it has acknowledged.
+  bool flushes_before_freeze = false;  // FreezeRequested makes all bytes due.
 
   std::uint64_t message_size = 1;  // Only whole messages are consumed. At most the receive buffer size.
   std::uint64_t max_read_size = 1 << 30;  // At least `message_size`.
