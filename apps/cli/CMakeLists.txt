@@ -10,5 +10,7 @@ target_link_libraries(hst_program PRIVATE
   hst_connect
   hst_control
   hst_proxy
+  hst_report
   hst_runner
+  hst_terminals
 )

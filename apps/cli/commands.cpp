@@ -5,7 +5,9 @@
 #include "apps/connect/connect_command.h"
 #include "apps/control/ctl_command.h"
 #include "apps/proxy/proxy_command.h"
+#include "apps/report/report.h"
 #include "apps/runner/run_command.h"
+#include "apps/terminals/terminals_command.h"
 
 namespace hst {
 
@@ -17,6 +19,8 @@ std::vector<Command> make_commands() {
   commands.push_back(make_init_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());
+  commands.push_back(terminals::make_terminals_command());
+  commands.push_back(report::make_report_command());
   return commands;
 }
 
