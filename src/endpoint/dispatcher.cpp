@@ -79,16 +79,17 @@ void Dispatcher::answer_status_query(const SocketAddress& source, const StatusQu
   if (!key) return context_.count_drop(DropReason::kAuthenticationFailed);
   const StatusQuestion& question = query.question;
   ServerConnection* owner = table_.find(ConnectionEpoch{question.connection, question.epoch});
-  std::optional<DeliveryAnswer> answer = DeliveryAnswer{DeliveryState::kUnknown};
+  DeliveryAnswer answer{DeliveryState::kUnknown};
   if (owner != nullptr && question.incarnation == context_.incarnation) {
-    answer = owner->answer_status_query(question.is_fence);
+    // The ping that came with the query gets the answer: CLOSE, if the epoch has ended.
+    if (!question.is_fence) return;
+    answer = owner->handle_fence();
     context_.schedule(owner->get_handle());
   } else if (DeliveryStore* store = context_.config.delivery_store) {
     answer = store->find_delivery({question.connection, question.epoch, question.incarnation},
                                   {question.first_store_position, question.last_store_position});
   }
-  if (!answer) return;
-  context_.send_cleartext(source, make_status_reply(*key, question, *answer));
+  context_.send_cleartext(source, make_status_reply(*key, question, answer));
   ++context_.statistics.status_queries_answered;
 }
 

@@ -135,9 +135,8 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
   return cause;
 }
 
-std::optional<DeliveryAnswer> ServerConnection::answer_status_query(bool is_fence) {
-  if (is_fence) end_connection(CloseCause::kFenced, "the client gave up and asked for the final offset");
-  if (!has_ended()) return std::nullopt;
+DeliveryAnswer ServerConnection::handle_fence() {
+  end_connection(CloseCause::kFenced, "the client gave up and asked for the final offset");
   if (!is_closed()) return DeliveryAnswer{DeliveryState::kPending};
   if (access_ == Access::kNone) return DeliveryAnswer{DeliveryState::kNothing};
   return DeliveryAnswer{DeliveryState::kDelivered, stream_.get_receive_buffer().get_acknowledged_offset()};

@@ -22,8 +22,8 @@ class ServerConnection final : public Connection {
   TimePoint get_deadline() const override;
 
   ConnectionEpoch get_ownership() const { return {id_, channel_->get_epoch()}; }
-  // The answer to a status query; empty while the epoch goes on.
-  std::optional<DeliveryAnswer> answer_status_query(bool is_fence);
+  // Ends the epoch, and returns what it delivered.
+  DeliveryAnswer handle_fence();
 
   // --- Handoff; see Endpoint ---
 

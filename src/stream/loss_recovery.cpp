@@ -3,6 +3,8 @@
 namespace hst::core {
 namespace {
 
+// IP, UDP and HST headers, which dominate the load of a thin stream.
+constexpr std::uint32_t kPacketOverhead = 60;
 constexpr int kLossAverageLength = 32;
 constexpr Duration kMinReorderingWindow = 250us;
 
@@ -11,8 +13,8 @@ constexpr Duration kMinReorderingWindow = 250us;
 void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range) {
   const auto size = static_cast<std::uint32_t>(range.get_size());
   packets_.push_back({number, now, range.begin, size, true});
-  bytes_in_flight_ += size;
-  congestion_.handle_sent(now, size, bytes_in_flight_, rtt_);
+  bytes_in_flight_ += size + kPacketOverhead;
+  congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, rtt_);
 }
 
 bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
@@ -53,7 +55,7 @@ void LossRecovery::detect_losses(TimePoint now, SendBuffer& buffer) {
     if (now < get_loss_deadline()) break;
     remove_from_flight(packet, /*is_lost=*/true);
     buffer.mark_lost(packet.get_range());
-    congestion_.handle_lost(packet.size);
+    congestion_.handle_lost(packet.size + kPacketOverhead);
   }
   if (first_index_ == packets_.size()) {
     HST_CHECK(bytes_in_flight_ == 0, "bytes_in_flight={} without a packet in flight", bytes_in_flight_);
@@ -79,7 +81,7 @@ PathEstimate LossRecovery::estimate_path(Duration rtt) const {
 
 void LossRecovery::remove_from_flight(SentPacket& packet, bool is_lost) {
   packet.is_in_flight = false;
-  bytes_in_flight_ -= packet.size;
+  bytes_in_flight_ -= packet.size + kPacketOverhead;
   loss_rate_ += ((is_lost ? UINT16_MAX : 0) - loss_rate_) / kLossAverageLength;
 }
 
