@@ -1,0 +1,134 @@
+/* Bounds, rules and state. Every array is indexed by epoch; index 0 means "no epoch". */
+
+#ifndef ATTEMPT_COUNT
+#define ATTEMPT_COUNT 2
+#endif
+#ifndef BYTE_COUNT
+#define BYTE_COUNT 2
+#endif
+#define MAX_EPOCH (ATTEMPT_COUNT + 1)
+#define ARRAY_SIZE (MAX_EPOCH + 1)
+#define FOR_EACH_EPOCH(epoch) for (epoch : 1 .. MAX_EPOCH)
+
+/* -DVARIANT=NAME must give a counterexample for each name that starts a line here. A mutant removes one safety
+   rule. A witness asserts that a scenario is unreachable, to show that the model contains it. */
+mtype:variant = { Unmodified,
+  MutantDeliverWhileFrozen,
+  MutantFreezeBeforeSettling,
+  MutantResumeOnTimeout,
+  MutantSourceVotesTwice,
+  MutantTargetVotesTwice,
+  MutantClientVotesTwice,
+  MutantClientVotesOnTimeout,
+  MutantActivateOnOwnVote,
+  MutantExpiryIsVote,
+  MutantRestartIsVote,
+  MutantStateWithoutConsent,
+  MutantAttemptBeforeOutcome,
+  MutantResentOffer,
+  MutantActivateAfterFence,
+  MutantResumeAfterFence,
+  MutantConsentAfterFence,
+  MutantAnswerBeforeSettling,
+  MutantAcknowledgeBeforeSync,
+  MutantCommitWithoutOffset,
+  MutantAskOnlyCurrentOwner,
+  WitnessThreeOverlappingHops,
+  WitnessCommitAfterAbortedAttempt,
+  WitnessCommitOverridesAbortVote,
+  WitnessAbortOverridesCommitVote,
+  WitnessActivationAfterSourceCrash,
+  WitnessFinalOffsetExceedsSavedOffset
+}
+#ifndef VARIANT
+#define VARIANT Unmodified
+#endif
+#define IS(name) (VARIANT == name)
+#define WITNESS(name, condition) assert(!(IS(name) && (condition)))
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+
+/* The network is the set of messages ever sent. A receiver may handle one at any later time, any number of
+   times or never, which covers loss, retries, relaying, duplication, reordering, partitions and pauses. */
+typedef Messages {
+  bool offer, accepted, prepare, ready, state;
+  bool commit_vote;  /* From the target. */
+  bool abort_vote;   /* From the source, after STATE. */
+  bool committed;
+  bool aborted;      /* Also REFUSE. */
+  bool fence;        /* A STATUS_QUERY with the fence flag, or the client's CLOSE. */
+  byte cutover_offset  /* In STATE, CommitVote and Committed. */
+}
+Messages sent[ARRAY_SIZE];
+
+/* The server record of each epoch. */
+#define Absent 0
+#define Reserved 1
+#define CommitVoted 2
+#define Active 3
+#define Frozen 4
+#define Ended 5
+byte phase[ARRAY_SIZE];
+byte read_offset[ARRAY_SIZE];
+byte log_offset[ARRAY_SIZE];  /* Durable. Zero if the epoch delivered nothing. */
+bool has_unsynced_byte[ARRAY_SIZE];
+bool is_fenced[ARRAY_SIZE];
+
+/* The source's record of the attempt that proposes each epoch. */
+#define Idle 0
+#define Offered 1
+#define Preparing 2
+#define Transferred 3
+#define AbortVoted 4
+byte attempt[ARRAY_SIZE];
+byte source_epoch[ARRAY_SIZE];
+byte last_epoch = 1;  /* The epoch counter, which moves with the connection. */
+
+#define Connected 0
+#define Fencing 1
+#define Resolved 2
+byte client_phase = Connected;
+byte owner_epoch = 1;
+byte prepared_epoch = 1;  /* The highest that the client has consented to. */
+byte pending_epoch;       /* Consented to, with the outcome unknown to the client. */
+byte saved_offset;
+
+byte placed_count;  /* The bytes in all delivery logs together. */
+bool has_faults = true;
+bool may_have_failed;  /* A crash, a timeout or a CLOSE may have ended the connection. */
+byte index;             /* A loop variable, zero between steps. */
+
+/* P4: an attempt has one outcome. */
+inline decide_commit(epoch) {
+  assert(!sent[epoch].aborted);
+  sent[epoch].committed = true
+}
+
+inline decide_abort(epoch) {
+  assert(!sent[epoch].committed);
+  sent[epoch].aborted = true
+}
+
+/* Merges equivalent states by clearing the values that no later step can read. */
+inline clear_dead_values() {
+  FOR_EACH_EPOCH(index) {
+    sent[index].accepted = sent[index].accepted && attempt[index] == Offered;
+    sent[index].prepare = sent[index].prepare && index > prepared_epoch;
+    sent[index].ready = sent[index].ready && attempt[index] == Preparing;
+    sent[index].state = sent[index].state && phase[index] == Reserved;
+    log_offset[index] = (index < owner_epoch -> 0 : log_offset[index]);
+    if
+    :: attempt[index] == Idle && !sent[index].prepare && pending_epoch != index && phase[index] >= Active ->
+      sent[index].commit_vote = false;
+      sent[index].abort_vote = false;
+      sent[index].committed = false;
+      sent[index].aborted = false;
+      sent[index].cutover_offset = 0;
+      source_epoch[index] = 0
+    :: else
+    fi
+  }
+  index = 0
+}
+
+/* One indivisible transition: a guard, then its effects. */
+#define STEP(transition) d_step { transition; clear_dead_values() }
