@@ -111,7 +111,13 @@ ConnectionInfo Connection::get_info() const {
 
 // --- Events ---
 
+bool Connection::changes_ownership(const Event::Details& details) const {
+  return side_ == Side::kServer && (std::holds_alternative<HandoffActivated>(details) ||
+                                    std::holds_alternative<HandoffFinished>(details));
+}
+
 void Connection::emit_event(Event::Details details) {
+  if (changes_ownership(details)) ++queued_ownership_event_count_;
   (is_peer_link() ? context_.link_events : context_.events).push_back({handle_, std::move(details)});
 }
 
@@ -124,7 +130,7 @@ void Connection::trace_transition(TraceRecord record) {
 
 void Connection::notify_application() {
   const StreamOffset readable_end = stream_.get_receive_buffer().get_readable_end();
-  if (readable_end > notified_readable_end_ && is_delivering()) {
+  if (readable_end > notified_readable_end_ && can_deliver()) {
     notified_readable_end_ = readable_end;
     if (!std::exchange(is_readable_queued_, true)) emit_event(Readable{});
   }
@@ -136,6 +142,7 @@ void Connection::notify_application() {
 }
 
 void Connection::handle_polled_event(const Event& event) {
+  if (changes_ownership(event.details)) --queued_ownership_event_count_;
   if (std::holds_alternative<Readable>(event.details)) is_readable_queued_ = false;
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;

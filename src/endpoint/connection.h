@@ -102,7 +102,10 @@ class Connection : public HandoffHost {
   Stream stream_;
 
  private:
-  bool is_delivering() const { return access_ == Access::kFull && !closure_; }
+  bool can_deliver() const { return access_ == Access::kFull && !closure_; }
+  // The application sees no byte before the event that tells it that it is the owner.
+  bool is_delivering() const { return can_deliver() && queued_ownership_event_count_ == 0; }
+  bool changes_ownership(const Event::Details& details) const;
   bool is_sending() const { return access_ >= Access::kSendOnly && !has_ended(); }
   Status check_owner() const;
   Status check_writable() const;
@@ -114,6 +117,7 @@ class Connection : public HandoffHost {
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
   bool is_readable_queued_ = false;
+  std::uint32_t queued_ownership_event_count_ = 0;
   StreamOffset notified_readable_end_;
   std::optional<StreamOffset> blocked_saved_offset_;  // Writable is owed once the saved offset passes it.
   TimePoint stream_deadline_ = kNever;
