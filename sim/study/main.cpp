@@ -1,0 +1,139 @@
+// Measures handoffs in virtual time on clean, lossy and queue-limited networks. The results are deterministic
+// and exclude CPU time, so two builds show what a protocol change gains and costs by itself.
+#include "sim/simulator/measurement.h"
+#include "sim/simulator/simulation.h"
+
+namespace hst::sim {
+namespace {
+
+struct NetworkCase {
+  const char* name;
+  LinkConditions access_link;
+};
+
+// One connection that moves back and forth between two servers.
+class Study : public Simulation {
+ public:
+  Study(const LinkConditions& access_link, const Workload& workload, const HostConfig& config = {})
+      : Simulation(/*seed=*/1),
+        servers_{&add_server(config), &add_server(config)},
+        client_(add_client(config, access_link)),
+        history_(open_connection(client_, *servers_[0], workload)) {
+    get_network().get_server_link() = {.loss_probability = access_link.loss_probability,
+                                       .bits_per_second = 10'000'000'000,
+                                       .queue_size = 4 << 20};
+    run_for(3s);
+  }
+
+  // Runs for `interval`, and until the attempt has settled. `observe` runs after each step.
+  void run_handoff(Duration interval, const std::function<void()>& observe) {
+    const TimePoint end_time = get_time() + interval;
+    start_handoff(history_, *servers_[history_.get_ownerships().size() % 2]);
+    const auto is_finished = [&] {
+      observe();
+      if (get_time() < end_time) return false;
+      const HandoffAttempt& attempt = history_.get_attempts().back();
+      return attempt.confirmation_time != kNever || attempt.source_outcome == HandoffOutcome::kAborted;
+    };
+    SIM_REQUIRE(run_until(is_finished, 60s), "the handoff did not settle");
+  }
+
+  // The time between two points of each committed attempt.
+  std::vector<Duration> collect_durations(TimePoint HandoffAttempt::* begin,
+                                          TimePoint HandoffAttempt::* end) const {
+    std::vector<Duration> durations;
+    for (const HandoffAttempt& attempt : history_.get_attempts()) {
+      if (attempt.confirmation_time != kNever) durations.push_back(attempt.*end - attempt.*begin);
+    }
+    return durations;
+  }
+
+  const StreamHistory& get_stream(Side writer) const { return history_.get_stream(writer); }
+  double count_client_bytes() {
+    const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
+    return static_cast<double>(statistics.bytes_sent + statistics.bytes_received);
+  }
+
+ private:
+  std::array<Host*, 2> servers_;
+  Host& client_;
+  ConnectionHistory& history_;
+};
+
+std::string format_percentiles(const std::vector<Duration>& samples) {
+  return fmt::format("{:7.1f} /{:7.1f}", 1e3 * to_seconds(compute_percentile(samples, 50)),
+                     1e3 * to_seconds(compute_percentile(samples, 99)));
+}
+
+void study_orders(const NetworkCase& network, Duration order_interval) {
+  constexpr int kHandoffCount = 300;
+  const Duration rtt = 2 * network.access_link.delay;
+  Study study(network.access_link, make_order_workload(1'000'000'000, order_interval));
+  const double earlier_bytes = study.count_client_bytes();
+  const std::uint64_t first_order = study.get_stream(Side::kClient).written_offset / kOrderSize;
+  std::vector<TimePoint> send_times;
+  std::vector<Duration> latencies;
+  std::vector<Duration> delays;
+  for (int index = 0; index < kHandoffCount; ++index) {
+    Duration& delay = delays.emplace_back();
+    study.run_handoff(5 * rtt + 100ms, [&] {
+      send_times.resize(study.get_stream(Side::kClient).written_offset / kOrderSize - first_order,
+                        study.get_time());
+      while (first_order + latencies.size() < study.get_stream(Side::kServer).consumed_offset / kOrderSize) {
+        delay =
+            std::max(delay, latencies.emplace_back(study.get_time() - send_times[latencies.size()] - rtt));
+      }
+    });
+  }
+  fmt::print("{:22}{:8}  {}  {}  {}{:12.0f}\n", network.name, 1s / order_interval, format_percentiles(delays),
+             format_percentiles(
+                 study.collect_durations(&HandoffAttempt::start_time, &HandoffAttempt::confirmation_time)),
+             format_percentiles(latencies), (study.count_client_bytes() - earlier_bytes) / latencies.size());
+}
+
+void study_bulk(const NetworkCase& network, Side writer) {
+  constexpr double kOfferedBytesPerSecond = 125e6;
+  Workload workload{.client = {.end_time = kNever}, .server = {.end_time = kNever}};
+  (writer == Side::kClient ? workload.client : workload.server) = {
+      .total_size = 1ULL << 40, .write_size = 125'000, .write_interval = 1ms};
+  Study study(network.access_link, workload);
+  const TimePoint start_time = study.get_time();
+  const double earlier_bytes = study.count_client_bytes();
+  const std::uint64_t start_offset = study.get_stream(writer).consumed_offset;
+  for (int index = 0; index < 30; ++index) study.run_handoff(100ms, [] {});
+  const double size = study.get_stream(writer).consumed_offset - start_offset;
+  fmt::print("{:22}{:>8}{:12.3f}{:12.2f}  {}\n", network.name, to_string(writer),
+             size / kOfferedBytesPerSecond / to_seconds(study.get_time() - start_time),
+             (study.count_client_bytes() - earlier_bytes) / size,
+             format_percentiles(
+                 study.collect_durations(&HandoffAttempt::freeze_time, &HandoffAttempt::activation_time)));
+}
+
+void run_studies() {
+  const NetworkCase clean{"clean, 30 ms", {.delay = 15ms}};
+  const NetworkCase lossy{"30% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.3}};
+  fmt::print("Orders; times in ms as p50 / p99\n{:22}{:>8}{:>18}{:>18}{:>18}{:>12}\n", "network", "orders/s",
+             "handoff delay", "duration", "excess latency", "bytes/order");
+  for (const NetworkCase& network :
+       {clean,
+        {"clean, 230 ms", {.delay = 115ms}},
+        lossy,
+        {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
+        {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}}}) {
+    for (const Duration interval : {500us, 50'000us}) study_orders(network, interval);
+  }
+  fmt::print("\n1 Gbit/s offered, up to 10 handoffs/s\n{:22}{:>8}{:>12}{:>12}{:>18}\n", "network", "writer",
+             "Gbit/s", "wire/byte", "stall");
+  for (const NetworkCase& network :
+       {clean,
+        lossy,
+        {"0.5 Gbit/s, 1 MB queue",
+         {.delay = 15ms, .bits_per_second = 500'000'000, .queue_size = 1'000'000}}}) {
+    for (const Side writer : {Side::kClient, Side::kServer}) study_bulk(network, writer);
+  }
+}
+
+}  // namespace
+}  // namespace hst::sim
+
+int main() { hst::sim::run_studies(); }
