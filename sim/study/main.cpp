@@ -2,6 +2,7 @@
 // and exclude CPU time, so two builds show what a protocol change gains and costs by itself.
 #include "sim/simulator/measurement.h"
 #include "sim/simulator/simulation.h"
+#include "sim/simulator/violation.h"
 
 namespace hst::sim {
 namespace {
