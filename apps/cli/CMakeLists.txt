@@ -7,6 +7,8 @@ target_link_libraries(hst_program PRIVATE
   CLI11::CLI11
   hst_cluster
   hst_common
+  hst_log
+  hst_node
   hst_connect
   hst_control
   hst_proxy

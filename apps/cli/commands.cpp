@@ -4,6 +4,8 @@
 #include "apps/cluster/up_command.h"
 #include "apps/connect/connect_command.h"
 #include "apps/control/ctl_command.h"
+#include "apps/log/log_command.h"
+#include "apps/node/node_command.h"
 #include "apps/proxy/proxy_command.h"
 #include "apps/report/report.h"
 #include "apps/runner/run_command.h"
@@ -17,10 +19,12 @@ std::vector<Command> make_commands() {
   commands.push_back(make_up_command());
   commands.push_back(make_connect_command());
   commands.push_back(make_init_command());
+  commands.push_back(make_node_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());
   commands.push_back(terminals::make_terminals_command());
   commands.push_back(report::make_report_command());
+  commands.push_back(make_log_command());
   return commands;
 }
 

@@ -48,6 +48,7 @@ NodeSettings read_node_settings(const TomlValue& table) {
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
   read_size(table, "max_message_size", settings.max_message_size, 64);
+  read_timeout(table, "logon_timeout", settings.logon_timeout);
   if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
 
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();

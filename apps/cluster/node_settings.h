@@ -19,6 +19,8 @@ struct NodeSettings {
 
   ApplicationKind application = ApplicationKind::kOrders;
   std::size_t max_message_size = std::size_t{1} << 20;
+  // How long an admission node waits for a logon request.
+  Duration logon_timeout = std::chrono::seconds{20};
   // Orders per second that a gateway consumes. Empty is unlimited.
   std::optional<double> read_rate_limit;
 

@@ -24,17 +24,27 @@ struct Header {
 };
 static_assert(sizeof(Header) == kHeaderSize && std::has_unique_object_representations_v<Header>);
 
-// Returns the space for the body.
-MutableByteView append_header(Bytes& output, const Header& header) {
-  output.resize(output.size() + header.size);
-  const MutableByteView message = MutableByteView{output}.last(header.size);
-  std::memcpy(message.data(), &header, kHeaderSize);
-  return message.subspan(kHeaderSize);
+// Appends `part` of a message, and returns the space for its body bytes.
+MutableByteView append_header(Bytes& output, const Header& header, MessagePart part = {}) {
+  const std::size_t size = std::min<std::size_t>(part.end, header.size) - part.begin;
+  output.resize(output.size() + size);
+  const MutableByteView space = MutableByteView{output}.last(size);
+  if (part.begin >= kHeaderSize) return space;
+  const auto header_bytes = std::bit_cast<std::array<std::uint8_t, kHeaderSize>>(header);
+  const ByteView header_part =
+      ByteView{header_bytes}.subspan(part.begin, std::min(kHeaderSize - part.begin, size));
+  std::ranges::copy(header_part, space.begin());
+  return space.subspan(header_part.size());
 }
 
 void append_text_message(Bytes& output, Header header, std::string_view text) {
   header.size = static_cast<std::uint32_t>(kHeaderSize + text.size());
   std::ranges::copy(to_bytes(text), append_header(output, header).begin());
+}
+
+void append_generated_message(Bytes& output, const Header& header, const PayloadId& id, MessagePart part) {
+  fill_payload(id, append_header(output, header, part),
+               std::max<std::size_t>(part.begin, kHeaderSize) - kHeaderSize);
 }
 
 PayloadId get_payload_id(AccountHash account, const Order& order) {
@@ -109,18 +119,18 @@ void append_message(Bytes& output, const LogonReply& reply) {
 void append_message(Bytes& output, AccountHash account, const Order& order) {
   const Header header{order.size,     kVersion,         MessageType::kOrder,
                       order.sequence, order.reply_size, order.reply_count};
-  fill_payload(get_payload_id(account, order), append_header(output, header));
+  append_generated_message(output, header, get_payload_id(account, order), {});
 }
 
-void append_message(Bytes& output, AccountHash account, const Reply& reply) {
+void append_message(Bytes& output, AccountHash account, const Reply& reply, MessagePart part) {
   const Header header{reply.size,     kVersion,          MessageType::kReply,
                       reply.sequence, reply.order_index, reply.reply_index};
-  fill_payload(get_payload_id(account, reply), append_header(output, header));
+  append_generated_message(output, header, get_payload_id(account, reply), part);
 }
 
-void append_message(Bytes& output, AccountHash account, const Report& report) {
+void append_message(Bytes& output, AccountHash account, const Report& report, MessagePart part) {
   const Header header{report.size, kVersion, MessageType::kReport, report.sequence};
-  fill_payload(get_payload_id(account, report), append_header(output, header));
+  append_generated_message(output, header, get_payload_id(account, report), part);
 }
 
 bool verify_body(AccountHash account, const Order& order, ByteView body) {

@@ -4,6 +4,7 @@
 // depends on the gateways' application: Order, Reply and Report for `orders`, and unframed bytes for `echo`.
 #pragma once
 
+#include <limits>
 #include <string_view>
 #include <variant>
 
@@ -18,6 +19,10 @@ inline constexpr std::uint32_t kMinMessageSize = kHeaderSize;
 inline constexpr std::uint32_t kMaxMessageSize = 1 << 20;  // The default limit.
 inline constexpr std::uint32_t kMaxLogonSize = 512;
 inline constexpr double kMaxReportRate = 1e6;
+
+// The reason with which a draining admission node aborts a new connection. The terminal should try another
+// node.
+inline constexpr std::string_view kDrainingReason = "the node is draining";
 
 struct LogonRequest {
   std::string_view token;
@@ -72,13 +77,19 @@ struct ParsedMessage {
 // Parses the first message of `input`, to which the result refers. The header alone decides Malformed.
 ParsedMessage parse_message(ByteView input, std::size_t max_message_size = kMaxMessageSize);
 
+// The bytes [begin, min(end, size)) of a message.
+struct MessagePart {
+  std::size_t begin = 0;
+  std::size_t end = std::numeric_limits<std::size_t>::max();
+};
+
 // Each appends one message to `output`. Reuse `output` to avoid allocation.
 void append_message(Bytes& output, const LogonRequest& request);
 void append_message(Bytes& output, const LogonReply& reply);
 // These generate the body, and require size >= kMinMessageSize.
 void append_message(Bytes& output, AccountHash account, const Order& order);
-void append_message(Bytes& output, AccountHash account, const Reply& reply);
-void append_message(Bytes& output, AccountHash account, const Report& report);
+void append_message(Bytes& output, AccountHash account, const Reply& reply, MessagePart part = {});
+void append_message(Bytes& output, AccountHash account, const Report& report, MessagePart part = {});
 
 // Whether `body` is the one that append_message generates.
 [[nodiscard]] bool verify_body(AccountHash account, const Order& order, ByteView body);

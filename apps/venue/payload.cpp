@@ -1,5 +1,7 @@
 #include "apps/venue/payload.h"
 
+#include <algorithm>
+
 #include "apps/venue/little_endian.h"
 
 namespace hst::venue {
@@ -21,6 +23,13 @@ std::uint64_t compute_step(const PayloadId& id) {
   return mix_bits(mix_bits(id.account.get_value() + stream) + id.sequence) | 1;
 }
 
+void store_low_bytes(MutableByteView output, std::uint64_t word) {
+  for (std::uint8_t& byte : output) {
+    byte = static_cast<std::uint8_t>(word);
+    word >>= 8;
+  }
+}
+
 }  // namespace
 
 AccountHash hash_account(std::string_view account) {
@@ -29,14 +38,19 @@ AccountHash hash_account(std::string_view account) {
   return AccountHash{hash};
 }
 
-void fill_payload(const PayloadId& id, MutableByteView payload) {
+void fill_payload(const PayloadId& id, MutableByteView output, std::size_t payload_offset) {
   const std::uint64_t step = compute_step(id);
-  std::uint64_t word = step;
-  std::size_t offset = 0;
-  for (; offset + kWordSize <= payload.size(); offset += kWordSize, word += step) {
-    store_integer(&payload[offset], word);
+  std::uint64_t word = step * (payload_offset / kWordSize + 1);
+  if (const std::size_t skipped_size = payload_offset % kWordSize; skipped_size != 0) {
+    const std::size_t size = std::min(kWordSize - skipped_size, output.size());
+    store_low_bytes(output.first(size), word >> 8 * skipped_size);
+    output = output.subspan(size);
+    word += step;
   }
-  for (; offset < payload.size(); ++offset, word >>= 8) payload[offset] = static_cast<std::uint8_t>(word);
+  for (; output.size() >= kWordSize; output = output.subspan(kWordSize), word += step) {
+    store_integer(output.data(), word);
+  }
+  store_low_bytes(output, word);
 }
 
 bool verify_payload(const PayloadId& id, ByteView payload) {

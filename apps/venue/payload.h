@@ -20,7 +20,8 @@ struct PayloadId {
   std::uint32_t reply_index = 0;
 };
 
-void fill_payload(const PayloadId& id, MutableByteView payload);
+// Fills `output` with the payload's bytes from `payload_offset` on.
+void fill_payload(const PayloadId& id, MutableByteView output, std::size_t payload_offset = 0);
 [[nodiscard]] bool verify_payload(const PayloadId& id, ByteView payload);
 
 }  // namespace hst::venue

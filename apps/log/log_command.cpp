@@ -1,0 +1,98 @@
+#include "apps/log/log_command.h"
+
+#include <fmt/chrono.h>
+
+#include <cstdio>
+
+#include "apps/cluster/cluster_file.h"
+#include "apps/common/errors.h"
+#include "apps/common/logging.h"
+#include "apps/venue/log_payload.h"
+#include "apps/venue/messages.h"
+#include "hst/delivery_log.h"
+
+namespace hst {
+namespace {
+
+struct LogArguments {
+  std::filesystem::path cluster_file;
+  std::string name;
+  std::string account;
+  bool is_raw = false;
+};
+
+void write_output(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size())
+    throw_from_errno("cannot write to stdout");
+}
+
+// Returns ` orders=1-3,7` for the sequence numbers of the orders in `stream_bytes`.
+std::string format_orders(ByteView stream_bytes) {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;  // Inclusive.
+  while (true) {
+    const venue::ParsedMessage parsed = venue::parse_message(stream_bytes, DeliveryLog::kMaxPayloadSize);
+    const auto* order = std::get_if<venue::Order>(&parsed.message);
+    if (order == nullptr) break;
+    if (ranges.empty() || ranges.back().second + 1 != order->sequence)
+      ranges.emplace_back(order->sequence, 0);
+    ranges.back().second = order->sequence;
+    stream_bytes = stream_bytes.subspan(parsed.size);
+  }
+  std::string text;
+  for (const auto& [first, last] : ranges) {
+    text += text.empty() ? " orders=" : ",";
+    text += first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last);
+  }
+  return text;
+}
+
+std::string format_record(const ReplayedRecord& record, const std::optional<venue::LogPayload>& payload,
+                          ApplicationKind application) {
+  const Duration time = record.commit_time.time_since_epoch();
+  std::string line = fmt::format("{:%FT%T}.{:06}Z connection={:016x} epoch={} begin={} end={}",
+                                 fmt::gmtime(static_cast<std::time_t>(time / std::chrono::seconds{1})),
+                                 time % std::chrono::seconds{1} / std::chrono::microseconds{1},
+                                 record.connection.get_value(), record.epoch.get_value(),
+                                 record.begin_offset.get_value(), record.end_offset.get_value());
+  if (!payload) return line + " logon\n";
+  line += fmt::format(" account={:?}", payload->account);
+  if (application == ApplicationKind::kOrders) line += format_orders(payload->stream_bytes);
+  return line + '\n';
+}
+
+int print_log(const LogArguments& arguments) {
+  const ClusterConfig cluster = load_cluster_file(arguments.cluster_file);
+  const auto print_record = [&](const ReplayedRecord& record) {
+    const std::optional<venue::LogPayload> payload = venue::parse_log_payload(record.payload);
+    if (!arguments.account.empty() && (!payload || payload->account != arguments.account)) return;
+    if (!arguments.is_raw) return write_output(format_record(record, payload, cluster.settings.application));
+    if (payload) write_output(to_text(payload->stream_bytes));
+  };
+  const ReplaySummary summary =
+      replay_delivery_log(cluster.get_node(arguments.name).log_directory, print_record);
+  if (std::fflush(stdout) != 0) throw_from_errno("cannot write to stdout");
+  if (summary.is_prefix_removed) log_warning("retention has removed the oldest records");
+  for (const std::string& damage : summary.damage) log_error("the log is damaged", {{"detail", damage}});
+  return summary.damage.empty() ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace
+
+Command make_log_command() {
+  const auto arguments = std::make_shared<LogArguments>();
+  return {
+      .name = "log",
+      .summary = "Read a node's delivery log",
+      .details =
+          "Prints one line for each byte range that the node consumed. Run it on the node's machine; the "
+          "node\n"
+          "may be running. If the log is damaged, it prints the intact records and exits with status 1.\n\n"
+          "Example:\n  hst log --cluster cluster.toml --name gateway-0 --account alice",
+      .options = {{"--cluster", &arguments->cluster_file, "Cluster file", Presence::kRequired},
+                  {"--name", &arguments->name, "Node whose log to read", Presence::kRequired},
+                  {"--account", &arguments->account, "Only the records of this account"},
+                  {"--raw", &arguments->is_raw, "Write only the payload bytes"}},
+      .run = [arguments] { return print_log(*arguments); }};
+}
+
+}  // namespace hst

@@ -1,0 +1,61 @@
+#include "apps/node/drainer.h"
+
+#include "apps/common/logging.h"
+
+namespace hst::node {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::seconds{1};
+
+}  // namespace
+
+Drainer::Drainer(const Context& context, Mover& mover, const Targets& targets)
+    : context_(context),
+      mover_(mover),
+      targets_(targets),
+      retry_timer_(context.loop, [this] { retry_drain(); }) {}
+
+void Drainer::start_drain(const MovePolicy& policy) {
+  log_info("drain started");
+
+  // An admission node hands off or rejects each of its sessions anyway.
+  const auto is_selected = [this](const Session&) { return context_.self.role == NodeRole::kGateway; };
+  policy_ = policy;
+  operation_ = std::make_unique<MoveOperation>(context_.loop, mover_,
+                                               make_fixed_schedule(context_, is_selected, policy_), policy_);
+  retry_timer_.set_timeout(kRetryInterval);
+}
+
+void Drainer::end_drain() {
+  if (!is_draining() || is_shutting_down_) return;
+  log_info("drain ended; serving again");
+  std::exchange(operation_, nullptr)->cancel_moves();
+}
+
+void Drainer::start_shutdown() {
+  is_shutting_down_ = true;
+  start_drain({});
+}
+
+void Drainer::follow_drain_mark() {
+  const bool has_drain_mark = context_.directory.get_placement().has_drain_mark(context_.self.name);
+  if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
+  if (!has_drain_mark) return end_drain();
+  if (!is_draining()) start_drain({});
+}
+
+std::string_view Drainer::get_refusal_reason() const {
+  if (context_.self.role != NodeRole::kGateway) return "the node is not a gateway";
+  if (is_draining()) return venue::kDrainingReason;
+  if (context_.loop.get_time() < refusal_end_time_) return "the node is set to refuse handoffs";
+  return {};
+}
+
+void Drainer::retry_drain() {
+  if (!is_draining() || context_.sessions.is_empty()) return;
+  retry_timer_.set_timeout(kRetryInterval);
+  if (operation_->is_finished() && targets_.find_available({}, operation_->get_plan()) != nullptr)
+    start_drain(policy_);
+}
+
+}  // namespace hst::node

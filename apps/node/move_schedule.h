@@ -1,0 +1,30 @@
+// Which session an operation moves when.
+#pragma once
+
+#include "apps/node/mover.h"
+
+namespace hst::node {
+
+using SessionFilter = std::function<bool(const Session&)>;
+
+class MoveSchedule {
+ public:
+  virtual ~MoveSchedule() = default;
+  // The time of the next step; kNever after the last.
+  virtual TimePoint get_next_time() const = 0;
+  // No step is later.
+  virtual TimePoint get_end_time() const = 0;
+  virtual std::uint64_t get_selected_count() const = 0;
+  // Returns the session to move in this step, or null.
+  virtual const Session* take_step() = 0;
+};
+
+// Moves a random `fraction` of the sessions that pass `filter` now, once each, at the pace of `policy`.
+std::unique_ptr<MoveSchedule> make_fixed_schedule(const Context& context, const SessionFilter& filter,
+                                                  const MovePolicy& policy, double fraction = 1);
+// Moves random sessions that pass `filter` and are not moving, for the duration and at the rate of `request`.
+std::unique_ptr<MoveSchedule> make_continuous_schedule(const Context& context, const Mover& mover,
+                                                       const SessionFilter& filter,
+                                                       const MoveRequest& request);
+
+}  // namespace hst::node

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "apps/node/context.h"
+#include "apps/node/timer.h"
+
+namespace hst::node {
+
+// Where and until when to move a connection. The connections of one operation share it.
+struct MovePlan {
+  bool allows_target(std::string_view name) const { return targets.empty() || targets.contains(name); }
+
+  NodeNames targets;            // Empty allows every gateway.
+  std::string avoided_target;   // Chosen only if no other is available.
+  bool allows_fallback = true;  // If false, only the account's placement is eligible.
+  std::uint64_t hop_count = 1;
+  TimePoint deadline;
+  bool is_cancelled = false;
+};
+
+// This node's knowledge of the gateways: which ones can take a connection now. It also opens the peer links
+// to them ahead of need.
+class Targets {
+ public:
+  explicit Targets(const Context& context);
+
+  // Both return the highest-ranked other gateway that `plan` allows, or null. An available gateway is one
+  // that is not silent and has not refused recently.
+  const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
+  const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
+  bool is_silent(const HandoffTarget& target) const;
+  // Why `gateway` is not available.
+  std::string describe_unavailability(const ClusterNode& gateway) const;
+  void record_refusal(const std::string& name, const std::string& reason);
+
+ private:
+  struct Refusal {
+    TimePoint expiry_time;
+    std::string reason;
+  };
+
+  const ClusterNode* find_target(std::string_view account, const MovePlan& plan,
+                                 const Placement::GatewayFilter& filter) const;
+  const Refusal* find_refusal(const std::string& name) const;
+  void open_next_link();
+
+  Context context_;
+  std::unordered_map<std::string, Refusal> refusals_;
+  std::vector<HandoffTarget> unopened_links_;  // The rest of the current pass over the gateways.
+  Duration link_interval_{};
+  Timer link_timer_;
+};
+
+}  // namespace hst::node

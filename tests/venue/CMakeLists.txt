@@ -1,0 +1,1 @@
+hst_add_test(venue_test hst_venue)
