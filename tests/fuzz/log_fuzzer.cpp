@@ -8,7 +8,7 @@
 namespace hst {
 namespace {
 
-constexpr DeliveryLogConfig kConfig{.segment_size = 4096};
+const DeliveryLogConfig kConfig{.segment_size = 4096};
 constexpr ConnectionId kConnection{7};
 constexpr Epoch kEpoch{1};
 constexpr std::uint64_t kRecordCount = 6;
