@@ -164,7 +164,9 @@ void Connection::handle_handoff(const HandoffFinished& handoff) {
 OrderQueue Connection::handle_close(const Closed& closed) {
   if (closed.cause == CloseCause::kCompleted) {
     phase_ = Phase::kCompleted;
-  } else if (phase_ != Phase::kAbortedByEvent && !stream_.is_rejected()) {
+  } else if (stream_.is_rejected() || (is_owner_admission_ && closed.reason == venue::kDrainingReason)) {
+    phase_ = Phase::kLogonRefused;
+  } else if (phase_ != Phase::kAbortedByEvent) {
     std::vector<SocketAddress> possible_owners{owner_};
     for (const auto& [epoch, target] : handoff_targets_) possible_owners.push_back(target);
     is_end_injected_ = record_failure(context_, terminal_, possible_owners, logon_begin_time_,
@@ -175,7 +177,7 @@ OrderQueue Connection::handle_close(const Closed& closed) {
 
 OrderQueue Connection::handle_final_offset(std::optional<StreamOffset> final_offset) {
   const bool is_completed = phase_ == Phase::kCompleted;
-  if (!is_completed && !stream_.is_rejected()) {
+  if (!is_completed && phase_ != Phase::kLogonRefused) {
     ++(final_offset ? result_.connections.final_offset_resolved : result_.connections.final_offset_unknown);
   }
   // A completed connection must have delivered every byte, and answered every order.

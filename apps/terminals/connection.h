@@ -52,7 +52,7 @@ class Connection {
   OrderQueue handle_final_offset(std::optional<StreamOffset> final_offset);
 
  private:
-  enum class Phase : std::uint8_t { kOpen, kFinishing, kAbortedByEvent, kAbortedOnError, kCompleted };
+  enum class Phase : std::uint8_t { kOpen, kFinishing, kAbortedByEvent, kAbortedOnError, kLogonRefused, kCompleted };
 
   void write_message_buffer(std::size_t size_limit);
   bool write_remainder();

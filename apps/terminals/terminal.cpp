@@ -118,8 +118,12 @@ Terminal::Handshaking Terminal::cancel_handshake() {
   context_.loop.cancel_timer(handshake.timeout);
   socket_.get_endpoint().abort(handshake.handle);
   socket_.release(handshake.handle);
-  admission_index_ = (admission_index_ + 1) % context_.admission_nodes.size();
+  select_next_admission_node();
   return handshake;
+}
+
+void Terminal::select_next_admission_node() {
+  admission_index_ = (admission_index_ + 1) % context_.admission_nodes.size();
 }
 
 void Terminal::handle_handshake_timeout() {
@@ -176,6 +180,8 @@ void Terminal::handle_close(const Closed& closed) {
   queue_.insert(queue_.begin(), unsent.begin(), unsent.end());
   // A logon that is rejected after a crash is part of the same outage.
   is_outage_injected_ = connection.is_end_injected() || (is_outage_injected_ && !connection.is_logged_on());
+  failed_logon_count_ = connection.is_logged_on() ? 0 : failed_logon_count_ + 1;
+  select_next_admission_node();
   schedule_reconnect(connection.is_logged_on());
   if (closed.cause == CloseCause::kCompleted) handle_final_offset(connection.get_handle(), {});
 }
@@ -191,8 +197,8 @@ void Terminal::handle_final_offset(ConnectionHandle handle, std::optional<Stream
   if (!class_.reconnect) return end_trading();
   result_.orders.resent += undelivered.size();
   if (Connection* current = find_connection()) return current->write_orders(queue_, false);
-  // A failed logon waits for the whole reconnect delay.
-  const bool is_waiting = std::holds_alternative<Reconnecting>(state_) && connection->is_logged_on();
+  // Once a logon has failed at every admission node, the next waits for the whole reconnect delay.
+  const bool is_waiting = std::holds_alternative<Reconnecting>(state_) && failed_logon_count_ < context_.admission_nodes.size();
   if (is_waiting || (std::holds_alternative<Ended>(state_) && !queue_.empty())) reconnect();
 }
 

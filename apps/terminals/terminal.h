@@ -55,6 +55,7 @@ class Terminal final : public EventReceiver {
   Connection* find_connection() const;
   void start_handshake(TimePoint logon_begin_time, unsigned attempt);
   Handshaking cancel_handshake();
+  void select_next_admission_node();
   void handle_handshake_timeout();
   void fail_handshake(std::string_view reason);
   void handle_connected();
@@ -78,6 +79,7 @@ class Terminal final : public EventReceiver {
   std::uint64_t next_sequence_ = 0;
   std::vector<std::unique_ptr<Connection>> closed_connections_;  // Waiting for their final offset.
   std::size_t admission_index_;
+  unsigned failed_logon_count_ = 0;  // Consecutive connections that ended before their logon was accepted.
   unsigned reader_pause_count_ = 0;
   bool is_trading_;
   bool is_stopping_ = false;

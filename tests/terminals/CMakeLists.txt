@@ -1,0 +1,1 @@
+hst_add_test(terminals_test hst_terminals hst_program_support)
