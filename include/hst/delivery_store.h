@@ -34,9 +34,8 @@ class DeliveryStore {
  public:
   // The values of get_position() that an owner reported to its client.
   struct ObservedPositions {
-    std::uint64_t first =
-        0;                   // Before the ownership delivered anything: its records all follow this position.
-    std::uint64_t last = 0;  // The latest: a store that ends before it is stale.
+    std::uint64_t first = 0;  // The records of all bytes that the client has in doubt follow this position.
+    std::uint64_t last = 0;   // The latest: a store that ends before it is stale.
   };
 
   virtual ~DeliveryStore() = default;

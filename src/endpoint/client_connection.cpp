@@ -86,8 +86,8 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
   if (packet.header.has_frames) {
     channel_->get_verdicts().handle_packet(packet);
     if (const auto* welcome = packet.find_frame<WelcomeFrame>()) handle_welcome(*welcome);
-    if (const auto* report = packet.find_frame<StorePositionFrame>(); report && owner_)
-      owner_->record_store_position(report->position);
+    if (const auto* report = packet.find_frame<StorePositionFrame>())
+      handle_store_position(*report, packet.header);
     if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
     if (const auto* close = packet.find_frame<CloseFrame>()) handle_owner_close(*close);
   }
@@ -125,6 +125,14 @@ void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
   ++context_.statistics.handshakes_completed;
   emit_event(Connected{});
   set_access(Access::kFull);
+}
+
+void ClientConnection::handle_store_position(const StorePositionFrame& frame, const PacketHeader& header) {
+  if (!owner_) return;
+  const StreamOffset sent_offset = get_info().sent_offset;
+  const bool is_checkpoint = header.acknowledgement && header.acknowledgement->saved_offset >= sent_offset;
+  owner_->record_store_position(frame.position, is_checkpoint);
+  if (is_checkpoint) checkpoint_offset_ = sent_offset;
 }
 
 // --- Handoff ---
@@ -178,7 +186,7 @@ void ClientConnection::reconcile_candidate() {
     owner_ = candidate->owner;
     owner_end_.reset();
     silence_start_time_ = kNever;
-    epoch_start_offset_ = get_info().saved_offset;
+    checkpoint_offset_ = get_info().saved_offset;
     start_epoch(stream_.estimate_path(candidate->handoff.get_target_rtt()));
     notify_application();
   }
@@ -218,7 +226,7 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
         cause == CloseCause::kClosedLocally && !has_consented() ? kFenceDelay : 0s);
     if (owner_)
       resolver_->add_owner(*owner_,
-                           info.saved_offset > epoch_start_offset_ ? info.saved_offset : StreamOffset{});
+                           info.saved_offset > checkpoint_offset_ ? info.saved_offset : StreamOffset{});
     if (has_consented()) resolver_->add_owner(candidate_->owner, {});
   }
   if (candidate_) candidate_->handoff.handle_connection_end();
@@ -228,7 +236,10 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
 }
 
 bool ClientConnection::is_finished() const {
-return Connection::is_finished() && !resolver_ && std::all_of(retired_channels_.begin(), retired_channels_.end(), [](const RetiredChannel& retired) { return retired.channel.get_verdicts().exit.is_confirmed(); });
+  return Connection::is_finished() && !resolver_ &&
+         std::all_of(retired_channels_.begin(), retired_channels_.end(), [](const RetiredChannel& retired) {
+           return retired.channel.get_verdicts().exit.is_confirmed();
+         });
 }
 
 // --- Outgoing packets ---

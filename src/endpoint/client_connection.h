@@ -42,6 +42,7 @@ class ClientConnection final : public Connection {
   void handle_owner_packet(const Packet& packet);
   void handle_other_packet(Epoch epoch, const Packet& packet);
   void handle_welcome(const WelcomeFrame& welcome);
+  void handle_store_position(const StorePositionFrame& frame, const PacketHeader& header);
   void handle_owner_verdict(const VerdictFrame& verdict);
   void handle_prepare(const PrepareFrame& prepare);
   void handle_owner_close(const CloseFrame& close);
@@ -67,7 +68,7 @@ class ClientConnection final : public Connection {
   std::vector<RetiredChannel> retired_channels_;  // Oldest first.
   std::unique_ptr<Closed> owner_end_;             // Why the current epoch has ended at its owner, if it has.
   std::optional<PossibleOwner> owner_;
-  StreamOffset epoch_start_offset_;
+  StreamOffset checkpoint_offset_;  // The owner's store need not hold the bytes before it.
 };
 
 }  // namespace hst::core

@@ -35,7 +35,8 @@ PossibleOwner::PossibleOwner(EndpointContext& context, Route client_route, Conne
                 .first_store_position = ticket.store_position,
                 .last_store_position = ticket.store_position} {}
 
-void PossibleOwner::record_store_position(std::uint64_t position) {
+void PossibleOwner::record_store_position(std::uint64_t position, bool is_checkpoint) {
+  if (is_checkpoint) question_.first_store_position = position;
   question_.last_store_position = std::max(question_.last_store_position, position);
 }
 
