@@ -1,0 +1,118 @@
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <future>
+
+#include "apps/common/files.h"
+#include "tests/connect/echo_cluster.h"
+
+namespace hst {
+namespace {
+
+using testing::HasSubstr;
+
+class TcpClient {
+ public:
+  explicit TcpClient(const SocketAddress& address) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+    const timeval timeout{.tv_sec = kTestTimeout / std::chrono::seconds{1}};
+    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+      setsockopt(socket_.get(), SOL_SOCKET, option, &timeout, sizeof timeout);
+    sockaddr_storage storage;
+    EXPECT_EQ(connect(socket_.get(), reinterpret_cast<sockaddr*>(&storage), to_sockaddr(address, storage)),
+              0);
+  }
+
+  // Sends `text` and returns as many bytes of the response.
+  std::string exchange_text(std::string_view text) {
+    const auto sender =
+        std::async(std::launch::async, send, socket_.get(), text.data(), text.size(), MSG_NOSIGNAL);
+    std::string response(text.size(), 0);
+    EXPECT_EQ(recv(socket_.get(), response.data(), response.size(), MSG_WAITALL), std::ssize(text));
+    return response;
+  }
+  void finish_sending() { shutdown(socket_.get(), SHUT_WR); }
+  void reset_connection() {
+    const linger option{.l_onoff = 1, .l_linger = 0};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+    socket_ = OwnedDescriptor{};
+  }
+  // Returns zero for an EOF, and otherwise errno.
+  int wait_for_end() {
+    char byte = 0;
+    const ssize_t size = recv(socket_.get(), &byte, 1, 0);
+    EXPECT_LE(size, 0);
+    return size == 0 ? 0 : errno;
+  }
+
+ private:
+  OwnedDescriptor socket_;
+};
+
+struct ListenTest : testing::Test {
+  void SetUp() override {
+    ASSERT_TRUE(wait_until([&] { return bridge.read_output().ends_with('\n'); })) << bridge.read_errors();
+    std::string line = bridge.read_output();
+    line.pop_back();
+    address = parse_address(line.substr(line.rfind(' ') + 1));
+  }
+
+  EchoCluster cluster{{"--liveness-timeout", "3s"}};
+  RunningProgram bridge{cluster.make_connect_arguments({"--listen", "127.0.0.1:0"})};
+  SocketAddress address;
+};
+
+TEST_F(ListenTest, ConnectionsAreIndependentSurviveAMoveAndEndWithEof) {
+  TcpClient first(address);
+  TcpClient second(address);
+  EXPECT_EQ(first.exchange_text("first"), "first");
+  EXPECT_EQ(second.exchange_text("second"), "second");
+  cluster.move_account("gateway-1");
+  first.finish_sending();
+  EXPECT_EQ(first.wait_for_end(), 0);
+  const std::string input = generate_input(8 << 20);
+  EXPECT_TRUE(second.exchange_text(input) == input);
+  EXPECT_TRUE(cluster.read_log("gateway-1") == input);
+}
+
+TEST_F(ListenTest, GatewayCrashBecomesAReset) {
+  TcpClient client(address);
+  EXPECT_EQ(client.exchange_text("order"), "order");
+  cluster.kill_node("gateway-0");
+  client.finish_sending();
+  EXPECT_EQ(client.wait_for_end(), ECONNRESET);
+}
+
+TEST_F(ListenTest, BridgeCrashBecomesAReset) {
+  TcpClient client(address);
+  EXPECT_EQ(client.exchange_text("order"), "order");
+  bridge.get_process().send_signal(SIGKILL);
+  EXPECT_EQ(client.wait_for_end(), ECONNRESET);
+}
+
+TEST_F(ListenTest, TerminationResetsAndReportsTheOffsets) {
+  TcpClient client(address);
+  EXPECT_EQ(client.exchange_text("order"), "order");
+  bridge.get_process().send_signal(SIGTERM);
+  EXPECT_EQ(client.wait_for_end(), ECONNRESET);
+  const ProgramResult result = bridge.wait_for_result();
+  EXPECT_EQ(result.exit_status, 0);
+  EXPECT_THAT(result.errors, HasSubstr("saved_offset=5 sent_offset=5 final_offset=5"));
+}
+
+TEST_F(ListenTest, TcpResetAbortsOnlyItsOwnConnection) {
+  TcpClient first(address);
+  TcpClient second(address);
+  EXPECT_EQ(first.exchange_text("order"), "order");
+  first.reset_connection();
+  EXPECT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=5") != std::string::npos; }));
+  EXPECT_EQ(second.exchange_text("second"), "second");
+}
+
+TEST_F(ListenTest, AddressInUseNamesTheAddress) {
+  EXPECT_THAT(run_program(cluster.make_connect_arguments({"--listen", to_string(address)})),
+              testing::FieldsAre(1, "", HasSubstr(to_string(address) + ": Address already in use")));
+}
+
+}  // namespace
+}  // namespace hst
