@@ -4,4 +4,4 @@ add_executable(hst_sim main.cpp scale.cpp sweep.cpp)
 set_target_properties(hst_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_simulator)
 
-add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-5000 --coverage)
+add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)

@@ -213,7 +213,7 @@ void Application::schedule_read(Session& session) {
 void Application::read_stream(Session& session) {
   session.is_read_scheduled = false;
   const std::size_t size = get_worker(session).get_read_size();
-  if (size == 0) return;
+  if (size == 0 || session.phase == Phase::kFrozen) return;
   const ConnectionInfo info = process_.endpoint.get_info(session.handle).value();
   const StreamOffset end_offset = info.consumed_offset + size;
   SIM_TRACE(environment_.scheduler, process_.name, "connection {}: consume [{}, {})",

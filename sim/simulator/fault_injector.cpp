@@ -24,6 +24,12 @@ void FaultInjector::inject_fault(ConnectionHistory& history) {
   if (kinds_.empty() || remaining_fault_count_ == 0) return;
   --remaining_fault_count_;
   Host& host = draw_party(history);
+  const Duration liveness_timeout = host.get_config().endpoint.liveness_timeout;
+  if (liveness_timeout < kMaxToleratedOutage && random_.draw_bool(0.5)) {
+    // Ends this party's connections and peer links, but not those of parties with a longer timeout.
+    record_outage(liveness_timeout);
+    return host.pause_process(liveness_timeout);
+  }
   switch (kinds_[random_.draw_index(kinds_.size())]) {
     case Kind::kPause:
       return host.pause_process(draw_outage());
@@ -61,7 +67,7 @@ Host& FaultInjector::draw_party(const ConnectionHistory& history) {
 Duration FaultInjector::draw_outage() {
   Duration duration = random_.draw_log_uniform(random_.draw_bool(0.5) ? 1ms : 400ms, kMaxToleratedOutage);
   if (!has_long_outages_) {
-    duration = std::min(duration, kMaxToleratedOutage - total_outage_);
+    duration = std::clamp<Duration>(kMaxToleratedOutage - total_outage_, 0s, duration);
   } else if (random_.draw_bool(0.5)) {
     duration = 20s + random_.draw_duration(random_.draw_bool(0.8) ? 25s : 100s);
   }

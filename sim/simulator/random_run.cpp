@@ -35,8 +35,8 @@ class RandomRun {
 
  private:
   void add_hosts() {
-    const LinkConditions server_link =
-        draw_link_conditions(random_, 50us, random_.draw_bool(0.2) ? 50ms : 1ms);
+    LinkConditions server_link = draw_link_conditions(random_, 50us, random_.draw_bool(0.2) ? 50ms : 1ms);
+    if (has_large_transfers()) server_link.bits_per_second = 20'000'000;
     SIM_TRACE(scheduler_, "network", "server link: {}", describe_link(server_link));
     simulation_.get_network().get_server_link() = server_link;
     for (std::uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
@@ -58,16 +58,17 @@ class RandomRun {
     HostConfig config = draw_host_config(random_, side);
     if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
     // Keeps attempts in the focused state for long enough that a timeout or a message can end it.
-    if (focused_state_.starts_with("offer")) config.max_offer_delay = 20s;
+    if (has_slow_offers()) config.max_offer_delay = 20s;
     if (focused_state_ == "freezing") config.max_freeze_delay = 1s;
     if (has_large_transfers()) {
       config.endpoint.send_buffer_size = config.endpoint.receive_buffer_size = 16 << 20;
-      if (side == Side::kServer && random_.draw_bool(0.3))
-        config.endpoint.max_buffered_bytes = random_.draw_log_uniform(64 << 10, 1 << 20);
+      if (side == Side::kServer && random_.draw_bool(0.5))
+        config.endpoint.max_buffered_bytes = random_.draw_log_uniform(64 << 10, 1'000'000);
     }
     return config;
   }
 
+  bool has_slow_offers() const { return focused_state_ == "offering" || focused_state_ == "offered"; }
   bool has_large_transfers() const { return focused_state_ == "copying" || focused_state_ == "transferring"; }
 
   Host& draw_host(const std::vector<Host*>& hosts) { return *hosts[random_.draw_index(hosts.size())]; }
@@ -80,7 +81,7 @@ class RandomRun {
       workload.client = {.read_start_time = simulation_.get_time() + duration_};
       workload.server = {.total_size = 1'600'000,
                          .write_size = 20'000,
-                         .write_interval = duration_ / 80,
+                         .write_interval = duration_ / 20,
                          .flushes_before_freeze = focused_state_ == "transferring"};
     }
     ConnectionHistory& history = simulation_.open_connection(client, draw_host(servers_), workload);
@@ -96,8 +97,10 @@ class RandomRun {
 
   void schedule_handoff(ConnectionHistory& history, Duration max_delay) {
     scheduler_.schedule_after(random_.draw_duration(max_delay), [this, &history] {
-      if (history.get_attempts().size() < kMaxAttemptCount)
-        simulation_.start_handoff(history, draw_host(servers_));
+      if (history.get_attempts().size() >= kMaxAttemptCount) return;
+      simulation_.start_handoff(history, draw_host(servers_));
+      // No transition enters an initial state.
+      if (has_slow_offers()) schedule_fault(history, 1ms);
     });
   }
 
@@ -143,8 +146,8 @@ class RandomRun {
   Random& random_ = scheduler_.get_random();
   FaultInjector faults_{simulation_};
   std::string_view focused_state_ = draw_handoff_state(random_);
-  bool has_tight_limits_ = random_.draw_bool(focused_state_ == "offered" ? 0.7 : 0.12);
-  double chain_probability_ = random_.draw_choice({0.0, 0.5, 0.9});
+  bool has_tight_limits_ = random_.draw_bool(has_slow_offers() || has_large_transfers() ? 0.5 : 0.1);
+  double chain_probability_ = has_large_transfers() ? 0.5 : random_.draw_choice({0.0, 0.5, 0.9});
   double transition_fault_probability_ = random_.draw_choice({0.0, 0.02, 0.05, 0.15});
   std::vector<Host*> servers_;
   std::vector<Host*> clients_;
