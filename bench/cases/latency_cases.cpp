@@ -81,6 +81,7 @@ Measurement measure_delay(Implementation implementation, Duration rtt, bool is_n
       delays.record(find_max_latency(trace.orders, request_time, end_time) - rtt);
     }
   }
+  testbed.verify_logs();
   return {{{"p99_delay", get_p99_ms(delays), "ms"},
            {"p50_delay", to_milliseconds(delays.get_percentile(0.5).value()), "ms"},
            {"sample_count", static_cast<double>(delays.get_count()), "handoffs"}},
@@ -152,6 +153,7 @@ Measurement measure_background_latency(bool has_drain, const RunOptions& options
     if (has_drain) testbed.request_handoffs(moved_terminals, 1);
     testbed.wait_for_handoffs();
   }
+  testbed.verify_logs();
   return {{{"p99_excess_latency", get_p99_ms(latencies), "ms"},
            {"sample_count", static_cast<double>(latencies.get_count()), "orders"}},
           is_generator_on_time(total)};

@@ -40,6 +40,7 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
     (trial.p99_ms < kMaxP99Ms ? passed_trial : failed_trial) = trial;
     return trial.p99_ms < kMaxP99Ms;
   });
+  testbed.verify_logs();
   return {{{"order_rate", highest_rate, "orders/s"},
            {"p99_latency", passed_trial.p99_ms, "ms"},
            {"cpu_per_order", passed_trial.cpu_us_per_order, "us"}},
@@ -67,6 +68,7 @@ Measurement measure_order_cpu(Implementation implementation, const RunOptions& o
   const std::vector<double> rates = compute_skewed_rates(options.connection_count, 3333);
   testbed.run_load({options.duration / 8, rates});
   const Trial trial = run_trial(testbed, {options.duration, rates});
+  testbed.verify_logs();
   return {{{"cpu_per_order", trial.cpu_us_per_order, "us"}, {"p99_latency", trial.p99_ms, "ms"}},
           trial.is_generator_on_time};
 }

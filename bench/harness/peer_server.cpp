@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "apps/cluster/cluster_credentials.h"
+#include "apps/venue/log_payload.h"
 #include "apps/venue/messages.h"
 #include "apps/venue/token.h"
 #include "bench/transports/sockets.h"
@@ -21,6 +22,7 @@ class Session;
 struct ServerState {
   std::vector<Secret> token_keys;
   std::optional<DeliveryLog> log;
+  Bytes log_payload;
   std::unordered_map<venue::AccountHash, Session*> sessions;
   Bytes output;                                              // The messages that wait for the next commit.
   std::vector<std::pair<Stream*, std::size_t>> output_ends;  // Each stream's end offset in `output`.
@@ -58,9 +60,7 @@ class Session final : public StreamHandler {
       server_.queue_output(stream);
       server_.commit_output();
     }
-    if (server_.log && size > 0)
-      server_.log->append({id_, Epoch{1}, offset_, offset_ + size, data.first(size)});
-    offset_ += size;
+    if (server_.log && size > 0) append_record(data.first(size));
     server_.queue_output(stream);
     return size;
   }
@@ -73,6 +73,14 @@ class Session final : public StreamHandler {
   }
 
  private:
+  void append_record(ByteView messages) {
+    server_.log_payload.clear();
+    venue::append_log_payload(server_.log_payload,
+                              {account_name_, messages.subspan(std::exchange(unlogged_logon_size_, 0))});
+    server_.log->append({id_, Epoch{1}, offset_, offset_ + messages.size(), server_.log_payload});
+    offset_ += messages.size();
+  }
+
   std::size_t handle_message(ByteView data) {
     const venue::ParsedMessage parsed = venue::parse_message(data);
     if (const auto* order = std::get_if<venue::Order>(&parsed.message)) {
@@ -84,7 +92,9 @@ class Session final : public StreamHandler {
       const auto account =
           venue::verify_token(server_.token_keys, request->token, std::chrono::system_clock::now());
       check_condition(std::holds_alternative<std::string>(account), "a logon token is invalid");
-      account_ = venue::hash_account(std::get<std::string>(account));
+      account_name_ = std::get<std::string>(account);
+      account_ = venue::hash_account(account_name_);
+      unlogged_logon_size_ = parsed.size;
       server_.sessions[account_] = this;
       venue::append_message(server_.output, venue::LogonReply{});
     } else {
@@ -96,7 +106,9 @@ class Session final : public StreamHandler {
   ServerState& server_;
   ConnectionId id_;
   Stream* stream_ = nullptr;
+  std::string account_name_;
   venue::AccountHash account_;
+  std::size_t unlogged_logon_size_ = 0;
   StreamOffset offset_;
   bool is_logged_out_ = false;
 };

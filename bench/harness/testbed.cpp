@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "apps/cluster/cluster_credentials.h"
+#include "apps/venue/log_payload.h"
 #include "bench/transports/sockets.h"
+#include "hst/delivery_log.h"
 
 namespace hst::bench {
 namespace {
@@ -27,6 +29,20 @@ TerminalConfig create_terminal_config(Implementation implementation, const Clust
           implementation == Implementation::kHst ? list_addresses(NodeRole::kAdmission)
                                                  : std::vector{gateways[0]},
           gateways, load_token_keys(cluster).front(), is_logon_skipped};
+}
+
+// Returns the number of orders.
+std::uint64_t verify_logged_orders(const venue::LogPayload& payload) {
+  std::uint64_t count = 0;
+  for (ByteView data = payload.stream_bytes; !data.empty(); ++count) {
+    const venue::ParsedMessage parsed = venue::parse_message(data);
+    const auto* order = std::get_if<venue::Order>(&parsed.message);
+    check_condition(
+        order != nullptr && venue::verify_body(venue::hash_account(payload.account), *order, parsed.body),
+        "a logged order is corrupt");
+    data = data.subspan(parsed.size);
+  }
+  return count;
 }
 
 }  // namespace
@@ -113,12 +129,27 @@ LoadResult Testbed::finish_load() {
   const bool is_answered = wait_for_zero([&] { return generator_.get_counters().outstanding_count; },
                                          is_reliable ? kProgressTimeout : 100ms);
   check_condition(is_answered || !is_reliable, "orders were not answered for 30 s");
-  return generator_.take_result();
+  LoadResult result = generator_.take_result();
+  sent_order_count_ += result.latency.get_count();
+  return result;
 }
 
 LoadResult Testbed::run_load(const Load& load) {
   start_load(load);
   return finish_load();
+}
+
+void Testbed::verify_logs() const {
+  if (!layout_.is_log_enabled) return;
+  std::uint64_t order_count = 0;
+  for (const ClusterNode& node : servers_.get_cluster().get_nodes(NodeRole::kGateway)) {
+    replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
+      if (const auto payload = venue::parse_log_payload(record.payload))
+        order_count += verify_logged_orders(*payload);
+    });
+  }
+  check_condition(order_count == sent_order_count_ || layout_.implementation == Implementation::kRawUdp,
+                  "the number of logged orders differs from the number sent");
 }
 
 void Testbed::run_until(TimePoint deadline) {

@@ -35,6 +35,8 @@ class Testbed {
   // Waits for the end of the load and for its replies.
   LoadResult finish_load();
   LoadResult run_load(const Load& load);
+  // Throws unless the gateways' logs, if enabled, hold as many orders as were sent, and each is intact.
+  void verify_logs() const;
 
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
@@ -56,6 +58,7 @@ class Testbed {
   OwnedDescriptor control_socket_;               // For the other implementations.
   LoadGenerator generator_;
   TimePoint load_end_time_;
+  std::uint64_t sent_order_count_ = 0;
   std::uint64_t expected_handoff_count_ = 0;
   std::uint64_t pending_request_count_ = 0;
 };
