@@ -16,6 +16,8 @@ The figures are ranges of three alternating runs on loopback, on an AMD EPYC vir
 | Default timer slack | 91-99 us |
 | Timer slack of 1 ns (chosen) | 41-47 us |
 
+In a single run, an iteration without work cost 0.39 us of CPU with one idle driver and 0.38 us with 10,000.
+
 These choices were reasoned, not measured:
 
 - **When to disable offload.** An MTU probe above the interface MTU can fail an offloaded send with the same `EINVAL` as a route without
