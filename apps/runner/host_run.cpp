@@ -142,7 +142,7 @@ class HostRun {
   void print_counters() {
     if (config_.plan.terminal_shards.empty())
       return print_progress(fmt::format("connections {}", nodes_.sum_connection_counts()));
-    print_progress(fmt::format("connections {}, failed {}, orders sent {}, answered {}, handoffs {}",
+    print_progress(fmt::format("logons {}, failed connections {}, orders sent {}, answered {}, handoffs {}",
                                terminals_.sum_counter(kConnected), terminals_.sum_counter(kFailedConnections),
                                terminals_.sum_counter(kOrdersSent), terminals_.sum_counter(kOrdersAnswered),
                                terminals_.sum_counter(kHandoffs)));

@@ -10,11 +10,13 @@ namespace {
 using scenario::ClassIndex;
 using scenario::Scenario;
 
-// Each budget is well below one core's capacity: loss multiplies the datagrams, and arrivals are uneven.
+// Each budget is well below one core's capacity, because arrivals and account rates are uneven.
 constexpr double kDatagramRatePerProcess = 25'000;
 constexpr double kTerminalsPerTerminalProcess = 2'500;  // Logons are limited by the TLS handshakes.
 constexpr double kTerminalsPerProxyProcess = 2'500;     // An unpaced drain is a burst of control packets.
 constexpr double kDatagramPayloadSize = 1200;
+// Redundant copies and retransmissions multiply the datagrams by about 4 at 30% loss.
+constexpr double kExtraDatagramsPerLoss = 10;
 constexpr double kMinBurstSeconds = 0.1;
 
 bool is_ever_impaired(const Scenario& scenario, std::optional<ClassIndex> class_index) {
@@ -47,6 +49,13 @@ double get_peak_order_rate(const Scenario& scenario, ClassIndex class_index) {
   return order_rate + burst_rate * scenario.classes[class_index].count;
 }
 
+double get_loss_factor(const Scenario& scenario, ClassIndex class_index) {
+  double loss = 0;
+  for (const scenario::LinkPeriod& period : get_link_periods(scenario, class_index))
+    loss = std::max(loss, period.link.loss);
+  return 1 + kExtraDatagramsPerLoss * loss;
+}
+
 double get_datagrams_per_message(scenario::Range<std::uint32_t> size) {
   return std::max(1.0, (size.min + size.max) / (2 * kDatagramPayloadSize));
 }
@@ -55,9 +64,11 @@ double get_peak_datagram_rate(const Scenario& scenario) {
   double rate = 0;
   for (ClassIndex index = 0; index < scenario.classes.size(); ++index) {
     const scenario::TerminalClass& terminals = scenario.classes[index];
-    rate += get_peak_order_rate(scenario, index) * (get_datagrams_per_message(terminals.request_size) +
-                                                    get_datagrams_per_message(terminals.reply_size));
-    rate += terminals.report_rate * (get_datagrams_per_message(terminals.report_size) + 1);
+    const double datagrams_per_order =
+        get_datagrams_per_message(terminals.request_size) + get_datagrams_per_message(terminals.reply_size);
+    const double datagrams_per_report = get_datagrams_per_message(terminals.report_size) + 1;
+    rate += get_loss_factor(scenario, index) * (get_peak_order_rate(scenario, index) * datagrams_per_order +
+                                                terminals.report_rate * datagrams_per_report);
   }
   return rate;
 }

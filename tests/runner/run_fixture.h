@@ -1,0 +1,29 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "tests/support/program.h"
+
+namespace hst::runner {
+
+class RunFixture : public testing::Test {
+ protected:
+  std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  // The arguments of `hst run` for a scenario with this text.
+  std::vector<std::string> make_arguments(const std::string& scenario,
+                                          const std::string& output_name = "output") const {
+    return {"run", directory_.write_file("test.toml", scenario), "--output-directory", get_path(output_name)};
+  }
+
+  // The scenario's [expect] table holds the assertions.
+  ProgramResult expect_pass(const std::string& scenario) const {
+    ProgramResult result = run_program(make_arguments(scenario));
+    EXPECT_EQ(result.exit_status, 0) << result.errors << result.output;
+    return result;
+  }
+
+  TemporaryDirectory directory_;
+};
+
+}  // namespace hst::runner
