@@ -117,6 +117,25 @@ std::string get_command_path(const CLI::App& app) {
                                : app.get_name() + " " + get_command_path(*selected_apps.front());
 }
 
+void collect_names(const CLI::App& app, std::vector<std::string>& names) {
+  for (const CLI::Option* option : app.get_options()) names.push_back(option->get_name());
+  for (const CLI::App* subcommand : app.get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+    if (subcommand->parsed()) collect_names(*subcommand, names);
+  }
+}
+
+// CLI11 reports a misspelled option as a missing one, and lists unexpected arguments in reverse.
+std::string describe_error(const CLI::App& app, const CLI::ParseError& error) {
+  const std::vector<std::string> unexpected_arguments = app.remaining(true);
+  if (unexpected_arguments.empty()) return error.what();
+  std::vector<std::string> names;
+  collect_names(app, names);
+  std::erase(names, unexpected_arguments[0]);
+  return fmt::format("unexpected argument {:?}{}", unexpected_arguments[0],
+                     suggest_name(unexpected_arguments[0], names));
+}
+
 }  // namespace
 
 int run_command_line(const std::vector<Command>& commands, int argument_count, char** arguments) {
@@ -134,7 +153,8 @@ int run_command_line(const std::vector<Command>& commands, int argument_count, c
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "{0}: {1}\nRun \"{0} --help\" for usage.\n", get_command_path(app), error.what());
+    fmt::print(stderr, "{0}: {1}\nRun \"{0} --help\" for usage.\n", get_command_path(app),
+               describe_error(app, error));
     return kExitInvalidInput;
   }
   if (selected_command != nullptr) return selected_command->run();
