@@ -113,11 +113,11 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
 
 void NodeEvents::apply_move(std::size_t event_index, const scenario::Move& move) {
   ClusterController& controller = nodes_.get_controller();
-  MoveRequest request{
-      .fraction = move.fraction.value_or(1),
-      .hop_count = move.hop_count,
-      .policy = {
-          .targets = get_names(move.targets), .rate = move.rate.value_or(0), .duration = move.duration}};
+  MoveRequest request{.fraction = move.fraction.value_or(1),
+                      .hop_count = move.hop_count,
+                      .policy = {.targets = get_names(move.targets),
+                                 .rate = move.rate.value_or(0) / move.hop_count,  // Each hop is one request.
+                                 .duration = move.duration}};
   const auto* nodes = std::get_if<NodeSet>(&move.source);
   if (nodes == nullptr)
     request.account_prefix = scenario_.get_account_prefix(std::get<scenario::ClassIndex>(move.source));
