@@ -123,6 +123,7 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
     cause = CloseCause::kNeverActivated;
   } else if (source_) {
     source_->handle_connection_end();
+if (source_->has_aborted()) set_access(Access::kSendOnly);
     if (source_->get_state() == SourceHandoff::kUnknown) cause = CloseCause::kOutcomeUnknown;
     if (source_->get_state() == SourceHandoff::kReleased)
       cause = source_->get_settled_cause().value_or(CloseCause::kHandedOffUnconfirmed);
