@@ -152,7 +152,7 @@ void Connection::handle_handoff(const HandoffPreparing& handoff) {
 }
 
 void Connection::handle_handoff(const HandoffFinished& handoff) {
-  latencies_.finish_handoff(handoff.epoch, read_clock());
+  latencies_.finish_handoff(handoff.epoch, handoff.outcome == HandoffOutcome::kCommitted, read_clock());
   if (handoff.outcome == HandoffOutcome::kUnknown) return;
   if (handoff.outcome == HandoffOutcome::kCommitted) {
     if (!std::exchange(is_owner_admission_, false)) ++result_.committed_handoff_count;

@@ -15,16 +15,22 @@ void record_latency(LatencyHistogram& histogram, Duration latency) {
 
 void LatencyClassifier::begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt) {
   record_samples_before(now - base_rtt);
-  windows_.push_back({epoch, is_admission});
+  if (!windows_.empty() && windows_.back().is_aborted && windows_.back().end_time >= now - base_rtt) {
+    windows_.back() = {.epoch = epoch, .is_admission = is_admission, .max_latency = windows_.back().max_latency};
+  } else {
+    windows_.push_back({epoch, is_admission});
+  }
   for (Sample& sample : recent_samples_) {
     windows_.back().add_latency(sample.excess_latency);
     sample.is_background = false;
   }
 }
 
-void LatencyClassifier::finish_handoff(Epoch epoch, TimePoint now) {
+void LatencyClassifier::finish_handoff(Epoch epoch, bool is_committed, TimePoint now) {
   for (Window& window : windows_) {
-    if (window.epoch == epoch) window.end_time = now + kWindowTail;
+    if (window.epoch != epoch) continue;
+ window.is_aborted = !is_committed;
+ window.end_time = now + kWindowTail;
   }
 }
 

@@ -21,9 +21,9 @@ class LatencyClassifier {
   LatencyClassifier(report::ClassResult& result, TimePoint connect_time)
       : result_(result), connect_time_(connect_time) {}
 
-  // The terminal cannot see the request, so the window opens `base_rtt` before `now`.
+  // The terminal cannot see the request, so the window opens `base_rtt` before `now`. An attempt that begins within the window of an aborted one is a retry of the same request, and extends that window.
   void begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt);
-  void finish_handoff(Epoch epoch, TimePoint now);
+  void finish_handoff(Epoch epoch, bool is_committed, TimePoint now);
   // Call in stream order.
   void add_order(TimePoint scheduled_time, Duration excess_latency, TimePoint now, Duration base_rtt);
   // Records everything that is still held back.
@@ -33,6 +33,7 @@ class LatencyClassifier {
   struct Window {
     Epoch epoch;
     bool is_admission;
+    bool is_aborted = false;
     TimePoint end_time = kNever;
     std::optional<Duration> max_latency;
 

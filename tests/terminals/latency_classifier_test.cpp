@@ -14,9 +14,9 @@ class LatencyClassifierTest : public testing::Test {
   void add_order(Duration scheduled_time, Duration excess_latency) {
     classifier.add_order(TimePoint{scheduled_time}, excess_latency, TimePoint{scheduled_time + kRtt + excess_latency}, kRtt);
   }
-  void add_handoff(std::uint64_t epoch, Duration prepare_time, Duration finish_time) {
+  void add_handoff(std::uint64_t epoch, Duration prepare_time, Duration finish_time, bool is_committed = true) {
     classifier.begin_handoff(Epoch{epoch}, false, TimePoint{prepare_time}, kRtt);
-    classifier.finish_handoff(Epoch{epoch}, TimePoint{finish_time});
+    classifier.finish_handoff(Epoch{epoch}, is_committed, TimePoint{finish_time});
   }
 
   report::ClassResult result;
@@ -46,6 +46,17 @@ TEST_F(LatencyClassifierTest, AnOrderCountsForEachOverlappingHandoff) {
   expected.record(400ms);
   expected.record(500ms);
   EXPECT_EQ(result.handoff_delay, expected);
+  EXPECT_EQ(result.background_latency.get_count(), 0);
+}
+
+TEST_F(LatencyClassifierTest, ARetryExtendsTheWindowOfTheAbortedAttempt) {
+  add_handoff(2, 1000ms, 1060ms, false);
+  add_order(1040ms, 9ms);
+  add_handoff(3, 1150ms, 1210ms);
+  add_order(1300ms, 1ms);
+  classifier.flush();
+  EXPECT_EQ(result.handoff_delay.get_count(), 1);
+  EXPECT_EQ(result.handoff_delay.get_max(), 9ms);
   EXPECT_EQ(result.background_latency.get_count(), 0);
 }
 
