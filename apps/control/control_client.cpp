@@ -10,6 +10,8 @@
 namespace hst {
 namespace {
 
+constexpr int kTimeoutStepCount = 10;
+
 EndpointConfig make_endpoint_config(const ClusterConfig& cluster) {
   return {.credentials = load_operator_credentials(cluster),
           .liveness_timeout = cluster.settings.endpoint.liveness_timeout,
@@ -51,9 +53,8 @@ void ControlClient::send_request(const ClusterNode& node, const ControlRequest::
     connections_.emplace(handle, NodeConnection{node.name, node.control_address, {endpoint_, handle}});
   }
   const std::uint64_t id = ++last_request_id_;
-  const TimerId timer =
-      loop_.add_timer(read_clock() + reply_timeout_, [this, id] { handle_reply_timeout(id); });
-  requests_.emplace(id, PendingRequest{handle, std::move(callback), timer});
+  requests_.emplace(id, PendingRequest{handle, std::move(callback)});
+  start_reply_timer(id, kTimeoutStepCount);
   NodeConnection& connection = connections_.at(handle);
   connection.request_ids.insert(id);
   connection.channel.write_line(encode_control_request({id, request}));
@@ -72,7 +73,7 @@ void ControlClient::abort_connection(ConnectionHandle handle) {
 
 void ControlClient::handle_event(const Event& event) {
   std::visit(
-      Overloaded{[&](const Connected&) { last_handshake_time_ = read_clock(); },
+      Overloaded{[&](const Connected&) { ++handshake_count_; },
                  [&](const Readable&) { read_replies(event.handle); },
                  [&](const Writable&) { connections_.at(event.handle).channel.flush_output(); },
                  [&](const Closed& closed) { handle_close(event.handle, closed); }, [](const auto&) {}},
@@ -102,12 +103,17 @@ void ControlClient::handle_close(ConnectionHandle handle, const Closed& closed) 
   connections_.erase(handle);
 }
 
+// The handshakes with many nodes queue on this thread, and that must not make a node look unreachable. So the
+// timeout runs in steps, where a stall of any length costs one step, and a step with a handshake costs none.
+void ControlClient::start_reply_timer(std::uint64_t id, int remaining_step_count) {
+  if (remaining_step_count == 0) return handle_reply_timeout(id);
+  requests_.at(id).reply_timer = loop_.add_timer(
+      read_clock() + reply_timeout_ / kTimeoutStepCount, [=, this, old_handshake_count = handshake_count_] {
+        start_reply_timer(id, remaining_step_count - (handshake_count_ == old_handshake_count ? 1 : 0));
+      });
+}
+
 void ControlClient::handle_reply_timeout(std::uint64_t id) {
-  // The handshakes with many nodes queue on this thread. That delay must not make a node look unreachable.
-  if (const TimePoint deadline = last_handshake_time_ + reply_timeout_; deadline > loop_.get_time()) {
-    requests_.at(id).reply_timer = loop_.add_timer(deadline, [this, id] { handle_reply_timeout(id); });
-    return;
-  }
   const ConnectionHandle handle = requests_.at(id).handle;
   const NodeConnection& connection = connections_.at(handle);
   if (connection.request_ids.size() == 1) abort_connection(handle);

@@ -43,6 +43,7 @@ class ControlClient {
   void handle_event(const Event& event);
   void read_replies(ConnectionHandle handle);
   void handle_close(ConnectionHandle handle, const Closed& closed);
+  void start_reply_timer(std::uint64_t id, int remaining_step_count);
   void handle_reply_timeout(std::uint64_t id);
   void deliver_reply(const ControlReply& reply);
   void abort_connection(ConnectionHandle handle);
@@ -55,7 +56,7 @@ class ControlClient {
   std::map<ConnectionHandle, NodeConnection> connections_;
   std::map<std::uint64_t, PendingRequest> requests_;
   std::uint64_t last_request_id_ = 0;
-  TimePoint last_handshake_time_;
+  std::uint64_t handshake_count_ = 0;
 };
 
 }  // namespace hst

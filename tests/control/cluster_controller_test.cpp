@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <thread>
 
 #include "apps/cluster/cluster_credentials.h"
 #include "apps/cluster/port_reservation.h"
@@ -136,6 +137,13 @@ TEST_F(ClusterControllerTest, ReplyTimeoutDoesNotFailAnotherRequest) {
   });
   ASSERT_TRUE(wait_for_result());
   EXPECT_EQ(result->sum_progress().moved_count, 10);
+}
+
+TEST_F(ClusterControllerTest, StallOfTheControllerDoesNotMakeANodeUnreachable) {
+  controller->send_request({"gateway-0"}, StatusRequest{}, store_result);
+  std::this_thread::sleep_for(kDefaultReplyTimeout);
+  ASSERT_TRUE(wait_for_result());
+  EXPECT_THAT(result->replies, ElementsAre(Key("gateway-0")));
 }
 
 TEST_F(ClusterControllerTest, DisconnectFailsRequestsInProgressButNotLaterOnes) {
