@@ -20,7 +20,7 @@ struct Accepted {
 };
 
 // More bytes or the end of the stream have arrived. Edge-triggered: unread bytes do not repeat it, except
-// after HandoffActivated and after a handoff that stopped delivery and then aborted.
+// after HandoffActivated and after a handoff that was aborted or refused.
 struct Readable {};
 
 // The send buffer has capacity again after a write() that was cut short, or after request_writable().

@@ -124,7 +124,7 @@ void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
                  welcome.ticket);
   ++context_.statistics.handshakes_completed;
   emit_event(Connected{});
-  set_access(Access::kFull);
+  access_ = Access::kFull;
 }
 
 void ClientConnection::handle_store_position(const StorePositionFrame& frame, const PacketHeader& header) {

@@ -130,33 +130,29 @@ void Connection::trace_transition(TraceRecord record) {
 
 void Connection::notify_application() {
   const StreamOffset readable_end = stream_.get_receive_buffer().get_readable_end();
-  if (readable_end > notified_readable_end_ && can_deliver()) {
+  if (readable_end > notified_readable_end_ && is_delivering()) {
     notified_readable_end_ = readable_end;
     if (!std::exchange(is_readable_queued_, true)) emit_event(Readable{});
   }
   if (blocked_saved_offset_ && stream_.get_send_buffer().get_saved_offset() > *blocked_saved_offset_ &&
-      is_sending()) {
+      is_sending() && queued_ownership_event_count_ == 0) {
     blocked_saved_offset_.reset();
     emit_event(Writable{});
   }
 }
 
 void Connection::handle_polled_event(const Event& event) {
-  if (changes_ownership(event.details)) --queued_ownership_event_count_;
+  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) {
+    // Delivery was stopped, so an earlier Readable may have found nothing to read.
+    notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();
+    notify_application();
+  }
   if (std::holds_alternative<Readable>(event.details)) is_readable_queued_ = false;
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;
   --(is_peer_link() ? context_.statistics.peer_link_count : context_.statistics.connection_count);
   stream_.get_send_buffer().discard();
   stream_.get_receive_buffer().discard();
-}
-
-void Connection::set_access(Access access) {
-  if (std::exchange(access_, access) == access || access != Access::kFull) return;
-  // Bytes that arrived while delivery was stopped are announced after the event that resumes it.
-  notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();
-  is_readable_queued_ = false;
-  notify_application();
 }
 
 // --- Packets ---

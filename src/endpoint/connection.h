@@ -72,7 +72,6 @@ class Connection : public HandoffHost {
   // Adds the frames that ride on a packet of the current channel, but do not cause one.
   virtual void attach_frames(Writer& /*frames*/) {}
 
-  void set_access(Access access);
   void start_epoch(const PathEstimate& estimate);
   // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
   bool finish_packet(const Packet& packet);
@@ -102,9 +101,10 @@ class Connection : public HandoffHost {
   Stream stream_;
 
  private:
-  bool can_deliver() const { return access_ == Access::kFull && !closure_; }
   // The application sees no byte before the event that tells it that it is the owner.
-  bool is_delivering() const { return can_deliver() && queued_ownership_event_count_ == 0; }
+  bool is_delivering() const {
+    return access_ == Access::kFull && !closure_ && queued_ownership_event_count_ == 0;
+  }
   bool changes_ownership(const Event::Details& details) const;
   bool is_sending() const { return access_ >= Access::kSendOnly && !has_ended(); }
   Status check_owner() const;

@@ -19,7 +19,7 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
   id_ = keys.connection;
   channel_.emplace(context, Side::kServer, keys, client_address);
   start_epoch({.rtt = rtt});
-  set_access(Access::kFull);
+  access_ = Access::kFull;
   welcome_timer_.start();
 }
 
@@ -123,7 +123,7 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
     cause = CloseCause::kNeverActivated;
   } else if (source_) {
     source_->handle_connection_end();
-if (source_->has_aborted()) set_access(Access::kSendOnly);
+    if (source_->has_aborted()) access_ = Access::kSendOnly;
     if (source_->get_state() == SourceHandoff::kUnknown) cause = CloseCause::kOutcomeUnknown;
     if (source_->get_state() == SourceHandoff::kReleased)
       cause = source_->get_settled_cause().value_or(CloseCause::kHandedOffUnconfirmed);
@@ -158,11 +158,11 @@ void ServerConnection::reconcile_handoffs() {
     if (target_->get_state() != TargetHandoff::kActive) return;
     start_epoch(target_->get_path_estimate());
     target_.reset();
-    set_access(Access::kFull);
+    access_ = Access::kFull;
   } else if (source_) {
-    set_access(source_->is_frozen()        ? Access::kFrozen
-               : source_->stops_delivery() ? Access::kSendOnly
-                                           : Access::kFull);
+    access_ = source_->is_frozen()        ? Access::kFrozen
+              : source_->stops_delivery() ? Access::kSendOnly
+                                          : Access::kFull;
     if (const auto cause = source_->get_settled_cause()) return end_connection(*cause, {});
     if (source_->has_aborted()) source_.reset();
   }
