@@ -35,14 +35,14 @@ terminals = [{ name = "a", count = 400000, order_rate = 2000000, link = { loss =
   const auto hosts = load_hosts_text(R"(hosts = [{ address = "127.0.1.[1-120]", role = "servers" },
                                                  { address = "127.0.2.[1-80]", role = "terminals" }])");
   std::vector<int> node_counts(640);
-  std::vector<int> shard_counts(160);
+  std::vector<int> shard_counts(320);  // At this load and loss, core_count limits each host to 4.
   const HostPlan first_plan = make_plan(scenario, hosts, 0);
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const HostPlan plan = make_plan(scenario, hosts, index);
     EXPECT_TRUE(plan.cluster_nodes == first_plan.cluster_nodes);
     EXPECT_EQ(plan.terminal_shard_count, shard_counts.size());
     EXPECT_EQ(plan.local_nodes.size(), index < 40 ? 6 : index < 120 ? 5 : 0);
-    EXPECT_EQ(plan.terminal_shards.size(), index < 120 ? 0 : 2);
+    EXPECT_EQ(plan.terminal_shards.size(), index < 120 ? 0 : 4);
     for (const NodeSet& proxy_shard : plan.proxy_shards) {
       for (const NodeIndex node : proxy_shard) ++node_counts.at(node);
     }
