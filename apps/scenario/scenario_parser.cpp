@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <list>
 
 #include "apps/cluster/node_settings.h"
 #include "apps/common/errors.h"
@@ -148,8 +149,10 @@ Scenario load_scenario(const std::filesystem::path& path, const ReportFieldListe
     scenario.classes.push_back(parse_terminal_class(table, scenario, settings.max_message_size));
   }
   if (const auto events = root.find("events")) {
-    for (const TomlValue& table : events->as_list()) scenario.events.push_back(parse_event(table, scenario));
-    std::ranges::stable_sort(scenario.events, {}, &Event::at);
+    std::list<Event> list;
+    for (const TomlValue& table : events->as_list()) list.push_back(parse_event(table, scenario));
+    list.sort([](const Event& first, const Event& second) { return first.at < second.at; });  // Stable.
+    scenario.events.assign(list.begin(), list.end());
   }
   if (const auto table = root.find("expect")) {
     parse_expectations(*table, "",
