@@ -114,8 +114,9 @@ void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) cons
 }
 
 void ConnectionHistory::record_resolution(const FinalOffsetResolved& resolution) {
-  SIM_REQUIRE(resolution.final_offset || may_lack_final_offset_ || (may_fail_ && has_server_without_log_),
-              "final offset: connection {}: it is unknown, although every owner could answer", index_);
+  SIM_REQUIRE(
+      resolution.final_offset || may_lack_final_offset_ || (may_client_leave() && has_server_without_log_),
+      "final offset: connection {}: it is unknown, although every owner could answer", index_);
   resolution_ = resolution;
   verify_final_offset();
 }
