@@ -47,7 +47,7 @@ class ScaleRun {
     const Duration initial_busy_time = sum_server_busy_time();
     simulation_.run_for(kPhaseDuration);
     simulation_.get_observers().on_delivery = nullptr;
-    fmt::print("orders per virtual second:     {:.0f}\nserver CPU per order:          {:.1f} us\n",
+    fmt::print("orders per virtual second:     {:.0f}\nserver time per order:         {:.1f} us\n",
                order_count / to_seconds(kPhaseDuration),
                1e6 * to_seconds(sum_server_busy_time() - initial_busy_time) / order_count);
   }
