@@ -38,6 +38,11 @@ class EventLoop {
   void stop();
   void post(std::function<void()> callback);
 
+  // To nest this loop in another one: wait until the descriptor is readable or the deadline has passed, then
+  // call run_once(read_clock()). Any call on the loop or on one of its endpoints can change the deadline.
+  int get_descriptor() const;
+  TimePoint get_next_deadline() const;
+
   // The time at which the current iteration's wait ended.
   TimePoint get_time() const;
   TimerId add_timer(TimePoint deadline, std::function<void()> callback);

@@ -29,7 +29,7 @@ EventLoop::Implementation::Implementation()
 
 void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   const TimePoint now = read_clock();
-  const TimePoint wait_end = tasks.is_empty() ? std::min(deadline, timers.get_next_deadline()) : now;
+  const TimePoint wait_end = std::min(deadline, get_next_deadline());
   poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time);
   timers.run_due_timers(wakeup_time);
   tasks.dispatch_events();
@@ -76,6 +76,10 @@ void EventLoop::run_once(TimePoint deadline) { implementation_->run_iteration(de
 void EventLoop::stop() { implementation_->request_stop(); }
 
 void EventLoop::post(std::function<void()> callback) { implementation_->post_callback(std::move(callback)); }
+
+int EventLoop::get_descriptor() const { return implementation_->poller.get_descriptor(); }
+
+TimePoint EventLoop::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 TimePoint EventLoop::get_time() const { return implementation_->wakeup_time; }
 

@@ -16,6 +16,7 @@ class EventLoop::Implementation {
   Implementation();
 
   void run_iteration(TimePoint deadline);
+  TimePoint get_next_deadline() const { return tasks.is_empty() ? timers.get_next_deadline() : wakeup_time; }
   // These three are thread-safe.
   void post_callback(std::function<void()> callback);
   void request_stop();

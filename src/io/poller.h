@@ -12,6 +12,7 @@ class Poller {
 
   Poller();
 
+  int get_descriptor() const { return epoll_.get(); }
   void watch_descriptor(int descriptor, Readiness interest, Callback callback);
   void unwatch_descriptor(int descriptor);
   // Waits at most `timeout`, stores the time in `wakeup_time`, and runs a bounded number of callbacks.
