@@ -3,7 +3,9 @@ find_package(fmt REQUIRED GLOBAL)
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
 
-# hst_add_layer(DIRECTORY DEPENDENCY...): the static library hst_DIRECTORY.
+set(layer_objects "")
+
+# hst_add_layer(DIRECTORY DEPENDENCY...): the static library hst_DIRECTORY. Appends to layer_objects.
 function(hst_add_layer directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp ${directory}/*.h)
   add_library(hst_${directory} STATIC ${sources} ${PROJECT_SOURCE_DIR}/include/hst/types.h)
@@ -11,6 +13,7 @@ function(hst_add_layer directory)
   target_compile_options(hst_${directory} PRIVATE -fno-semantic-interposition)
   target_include_directories(hst_${directory} PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(hst_${directory} PUBLIC ${ARGN})
+  set(layer_objects ${layer_objects} $<TARGET_OBJECTS:hst_${directory}> PARENT_SCOPE)
 endfunction()
 
 hst_add_layer(base fmt::fmt absl::btree absl::flat_hash_map absl::inlined_vector)
@@ -22,8 +25,19 @@ hst_add_layer(endpoint hst_handoff hst_crypto)
 hst_add_layer(io hst_endpoint Threads::Threads)
 hst_add_layer(storage hst_base Threads::Threads)
 
-# The public API. Programs that link it cannot include the headers under src/.
-add_library(hst INTERFACE)
-add_library(hst::hst ALIAS hst)
-target_include_directories(hst INTERFACE ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(hst INTERFACE $<LINK_ONLY:hst_io> $<LINK_ONLY:hst_storage>)
+# libhst.a and libhst.so consist of the same objects. Programs that link them cannot include the headers under
+# src/. A new dependency must also be added to packaging/hst.pc.in and packaging/hst-config.cmake.
+add_library(hst_static STATIC ${layer_objects})
+add_library(hst_shared SHARED EXCLUDE_FROM_ALL ${layer_objects})
+foreach(linkage static shared)
+  add_library(hst::${linkage} ALIAS hst_${linkage})
+  set_target_properties(hst_${linkage} PROPERTIES OUTPUT_NAME hst LINKER_LANGUAGE CXX)
+  target_compile_features(hst_${linkage} INTERFACE cxx_std_20)
+  target_include_directories(hst_${linkage} INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_link_libraries(hst_${linkage} PRIVATE absl::btree absl::flat_hash_map absl::inlined_vector fmt::fmt
+                                               OpenSSL::SSL Threads::Threads)
+endforeach()
+set_target_properties(hst_shared PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION 0)
+target_link_options(hst_shared PRIVATE LINKER:--as-needed
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
+add_library(hst::hst ALIAS hst_static)
