@@ -1,5 +1,6 @@
 #include "apps/cluster/node_settings.h"
 
+#include "apps/venue/messages.h"
 #include "hst/endpoint.h"
 
 namespace hst {
@@ -47,9 +48,11 @@ NodeSettings read_node_settings(const TomlValue& table) {
   if (const auto value = table.find("application")) {
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
-  read_size(table, "max_message_size", settings.max_message_size, 64);
+  read_size(table, "max_message_size", settings.max_message_size, venue::kMaxLogonSize);
   read_timeout(table, "logon_timeout", settings.logon_timeout);
   if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
+  if (const auto value = table.find("verify_order_bodies"))
+    settings.should_verify_order_bodies = value->as_bool();
 
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
   if (const auto value = table.find("log_retention"))

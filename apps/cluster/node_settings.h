@@ -1,6 +1,7 @@
 // The [node] table of cluster files and scenario files.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
 
@@ -23,10 +24,13 @@ struct NodeSettings {
   Duration logon_timeout = std::chrono::seconds{20};
   // Orders per second that a gateway consumes. Empty is unlimited.
   std::optional<double> read_rate_limit;
+  // The key is "verify_order_bodies". It lets a load test without the log verify every byte. It is off
+  // because real orders have no generated body.
+  bool should_verify_order_bodies = false;
 
   bool is_log_enabled = true;  // The key is "log".
   Duration log_retention = std::chrono::hours{24};
-  std::optional<std::uint64_t> log_retention_size;
+  std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
   std::size_t log_segment_size = std::size_t{64} << 20;
 
   bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.

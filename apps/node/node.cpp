@@ -26,10 +26,10 @@ std::vector<Secret> load_node_token_keys(const ClusterConfig& cluster, const Clu
 std::unique_ptr<DeliveryLog> open_log(const NodeSettings& settings, const ClusterNode& self,
                                       const NodeOptions& options) {
   if (!settings.is_log_enabled) return nullptr;
-  DeliveryLogConfig config{.segment_size = settings.log_segment_size,
-                           .retention_age = settings.log_retention,
-                           .archive_directory = options.log_archive_directory};
-  config.retention_size = settings.log_retention_size.value_or(config.retention_size);
+  const DeliveryLogConfig config{.segment_size = settings.log_segment_size,
+                                 .retention_size = settings.log_retention_size,
+                                 .retention_age = settings.log_retention,
+                                 .archive_directory = options.log_archive_directory};
   auto log = std::make_unique<DeliveryLog>(self.log_directory, config);
   for (const std::string& warning : log->get_recovery_warnings())
     log_warning("log recovery", {{"detail", warning}});
