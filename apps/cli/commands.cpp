@@ -1,6 +1,7 @@
 #include "apps/cli/commands.h"
 
 #include "apps/cluster/init_command.h"
+#include "apps/cluster/token_command.h"
 #include "apps/cluster/up_command.h"
 #include "apps/connect/connect_command.h"
 #include "apps/control/ctl_command.h"
@@ -19,6 +20,7 @@ std::vector<Command> make_commands() {
   commands.push_back(make_up_command());
   commands.push_back(make_connect_command());
   commands.push_back(make_init_command());
+  commands.push_back(make_token_command());
   commands.push_back(make_node_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());

@@ -1,1 +1,1 @@
-hst_add_module(hst_cluster hst_common)
+hst_add_module(hst_cluster hst_common hst_venue)

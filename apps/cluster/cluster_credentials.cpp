@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <openssl/pem.h>
 
 #include <algorithm>
 
 #include "apps/common/errors.h"
 #include "apps/common/files.h"
+#include "apps/venue/token.h"
 
 namespace hst {
 namespace {
@@ -153,12 +155,29 @@ std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig
   return load_credentials(cluster, {});
 }
 
+std::chrono::sys_seconds load_certificate_expiry(const ClusterConfig& cluster, std::string_view name) {
+  const Path path = get_identity_path(cluster, {PeerRole::kServer, std::string{name}});
+  const std::string pem = read_credential_file(path);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input{BIO_new_mem_buf(pem.c_str(), -1), BIO_free};
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate{
+      input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free};
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
+    throw_invalid_input("{}: expected a PEM certificate", path.string());
+  return std::chrono::sys_seconds{std::chrono::seconds{timegm(&expiry)}};
+}
+
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {
   return read_secrets(get_status_secret_path(cluster, name)).front();
 }
 
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster) {
   return read_secrets(cluster.credentials_directory / kTokenKeysFile);
+}
+
+std::string issue_token(const ClusterConfig& cluster, std::string_view account, Duration validity) {
+  return venue::sign_token(load_token_keys(cluster).front(), account,
+                           std::chrono::system_clock::now() + validity);
 }
 
 }  // namespace hst

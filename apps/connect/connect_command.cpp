@@ -1,15 +1,22 @@
 #include "apps/connect/connect_command.h"
 
+#include <absl/strings/strip.h>
+
 #include <cstring>
 
+#include "apps/cluster/cluster_credentials.h"
+#include "apps/common/errors.h"
+#include "apps/common/files.h"
 #include "apps/common/logging.h"
 #include "apps/common/signal_watcher.h"
 #include "apps/connect/bridge_listener.h"
 #include "apps/connect/standard_streams.h"
+#include "apps/venue/messages.h"
 
 namespace hst {
 namespace {
 
+constexpr std::chrono::hours kTokenValidity{1};
 constexpr const char* kDetails =
     R"(The end of stdin half-closes the connection. Exit status 0 means that both directions completed.
 After a failure, the last line of stderr has these offsets, counted in stdin bytes:
@@ -19,11 +26,12 @@ After a failure, the last line of stderr has these offsets, counted in stdin byt
 
 Examples:
   echo hello | hst connect --cluster demo/cluster.toml --account alice
-  hst connect --cluster demo/cluster.toml --account alice --listen 127.0.0.1:9878)";
+  hst connect --cluster demo/cluster.toml --token-file alice.token --listen 127.0.0.1:9878)";
 
 struct ConnectOptions {
   std::filesystem::path cluster_path;
   std::string account;
+  std::filesystem::path token_path;
   std::optional<SocketAddress> listen_address;
   std::optional<Duration> final_offset_timeout;
 };
@@ -74,12 +82,24 @@ int run_listener(VenueClient& client, const SocketAddress& address) {
   return kExitSuccess;
 }
 
+// Returns the first line. Other whitespace stays, because an account name may end in a space.
+std::string read_token_file(const std::filesystem::path& path) {
+  const std::string content = read_file(path, venue::kMaxLogonSize - venue::kHeaderSize);
+  const auto text = absl::StripLeadingAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"));
+  return std::string{text.substr(0, text.find_first_of("\r\n"))};
+}
+
 int run_connect(const ConnectOptions& options) {
+  if (options.account.empty() == options.token_path.empty())
+    throw_invalid_input("exactly one of --account and --token-file is required");
   ClusterConfig cluster = load_cluster_file(options.cluster_path);
   if (options.final_offset_timeout)
     cluster.settings.endpoint.final_offset_timeout = *options.final_offset_timeout;
   EventLoop loop;
-  VenueClient client(loop, cluster, options.account);
+  VenueClient client(loop, cluster, [&] {
+    return options.token_path.empty() ? issue_token(cluster, options.account, kTokenValidity)
+                                      : read_token_file(options.token_path);
+  });
   return options.listen_address ? run_listener(client, *options.listen_address)
                                 : run_on_standard_streams(client);
 }
@@ -91,17 +111,19 @@ Command make_connect_command() {
   const auto parse_listen_address = [options](const std::string& text) {
     options->listen_address = resolve_address(text);
   };
-  return {.name = "connect",
-          .summary = "Carry stdin and stdout, or local TCP connections, to an account's gateway",
-          .details = kDetails,
-          .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
-                      {"--account", &options->account, "Account to log on as", Presence::kRequired},
-                      {"--listen", parse_listen_address,
-                       "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
-                      {"--final-offset-timeout", &options->final_offset_timeout,
-                       "How long to ask for the final offset after a failure (default: the cluster file's "
-                       "setting, or 60s)"}},
-          .run = [options] { return run_connect(*options); }};
+  return {
+      .name = "connect",
+      .summary = "Carry stdin and stdout, or local TCP connections, to an account's gateway",
+      .details = kDetails,
+      .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
+                  {"--account", &options->account, "Account to log on as; needs the signing key"},
+                  {"--token-file", &options->token_path, "Log on with this token from \"hst token\" instead"},
+                  {"--listen", parse_listen_address,
+                   "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
+                  {"--final-offset-timeout", &options->final_offset_timeout,
+                   "How long to ask for the final offset after a failure (default: the cluster file's "
+                   "setting, or 60s)"}},
+      .run = [options] { return run_connect(*options); }};
 }
 
 }  // namespace hst

@@ -7,12 +7,10 @@
 #include "apps/common/errors.h"
 #include "apps/common/logging.h"
 #include "apps/venue/messages.h"
-#include "apps/venue/token.h"
 
 namespace hst {
 namespace {
 
-constexpr std::chrono::hours kTokenValidity{1};
 constexpr std::chrono::seconds kFlushTimeout{1};
 
 EndpointConfig create_endpoint_config(const ClusterConfig& cluster) {
@@ -26,17 +24,17 @@ void log_socket_warning(std::string_view text) { log_warning("socket warning", {
 
 }  // namespace
 
-VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, std::string account)
+VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, TokenSource get_token)
     : loop_(loop),
       cluster_(cluster),
-      account_(std::move(account)),
+      get_token_(std::move(get_token)),
       endpoint_(create_endpoint_config(cluster), read_clock()),
       driver_(loop, endpoint_,
               {.buffer_size = cluster.settings.socket_buffer_size, .warning_callback = log_socket_warning},
               [this](Event& event) { dispatch_event(event); }) {
   if (list_admission_nodes().empty())
     throw_invalid_input("{} lists no admission node", cluster.path.string());
-  create_logon_request();  // Reports an invalid account or an unreadable key before the first connection.
+  create_logon_request();  // Reports an invalid account or an unreadable file before the first connection.
 }
 
 std::vector<ClusterNode> VenueClient::list_admission_nodes() const {
@@ -46,8 +44,7 @@ std::vector<ClusterNode> VenueClient::list_admission_nodes() const {
 }
 
 Bytes VenueClient::create_logon_request() const {
-  const std::string token = venue::sign_token(load_token_keys(cluster_).front(), account_,
-                                              std::chrono::system_clock::now() + kTokenValidity);
+  const std::string token = get_token_();
   Bytes request;
   venue::append_message(request, venue::LogonRequest{.token = token});
   return request;

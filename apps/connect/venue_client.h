@@ -10,14 +10,17 @@ namespace hst {
 // The endpoint that carries all connections of one account, with an event handler for each connection.
 class VenueClient {
  public:
+  // Called for each logon, so that a long-running process follows a new key or token. Throws Error.
+  using TokenSource = std::function<std::string()>;
+
   // `cluster` must outlive the client. Throws Error.
-  VenueClient(EventLoop& loop, const ClusterConfig& cluster, std::string account);
+  VenueClient(EventLoop& loop, const ClusterConfig& cluster, TokenSource get_token);
 
   EventLoop& get_loop() { return loop_; }
   Endpoint& get_endpoint() { return endpoint_; }
   // In random order, and never empty.
   std::vector<ClusterNode> list_admission_nodes() const;
-  // Reads the signing key anew, so that a long-running process follows a key rotation. Throws Error.
+  // Throws Error.
   Bytes create_logon_request() const;
 
   void set_event_handler(ConnectionHandle handle, UdpDriver::EventHandler handler);
@@ -31,7 +34,7 @@ class VenueClient {
 
   EventLoop& loop_;
   const ClusterConfig& cluster_;
-  std::string account_;
+  TokenSource get_token_;
   std::unordered_map<ConnectionHandle, UdpDriver::EventHandler> handlers_;
   Endpoint endpoint_;
   UdpDriver driver_;
