@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 
 #include "apps/cli/command_line.h"
 #include "apps/cli/commands.h"
@@ -16,6 +17,21 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Returns advice for the errno text in `message`, or an empty string.
+const char* suggest_fix(std::string_view message) {
+  constexpr std::pair<int, const char*> kFixes[] = {
+      {EADDRINUSE, "; stop the process that \"ss -tulpn\" shows on that port, or use another port"},
+      {EADDRNOTAVAIL, "; use an address of this machine (behind a NAT, set listen_address)"},
+      {EACCES, "; run as a user that has access, or change the owner or the mode"},
+      {EROFS, "; use a directory on a writable file system"},
+      {ENOSPC, "; free disk space (log_retention_size limits a delivery log)"},
+  };
+  for (const auto& [error_number, fix] : kFixes) {
+    if (message.find(std::strerror(error_number)) != std::string_view::npos) return fix;
+  }
+  return "";
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -27,7 +43,7 @@ int main(int argument_count, char** arguments) {
       hst::throw_from_errno("cannot write to stdout");
     return exit_status;
   } catch (const std::exception& exception) {
-    std::fprintf(stderr, "hst: %s\n", exception.what());
+    std::fprintf(stderr, "hst: %s%s\n", exception.what(), suggest_fix(exception.what()));
     const auto* error = dynamic_cast<const hst::Error*>(&exception);
     const bool is_invalid_input = error != nullptr && error->get_kind() == hst::ErrorKind::kInvalidArgument;
     return is_invalid_input ? hst::kExitInvalidInput : hst::kExitFailure;
