@@ -31,9 +31,9 @@ EndpointConfig read_endpoint_settings(const TomlValue& table) {
   read_size(table, "max_application_state_size", config.max_application_state_size, 1024);
   read_size(table, "max_mtu", config.max_mtu, 1280, kMaxDatagramSize);
   if (const auto value = table.find("max_connections"))
-    config.max_connections = value->as_integer(1, 10'000'000);
+    config.max_connections = value->as_integer(1, 2'000'000);
   if (const auto value = table.find("max_pending_handshakes")) {
-    config.max_pending_handshakes = value->as_integer(1, 1'000'000);
+    config.max_pending_handshakes = value->as_integer(1, 250'000);
   }
   return config;
 }

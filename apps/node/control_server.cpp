@@ -9,6 +9,8 @@
 namespace hst::node {
 namespace {
 
+constexpr std::size_t kMaxLoggedRequestSize = 512;
+
 std::uint64_t count_sessions(const SessionTable& sessions,
                              const std::function<bool(const Session&)>& filter) {
   return static_cast<std::uint64_t>(std::ranges::count_if(sessions.get_sessions(), filter));
@@ -84,6 +86,12 @@ void ControlServer::handle_line(ConnectionHandle handle, std::string_view line) 
     log_warning("control request rejected", {{"reason", error.what()}});
     context_.endpoint.close(handle, error.what());
     return;
+  }
+  if (!std::holds_alternative<StatusRequest>(request.body) &&
+      !std::holds_alternative<LocateRequest>(request.body)) {
+    const ConnectionInfo info = context_.endpoint.get_info(handle).value_or(ConnectionInfo{});
+    log_info("control request", {{"operator", to_string(info.peer_address)},
+                                 {"request", line.substr(0, kMaxLoggedRequestSize)}});
   }
   const Requester requester{handle, request.id};
   send_reply(requester,

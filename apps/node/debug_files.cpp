@@ -47,7 +47,10 @@ std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::p
 std::function<void(const KeyLogRecord&)> open_key_log_file(const std::filesystem::path& path) {
   log_warning("the key log is enabled: whoever reads it can decrypt and forge traffic",
               {{"path", path.string()}});
-  return [file = open_for_append(path, kSecretFileMode)](const KeyLogRecord& record) {
+  const auto file = open_for_append(path, kSecretFileMode);
+  // open(2) does not apply the mode to an existing file.
+  if (is_regular_file(path)) permissions(path, std::filesystem::perms{kSecretFileMode});
+  return [file](const KeyLogRecord& record) {
     append_line(*file, fmt::format("HST_EPOCH_SECRET {:016x} {} {:08x} {:08x} {:02x}",
                                    record.connection.get_value(), record.epoch.get_value(),
                                    record.client_route, record.server_route, fmt::join(record.secret, "")));

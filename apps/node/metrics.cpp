@@ -126,6 +126,9 @@ std::string format_metrics(const Metrics& metrics, const MetricsSample& sample) 
   add_histogram(families, "hst_log_sync_duration_seconds", "Time of one group commit.",
                 metrics.log_sync_duration);
   add_value(families, "hst_log_size_bytes", "Size of the retained delivery log.", sample.log_size);
+  add_value(families, "hst_certificate_expiry_timestamp_seconds",
+            "Unix time at which the loaded certificate expires.",
+            metrics.certificate_expiry.time_since_epoch().count());
   add_transport_metrics(families, sample.endpoint, sample.socket);
   add_value(families, "process_cpu_seconds_total", "User and system CPU time.", to_seconds(sample.cpu_time));
   add_value(families, "hst_peak_resident_memory_bytes", "Peak resident set size.", sample.peak_rss_bytes);

@@ -19,6 +19,7 @@ struct Metrics {
   std::uint64_t malformed_order_count = 0;
   std::uint64_t verified_logon_count = 0;
   std::uint64_t rejected_logon_count = 0;
+  std::chrono::sys_seconds certificate_expiry;
   // The keys are label values with static storage duration.
   std::map<std::string_view, std::uint64_t> attempts_by_outcome;
   std::map<std::string_view, std::uint64_t> requests_by_outcome;

@@ -15,6 +15,9 @@ namespace {
 
 // Bounds the memory that a client can occupy before it has shown a token.
 constexpr std::size_t kAdmissionBufferSize = std::size_t{64} << 10;
+// Beyond max_connections, so that an operator can still drain a full node.
+constexpr std::size_t kReservedConnectionCount = 64;
+constexpr std::string_view kFullReason = "the node has reached max_connections";
 constexpr Duration kResultsInterval = std::chrono::milliseconds{250};
 // How long an exiting node waits for its peers to confirm that their connections are closed.
 constexpr Duration kCloseTimeout = std::chrono::seconds{1};
@@ -42,6 +45,7 @@ EndpointConfig make_endpoint_config(const ClusterConfig& cluster, const ClusterN
   config.credentials = load_node_credentials(cluster, self.name);
   config.status_secret = load_status_secret(cluster, self.name);
   config.delivery_store = log;
+  config.max_connections += kReservedConnectionCount;
   if (self.role == NodeRole::kAdmission)
     config.receive_buffer_size = std::min(config.receive_buffer_size, kAdmissionBufferSize);
   if (!options.trace_file.empty()) config.trace_callback = open_trace_file(options.trace_file, self.name);
@@ -70,6 +74,7 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
       results_(options.results_file.empty() ? nullptr
                                             : std::make_unique<node_results::NodeResultsWriter>(
                                                   options.results_file, Incarnation{random_generator_()})) {
+  metrics_.certificate_expiry = load_certificate_expiry(cluster, self_.name);
   drainer_.follow_drain_mark();
   if (cluster.settings.is_metrics_enabled && self_.metrics_address) {
     metrics_server_.emplace(
@@ -96,6 +101,7 @@ void Node::run_until_stopped() {
   run_loop(read_clock() + kCloseTimeout, [this] { return endpoint_.is_quiescent(); });
   flush_results();
   if (log_) log_->close();
+  log_info("node stopped");
 }
 
 std::unique_ptr<Role> Node::create_role() {
@@ -138,6 +144,8 @@ void Node::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) {
     endpoint_.abort(handle, "this node is a gateway; log on at an admission node");
   } else if (drainer_.is_draining()) {
     endpoint_.abort(handle, venue::kDrainingReason);
+  } else if (is_full()) {
+    endpoint_.abort(handle, kFullReason);
   } else {
     role_->start_session(add_session(handle, SessionPhase::kLoggingOn));
   }
@@ -146,6 +154,8 @@ void Node::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) {
 void Node::handle_offer(ConnectionHandle handle) {
   if (const std::string_view reason = drainer_.get_refusal_reason(); !reason.empty()) {
     endpoint_.refuse_handoff(handle, reason);
+  } else if (is_full()) {
+    endpoint_.refuse_handoff(handle, kFullReason);
   } else {
     add_session(handle, SessionPhase::kOffered);
     endpoint_.accept_handoff(handle);
@@ -195,7 +205,9 @@ void Node::handle_signal(int signal) {
 void Node::reload_credentials() {
   try {
     std::vector<Secret> token_keys = load_node_token_keys(cluster_, self_);
+    const auto certificate_expiry = load_certificate_expiry(cluster_, self_.name);
     endpoint_.set_credentials(load_node_credentials(cluster_, self_.name));
+    metrics_.certificate_expiry = certificate_expiry;
     token_keys_ = std::move(token_keys);
     log_info("credentials reloaded");
   } catch (const Error& error) {

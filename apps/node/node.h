@@ -28,6 +28,7 @@ class Node {
  private:
   std::unique_ptr<Role> create_role();
   Session& add_session(ConnectionHandle handle, SessionPhase phase);
+  bool is_full() const { return sessions_.get_count() >= cluster_.settings.endpoint.max_connections; }
   void handle_event(const Event& event);
   void handle_session_event(Session& session, const Event& event);
   void handle_accept(ConnectionHandle handle, const PeerIdentity& peer);

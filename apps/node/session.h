@@ -55,6 +55,7 @@ class SessionTable {
   }
 
   bool is_empty() const { return session_count_ == 0; }
+  std::size_t get_count() const { return session_count_; }
 
   auto get_sessions() const {
     return slots_ |
