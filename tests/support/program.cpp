@@ -15,8 +15,9 @@ std::vector<std::string> prepend_arguments(std::initializer_list<std::string> pr
 
 }  // namespace
 
-RunningProgram::RunningProgram(std::vector<std::string> arguments, std::string_view input)
-    : process_({.arguments = prepend_arguments({HST_PROGRAM_PATH}, std::move(arguments)),
+RunningProgram::RunningProgram(std::vector<std::string> arguments, std::string_view input,
+                               const std::string& executable)
+    : process_({.arguments = prepend_arguments({executable}, std::move(arguments)),
                 .input_path = directory_.write_file("stdin", input),
                 .output_path = directory_.get_path() / "stdout",
                 .error_path = directory_.get_path() / "stderr"}) {}

@@ -16,10 +16,11 @@ struct ProgramResult {
   std::string errors;
 };
 
-// `hst ARGUMENTS` in the background, with `input` as its stdin. Destruction kills it.
+// `EXECUTABLE ARGUMENTS` in the background, with `input` as its stdin. Destruction kills it.
 class RunningProgram {
  public:
-  explicit RunningProgram(std::vector<std::string> arguments, std::string_view input = {});
+  explicit RunningProgram(std::vector<std::string> arguments, std::string_view input = {},
+                          const std::string& executable = HST_PROGRAM_PATH);
 
   ChildProcess& get_process() { return process_; }
   std::string read_output() const;

@@ -1,0 +1,65 @@
+// The tag=value encoding of FIX 4.4, without data fields and repeating groups.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace fix {
+
+inline constexpr std::size_t kMaxBodySize = 4096;
+
+enum class Tag : std::uint32_t {
+  kAccount = 1,
+  kAvgPx = 6,
+  kClOrdId = 11,
+  kCumQty = 14,
+  kExecId = 17,
+  kMsgSeqNum = 34,
+  kMsgType = 35,
+  kOrderId = 37,
+  kOrderQty = 38,
+  kOrdStatus = 39,
+  kRefSeqNum = 45,
+  kSenderCompId = 49,
+  kSendingTime = 52,
+  kSide = 54,
+  kSymbol = 55,
+  kTargetCompId = 56,
+  kText = 58,
+  kEncryptMethod = 98,
+  kHeartBtInt = 108,
+  kTestReqId = 112,
+  kResetSeqNumFlag = 141,
+  kExecType = 150,
+  kLeavesQty = 151,
+  kNextExpectedMsgSeqNum = 789,
+  kSessionPhase = 10000,  // In FIX's range for internal use. It occurs only in the application state.
+};
+
+class ProtocolError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Field {
+  Tag tag;
+  std::string value;
+};
+
+struct Message {
+  std::vector<Field> fields;  // Without BeginString, BodyLength and CheckSum.
+
+  // Both throw ProtocolError if the field is absent or invalid.
+  const std::string& get_text(Tag tag) const;
+  std::uint32_t get_integer(Tag tag) const;
+};
+
+// Removes the first message from `input`, unless it is incomplete. Throws ProtocolError.
+std::optional<Message> take_message(std::string_view& input);
+std::string encode_message(const Message& message);
+
+}  // namespace fix

@@ -1,0 +1,134 @@
+#include "session.h"
+
+#include <fmt/chrono.h>
+
+namespace fix {
+namespace {
+
+constexpr const char* kVenueCompId = "VENUE";
+
+// Values of MsgType.
+constexpr const char* kHeartbeat = "0";
+constexpr const char* kTestRequest = "1";
+constexpr const char* kReject = "3";
+constexpr const char* kLogout = "5";
+constexpr const char* kExecutionReport = "8";
+constexpr const char* kLogon = "A";
+constexpr const char* kNewOrderSingle = "D";
+
+constexpr const char* kStatusNew = "0";  // A value of ExecType and of OrdStatus.
+
+}  // namespace
+
+std::string Session::encode_state() const {
+  return encode_message({{{Tag::kAccount, account_},
+                          {Tag::kOrderId, order_id_prefix_},
+                          {Tag::kTargetCompId, client_comp_id_},
+                          {Tag::kSessionPhase, std::to_string(fmt::underlying(phase_))},
+                          {Tag::kHeartBtInt, std::to_string(heartbeat_interval_.count())},
+                          {Tag::kNextExpectedMsgSeqNum, std::to_string(next_incoming_number_)},
+                          {Tag::kMsgSeqNum, std::to_string(next_outgoing_number_)}}});
+}
+
+Session Session::decode_state(const std::string& gateway_name, std::string_view state) {
+  const Message message = take_message(state).value_or(Message{});
+  Session session{gateway_name, message.get_text(Tag::kAccount), message.get_text(Tag::kOrderId)};
+  session.client_comp_id_ = message.get_text(Tag::kTargetCompId);
+  session.phase_ = Phase{message.get_integer(Tag::kSessionPhase)};
+  session.heartbeat_interval_ = std::chrono::seconds{message.get_integer(Tag::kHeartBtInt)};
+  session.next_incoming_number_ = message.get_integer(Tag::kNextExpectedMsgSeqNum);
+  session.next_outgoing_number_ = message.get_integer(Tag::kMsgSeqNum);
+  return session;
+}
+
+std::optional<Session::Response> Session::handle_input(std::string_view input) {
+  if (input.empty()) return std::nullopt;
+  if (phase_ == Phase::kLoggedOut) return Response{.consumed_size = input.size()};
+  try {
+    std::string_view remainder = input;
+    const std::optional<Message> message = take_message(remainder);
+    if (!message) return std::nullopt;
+    Response response = handle_message(*message);
+    response.consumed_size = input.size() - remainder.size();
+    return response;
+  } catch (const ProtocolError& error) {
+    return Response{.consumed_size = input.size(), .reply = create_logout(error.what())};
+  }
+}
+
+Session::Response Session::handle_message(const Message& message) {
+  if (phase_ == Phase::kAwaitingLogon) client_comp_id_ = message.get_text(Tag::kSenderCompId);
+  if (message.get_text(Tag::kSenderCompId) != client_comp_id_ ||
+      message.get_text(Tag::kTargetCompId) != kVenueCompId)
+    throw ProtocolError(
+        fmt::format("expected SenderCompID={} and TargetCompID={}", client_comp_id_, kVenueCompId));
+  // HST loses no byte, so a gap is the client's defect and a ResendRequest would only hide it.
+  if (const std::uint32_t number = message.get_integer(Tag::kMsgSeqNum); number != next_incoming_number_)
+    throw ProtocolError(fmt::format("expected MsgSeqNum={}, found {}", next_incoming_number_, number));
+  ++next_incoming_number_;
+
+  if (phase_ == Phase::kAwaitingLogon) return {.reply = handle_logon(message)};
+  const std::string& type = message.get_text(Tag::kMsgType);
+  if (type == kNewOrderSingle) return handle_order(message);
+  if (type == kHeartbeat || type == kReject) return {};
+  if (type == kTestRequest)
+    return {.reply = create_reply(kHeartbeat, {{Tag::kTestReqId, message.get_text(Tag::kTestReqId)}})};
+  if (type == kLogout) return {.reply = create_logout("logout confirmed")};
+  return {.reply = create_reject(message, fmt::format("MsgType={} is not supported", type))};
+}
+
+std::string Session::handle_logon(const Message& logon) {
+  if (logon.get_text(Tag::kMsgType) != kLogon) throw ProtocolError("the first message must be a Logon");
+  heartbeat_interval_ = std::chrono::seconds{logon.get_integer(Tag::kHeartBtInt)};
+  phase_ = Phase::kLoggedOn;
+  std::vector<Field> fields{{Tag::kEncryptMethod, "0"}};
+  for (const Field& field : logon.fields) {
+    if (field.tag == Tag::kHeartBtInt || field.tag == Tag::kResetSeqNumFlag) fields.push_back(field);
+  }
+  return create_reply(kLogon, fields);
+}
+
+Session::Response Session::handle_order(const Message& order) {
+  const std::string order_id = fmt::format("{}-{}", order_id_prefix_, next_outgoing_number_);
+  try {
+    const std::vector<Field> fields{{Tag::kOrderId, order_id},
+                                    {Tag::kExecId, order_id},
+                                    {Tag::kClOrdId, order.get_text(Tag::kClOrdId)},
+                                    {Tag::kAccount, account_},
+                                    {Tag::kExecType, kStatusNew},
+                                    {Tag::kOrdStatus, kStatusNew},
+                                    {Tag::kSymbol, order.get_text(Tag::kSymbol)},
+                                    {Tag::kSide, order.get_text(Tag::kSide)},
+                                    {Tag::kLeavesQty, order.get_text(Tag::kOrderQty)},
+                                    {Tag::kCumQty, "0"},
+                                    {Tag::kAvgPx, "0"},
+                                    {Tag::kText, gateway_name_}};
+    return {.is_order_accepted = true, .reply = create_reply(kExecutionReport, fields)};
+  } catch (const ProtocolError& error) {
+    return {.reply = create_reject(order, error.what())};
+  }
+}
+
+std::string Session::create_heartbeat() { return create_reply(kHeartbeat, {}); }
+
+std::string Session::create_reject(const Message& message, const std::string& text) {
+  return create_reply(kReject, {{Tag::kRefSeqNum, message.get_text(Tag::kMsgSeqNum)}, {Tag::kText, text}});
+}
+
+std::string Session::create_logout(const std::string& text) {
+  phase_ = Phase::kLoggedOut;
+  heartbeat_interval_ = {};
+  return create_reply(kLogout, {{Tag::kText, text}});
+}
+
+std::string Session::create_reply(const std::string& type, const std::vector<Field>& fields) {
+  Message message{{{Tag::kMsgType, type},
+                   {Tag::kMsgSeqNum, std::to_string(next_outgoing_number_++)},
+                   {Tag::kSenderCompId, kVenueCompId},
+                   {Tag::kTargetCompId, client_comp_id_},
+                   {Tag::kSendingTime, fmt::format("{:%Y%m%d-%T}", fmt::gmtime(std::time(nullptr)))}}};
+  message.fields.insert(message.fields.end(), fields.begin(), fields.end());
+  return encode_message(message);
+}
+
+}  // namespace fix

@@ -1,0 +1,8 @@
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples/fix_gateway ${PROJECT_BINARY_DIR}/examples/fix_gateway)
+
+hst_add_test(fix_test fix_session hst_cluster hst_program_support)
+target_compile_definitions(fix_test PRIVATE
+                           FIX_GATEWAY_PATH="$<TARGET_FILE:fix_gateway>"
+                           FIX_INITIATOR_PATH="$<TARGET_FILE:fix_initiator>"
+                           FIX_EXAMPLE_DIRECTORY="${hst_fix_gateway_SOURCE_DIR}")
+add_dependencies(fix_test fix_gateway fix_initiator)

@@ -1,0 +1,81 @@
+#include "examples/fix_gateway/session.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace fix {
+namespace {
+
+using testing::ContainsRegex;
+
+// In `fields`, '|' stands for SOH.
+std::string make_request(std::string_view type, int sequence_number, std::string_view fields = {}) {
+  const std::string body = fmt::format("35={}|34={}|49=TRADER|56=VENUE|{}", type, sequence_number, fields);
+  const std::string bytes =
+      absl::StrReplaceAll(fmt::format("8=FIX.4.4|9={}|{}", body.size(), body), {{"|", "\001"}});
+  return fmt::format("{}10={:03}\001", bytes, std::accumulate(bytes.begin(), bytes.end(), 0) % 256);
+}
+
+std::string make_order(int sequence_number) {
+  return make_request("D", sequence_number, "11=x|55=ACME|54=1|38=100|");
+}
+
+Session create_logged_on_session() {
+  Session session{"gateway-0", "alice", "prefix"};
+  session.handle_input(make_request("A", 1, "98=0|108=30|"));
+  return session;
+}
+
+TEST(SessionTest, DecodedStateContinuesTheSession) {
+  Session session = Session::decode_state("gateway-1", create_logged_on_session().encode_state());
+  EXPECT_EQ(session.get_heartbeat_interval(), std::chrono::seconds{30});
+  const std::string order = make_order(2);
+  for (std::size_t size = 0; size < order.size(); ++size)
+    ASSERT_FALSE(session.handle_input(order.substr(0, size))) << size;
+  const Session::Response response = session.handle_input(order + make_order(3)).value();
+  EXPECT_EQ(response.consumed_size, order.size());
+  EXPECT_TRUE(response.is_order_accepted);
+  EXPECT_THAT(response.reply,
+              ContainsRegex("35=8.34=2.49=VENUE.56=TRADER.*37=prefix-2.*11=x.1=alice.*58=gateway-1"));
+}
+
+TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
+  const struct {
+    const char* name;
+    std::string input;
+    const char* expected_reply;
+  } test_cases[] = {
+      {"heartbeat", make_request("0", 2), "^$"},
+      {"test request", make_request("1", 2, "112=probe|"), "35=0.*112=probe"},
+      {"unsupported type", make_request("F", 2), "35=3.*45=2.*MsgType=F"},
+      {"order without symbol", make_request("D", 2, "11=x|"), "35=3.*tag 55"},
+      {"sequence gap", make_order(3), "35=5.*expected MsgSeqNum=2, found 3"},
+      {"repeated sequence number", make_order(1), "35=5.*expected MsgSeqNum=2, found 1"},
+      {"incorrect checksum", absl::StrReplaceAll(make_order(2), {{"ACME", "ACMF"}}), "35=5.*CheckSum"},
+      {"other sender", absl::StrReplaceAll(make_order(2), {{"TRADER", "RTADER"}}), "35=5.*SenderCompID"},
+      {"field without value", make_request("0", 2, "58=|"), "35=5.*TAG=VALUE"},
+      {"oversized message", "8=FIX.4.4\0019=4097\001", "35=5.*exceeds 4096"},
+      {"unterminated length", "8=FIX.4.4\0019=" + std::string(40, '0'), "35=5.*too many digits"},
+      {"other version", "8=FIX.4.2", "35=5.*BeginString"},
+  };
+  for (const auto& [name, input, expected_reply] : test_cases) {
+    const Session::Response response = create_logged_on_session().handle_input(input).value();
+    EXPECT_FALSE(response.is_order_accepted) << name;
+    EXPECT_THAT(response.reply, ContainsRegex(expected_reply)) << name;
+  }
+}
+
+TEST(SessionTest, AcceptsNoOrderBeforeLogonOrAfterLogout) {
+  Session session{"gateway-0", "alice", "prefix"};
+  EXPECT_THAT(session.handle_input(make_order(1)).value().reply, ContainsRegex("35=5.*must be a Logon"));
+  session = Session::decode_state("gateway-1", session.encode_state());
+  const Session::Response response = session.handle_input(make_order(2)).value();
+  EXPECT_FALSE(response.is_order_accepted);
+  EXPECT_EQ(response.reply, "");
+}
+
+}  // namespace
+}  // namespace fix
