@@ -27,6 +27,8 @@ TurnResult run_orders_turn(Session& session, ByteView input, const TurnLimits& l
     }
     if (order_count == limits.order_count) return end_turn(End::kOrderLimit);
     if (consumed_size >= limits.input_size) return end_turn(End::kInputLimit);
+    if (limits.should_verify_bodies && !venue::verify_body(session.account_hash, *order, parsed.body))
+      return {End::kMalformed, consumed_size, order_count, "the order body is not the generated one"};
     pending.add_replies(*order, session.state.next_order_index++);
     consumed_size += parsed.size;
   }

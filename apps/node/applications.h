@@ -11,6 +11,7 @@ struct TurnLimits {
   std::size_t input_size = 0;  // The last order may exceed it.
   std::size_t output_size = 0;
   std::size_t message_size = venue::kMaxMessageSize;
+  bool should_verify_bodies = false;  // An order is malformed unless it has the generated body.
 };
 
 struct TurnResult {

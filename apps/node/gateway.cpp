@@ -42,7 +42,8 @@ void Gateway::run_turn(Session& session, std::uint64_t max_order_count) {
   const TurnLimits limits{.order_count = max_order_count,
                           .input_size = kTurnSize,
                           .output_size = std::min(send_capacity, kTurnSize),
-                          .message_size = context_.settings.max_message_size};
+                          .message_size = context_.settings.max_message_size,
+                          .should_verify_bodies = context_.settings.should_verify_order_bodies};
   output_.clear();
   const TurnResult turn = context_.settings.application == ApplicationKind::kOrders
                               ? run_orders_turn(session, input, limits, output_)

@@ -22,11 +22,11 @@ std::vector<BenchmarkCase> list_cases() {
   auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpTlsReconnect});
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
   return {
-      {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 5s, 1334,
+      {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
        bind_implementations(measure_handoff_delay, handoff_methods)},
       {"handoff_floor",
        "The same at every RTT, against no-op requests",
-       1100ms,
+       3600ms,
        334,
        {{"hst", std::bind_front(measure_handoff_floor, false)},
         {"no_op", std::bind_front(measure_handoff_floor, true)},
@@ -43,11 +43,11 @@ std::vector<BenchmarkCase> list_cases() {
        6000,
        {{"hst", measure_handoff_duration}}},
       {"drain", "Time to drain 30 gateways at 30% loss", 5s, 20'000, {{"hst", measure_drain}}},
-      {"order_rate", "Highest rate of one core with p99 under 5 ms", 500ms, 10'000,
+      {"order_rate", "Highest rate of one core with p99 under 5 ms", 1s, 10'000,
        bind_implementations(measure_order_rate, transports)},
-      {"order_rate_skewed", "The same with skewed rates", 500ms, 10'000,
+      {"order_rate_skewed", "The same with skewed rates", 1s, 10'000,
        bind_implementations(measure_order_rate_skewed, transports)},
-      {"order_rate_log", "The same with the delivery log", 500ms, 10'000,
+      {"order_rate_log", "The same with the delivery log", 1s, 10'000,
        bind_implementations(measure_order_rate_log, transports)},
       {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667,
        bind_implementations(measure_order_cpu, transports)},

@@ -51,8 +51,8 @@ Measurement measure_idle_memory(Implementation implementation, const RunOptions&
   const double socket_count =
       server_socket_count + after.client_descriptor_count - before.client_descriptor_count;
   const double user_bytes = (after.user_bytes - before.user_bytes) / added_count;
-  const double kernel_bytes =
-      (after.slab_bytes - before.slab_bytes) * server_socket_count / socket_count / added_count;
+  const double kernel_bytes = (after.slab_bytes - before.slab_bytes) * server_socket_count /
+                              std::max(socket_count, 1.0) / added_count;
   return {{{"memory_per_connection", user_bytes + kernel_bytes, "bytes"},
            {"user", user_bytes, "bytes"},
            {"kernel", kernel_bytes, "bytes"}}};
@@ -78,21 +78,27 @@ Measurement measure_handoff_cpu(Implementation implementation, const RunOptions&
   const auto read_total_cpu_time = [&] {
     return testbed.read_node_cpu_time("gateway-0") + testbed.read_node_cpu_time("gateway-1");
   };
-  const auto measure_cpu_time = [&](std::size_t pass_count) {
+  const auto measure_cpu_time = [&](std::size_t pass_count, Duration pass_duration) {
     const Duration initial_cpu_time = read_total_cpu_time();
     const TimePoint end_time = read_clock() + options.duration;
     for (std::size_t source = 0; source < pass_count; ++source) {
-      testbed.request_handoffs(list_terminals(options.connection_count), source, {}, options.duration / 3);
+      testbed.request_handoffs(list_terminals(options.connection_count), source, {}, pass_duration);
       testbed.wait_for_handoffs();
     }
     testbed.run_until(end_time);
     testbed.run_load({.closed_loop_depth = 1});  // Verifies each connection.
     return read_total_cpu_time() - initial_cpu_time;
   };
-  const Duration baseline_cpu_time = measure_cpu_time(0);
-  return {
-      {{"cpu_per_handoff",
-        get_microseconds_each(measure_cpu_time(2) - baseline_cpu_time, 2 * options.connection_count), "us"}}};
+  // Otherwise the idle period would include the end of the logons and the cost of each first order.
+  testbed.run_until(read_clock() + options.duration / 6);
+  testbed.run_load({.closed_loop_depth = 1});
+  const Duration idle_cpu_time = measure_cpu_time(0, {});
+  const auto measure_cpu_per_handoff = [&](Duration pass_duration) {
+    return get_microseconds_each(measure_cpu_time(2, pass_duration) - idle_cpu_time,
+                                 2 * options.connection_count);
+  };
+  return {{{"cpu_per_handoff", measure_cpu_per_handoff(options.duration / 3), "us"},
+           {"unpaced", measure_cpu_per_handoff({}), "us"}}};
 }
 
 Measurement measure_handoff_rate(Implementation implementation, const RunOptions& options) {

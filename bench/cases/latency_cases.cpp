@@ -96,7 +96,7 @@ Measurement measure_handoff_delay(Implementation implementation, const RunOption
 
 Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options) {
   Measurement total{{{"max_p99_delay", 0, "ms"}}};
-  for (const Duration rtt : std::initializer_list<Duration>{200us, 2ms, 13ms, 30ms, 80ms, 230ms}) {
+  for (const Duration rtt : std::initializer_list<Duration>{200us, 5ms, 30ms, 230ms}) {
     const Measurement measurement = measure_delay(Implementation::kHst, rtt, is_no_op, options);
     const double delay = measurement.metrics.front().value;
     if (total.metrics.size() == 1) total.metrics.push_back(measurement.metrics.back());
@@ -130,23 +130,26 @@ Measurement measure_background_latency(bool has_drain, const RunOptions& options
   for (std::uint32_t index = 1; index < options.connection_count; index += 2)
     moved_terminals.push_back(index);
 
-  constexpr Duration kWindow = 3 * kClientRtt + kWindowAfterCompletion;
+  constexpr Duration kWarmUpDuration = 100ms;
   const Load load{
-      .duration = 2 * kWindow,
+      .duration = kWarmUpDuration + 1s,
       .order_rates = compute_skewed_rates(options.connection_count, kOrdinaryRate * options.connection_count),
       .traced_terminal_count = options.connection_count};
   LatencyHistogram latencies;
   LoadResult total;
+  Duration max_drain_duration{};
   for (const TimePoint end_time = read_clock() + options.duration; read_clock() < end_time;) {
-    const TimePoint drain_time = testbed.start_load(load) + kWindow;
+    const TimePoint drain_time = testbed.start_load(load) + kWarmUpDuration;
     testbed.run_until(drain_time);
     if (has_drain) testbed.request_handoffs(moved_terminals, 0);
     testbed.wait_for_handoffs();
+    const TimePoint completion_time = has_drain ? read_clock() : kNever;
     const LoadResult result = testbed.finish_load();
+    if (has_drain) max_drain_duration = std::max(max_drain_duration, completion_time - drain_time);
     total.generator_lag.merge(result.generator_lag);
     for (const auto& [terminal, trace] : result.traces) {
       for (const auto& [scheduled_time, reply_time] : trace.orders) {
-        if (terminal % 2 == 0 && reply_time >= drain_time)
+        if (terminal % 2 == 0 && reply_time >= drain_time && scheduled_time <= completion_time)
           latencies.record(reply_time - scheduled_time - kClientRtt);
       }
     }
@@ -155,7 +158,8 @@ Measurement measure_background_latency(bool has_drain, const RunOptions& options
   }
   testbed.verify_logs();
   return {{{"p99_excess_latency", get_p99_ms(latencies), "ms"},
-           {"sample_count", static_cast<double>(latencies.get_count()), "orders"}},
+           {"sample_count", static_cast<double>(latencies.get_count()), "orders"},
+           {"max_drain_duration", to_seconds(max_drain_duration), "s"}},
           is_generator_on_time(total)};
 }
 

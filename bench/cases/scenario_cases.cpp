@@ -57,11 +57,11 @@ class Report {
   Report(const std::string& scenario, const RunOptions& options) {
     const TemporaryDirectory directory;
     const std::filesystem::path& path = directory.get_path();
-    ChildProcess process(
-        {.arguments = {options.hst_program, "run", directory.write_file("scenario.toml", scenario), "--json",
-                       "--seed", std::to_string(options.seed), "--output-directory", path / "output"},
-         .output_path = path / "stdout",
-         .error_path = path / "stderr"});
+    ChildProcess process({.arguments = {options.hst_program.path, "run",
+                                        directory.write_file("scenario.toml", scenario), "--json", "--seed",
+                                        std::to_string(options.seed), "--output-directory", path / "output"},
+                          .output_path = path / "stdout",
+                          .error_path = path / "stderr"});
     process.wait_for_exit(options.duration + 10min);
     json_ = nlohmann::json::parse(read_file(path / "stdout"), nullptr, /*allow_exceptions=*/false);
     if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0) {

@@ -84,6 +84,7 @@ class Session final : public StreamHandler {
   std::size_t handle_message(ByteView data) {
     const venue::ParsedMessage parsed = venue::parse_message(data);
     if (const auto* order = std::get_if<venue::Order>(&parsed.message)) {
+      check_condition(venue::verify_body(account_, *order, parsed.body), "an order is corrupt");
       // The terminal resumes by sequence number, so servers need not exchange the order count.
       venue::append_message(
           server_.output, account_,
@@ -135,11 +136,11 @@ void run_peer_server(Implementation implementation, const ClusterConfig& cluster
   const OwnedDescriptor control_socket = create_socket(SOCK_DGRAM);
   set_socket_option(control_socket, SOL_SOCKET, SO_RCVBUF, 4 << 20);
   bind_socket(control_socket, node.control_address);
+  std::array<venue::AccountHash, kMaxRedirectCount> accounts;
   loop.watch_descriptor(control_socket.get(), {.is_readable = true}, [&](Readiness) {
-    std::string account(venue::kMaxAccountSize, '\0');
-    account.resize(recv(control_socket.get(), account.data(), account.size(), 0));
-    server.sessions.at(venue::hash_account(account))
-        ->send_redirect(implementation == Implementation::kTcpTlsReconnect);
+    const std::size_t size = recv(control_socket.get(), accounts.data(), sizeof accounts, 0);
+    for (const venue::AccountHash account : std::span{accounts}.first(size / sizeof accounts[0]))
+      server.sessions.at(account)->send_redirect(implementation == Implementation::kTcpTlsReconnect);
   });
   std::cout << "ready" << std::endl;
   loop.run();

@@ -24,8 +24,8 @@ link.rtt = "{}"
 
 }  // namespace
 
-ServerGroup::ServerGroup(const ServerLayout& layout, const std::string& hst_program, int pinned_cpu) {
-  write_cluster(layout);
+ServerGroup::ServerGroup(const ServerLayout& layout, const HstProgram& hst_program, int pinned_cpu) {
+  write_cluster(layout, hst_program);
   const bool is_hst = layout.implementation == Implementation::kHst;
   const std::string rtt = format_duration(layout.client_rtt.value_or(Duration::zero()));
   const std::string scenario_path = directory_.write_file(
@@ -33,15 +33,15 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const std::string& hst_prog
                                 format_duration(kServerRtt), rtt));
   for (const ClusterNode& node : is_hst ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
     Arguments arguments =
-        is_hst ? Arguments{hst_program, "node", "--name", node.name}
+        is_hst ? Arguments{hst_program.path, "node", "--name", node.name}
                : Arguments{get_program_path(), "serve", node.name, to_string(layout.implementation)};
     if (node.name == layout.pinned_node)
       arguments.insert(arguments.begin(), {"taskset", "-c", std::to_string(pinned_cpu)});
     start_process(node.name, arguments);
     if (!layout.client_rtt) continue;
-    start_process("proxy-" + node.name,
-                  is_hst ? Arguments{hst_program, "proxy", "--scenario", scenario_path, "--nodes", node.name}
-                         : Arguments{get_program_path(), "relay", node.name, rtt});
+    start_process("proxy-" + node.name, is_hst ? Arguments{hst_program.path, "proxy", "--scenario",
+                                                           scenario_path, "--nodes", node.name}
+                                               : Arguments{get_program_path(), "relay", node.name, rtt});
   }
 
   const TimePoint deadline = read_clock() + std::chrono::seconds{60};
@@ -54,7 +54,7 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const std::string& hst_prog
   }
 }
 
-void ServerGroup::write_cluster(const ServerLayout& layout) {
+void ServerGroup::write_cluster(const ServerLayout& layout, const HstProgram& hst_program) {
   std::vector<ClusterNode> nodes;
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, layout.admission_count},
                                     {NodeRole::kGateway, layout.gateway_count}}) {
@@ -66,8 +66,10 @@ void ServerGroup::write_cluster(const ServerLayout& layout) {
       node.peer_address = ports_.reserve_address();
     }
   }
-  cluster_ = write_cluster_file(directory_.get_path() / "cluster.toml", nodes,
-                                fmt::format("log = {}\n", layout.is_log_enabled));
+  cluster_ = write_cluster_file(
+      directory_.get_path() / "cluster.toml", nodes,
+      fmt::format("log = {}\n{}", layout.is_log_enabled,
+                  hst_program.verifies_order_bodies ? "verify_order_bodies = true\n" : ""));
   create_missing_credentials(cluster_);
 }
 

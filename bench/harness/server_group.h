@@ -21,10 +21,15 @@ struct ServerLayout {
   std::string pinned_node = "gateway-0";
 };
 
+struct HstProgram {
+  std::string path;
+  bool verifies_order_bodies = true;  // The program of the `baseline` tag lacks the setting.
+};
+
 class ServerGroup {
  public:
   // Returns when every process is ready.
-  ServerGroup(const ServerLayout& layout, const std::string& hst_program, int pinned_cpu);
+  ServerGroup(const ServerLayout& layout, const HstProgram& hst_program, int pinned_cpu);
 
   const ClusterConfig& get_cluster() const { return cluster_; }
   int get_pid(const std::string& node_name) const { return processes_.at(node_name).get_pid(); }
@@ -32,7 +37,7 @@ class ServerGroup {
   void check_processes();
 
  private:
-  void write_cluster(const ServerLayout& layout);
+  void write_cluster(const ServerLayout& layout, const HstProgram& hst_program);
   void start_process(const std::string& name, std::vector<std::string> arguments);
   std::filesystem::path get_output_path(const std::string& name, std::string_view extension) const;
 

@@ -4,6 +4,7 @@
 
 #include "apps/cluster/cluster_credentials.h"
 #include "apps/venue/log_payload.h"
+#include "bench/harness/peer_server.h"
 #include "bench/transports/sockets.h"
 #include "hst/delivery_log.h"
 
@@ -86,9 +87,13 @@ void Testbed::request_handoffs(const std::vector<std::uint32_t>& terminals, std:
   const unsigned address_size =
       to_sockaddr(servers_.get_cluster().get_node(get_gateway_name(source)).control_address, address);
   TimePoint time = read_clock();
-  for (const std::uint32_t terminal : terminals) {
-    loop_.add_timer(time, [=, this, account = get_account_name(terminal)] {
-      sendto(control_socket_.get(), account.data(), account.size(), 0,
+  const std::size_t group_size = duration == Duration::zero() ? kMaxRedirectCount : 1;
+  for (std::size_t begin = 0; begin < terminals.size(); begin += group_size) {
+    std::vector<venue::AccountHash> accounts;
+    for (std::size_t index = begin; index < std::min(begin + group_size, terminals.size()); ++index)
+      accounts.push_back(venue::hash_account(get_account_name(terminals[index])));
+    loop_.add_timer(time, [=, this] {
+      sendto(control_socket_.get(), accounts.data(), std::span{accounts}.size_bytes(), 0,
              reinterpret_cast<const sockaddr*>(&address), address_size);
     });
     time += duration / std::ssize(terminals);

@@ -9,7 +9,7 @@
 namespace hst::bench {
 
 struct RunOptions {
-  std::string hst_program;
+  HstProgram hst_program;
   Duration duration{};
   std::uint32_t connection_count = 0;
   std::uint64_t seed = 1;

@@ -11,6 +11,8 @@ namespace hst::bench {
 namespace {
 
 constexpr std::size_t kBatchSize = 64;
+// One log commit can then cover as many orders as it does for TCP, whose poll returns up to 256 sockets.
+constexpr int kMaxBatchCount = 4;
 constexpr std::size_t kMaxPayloadSize = 1472;
 
 struct DatagramBatch {
@@ -88,12 +90,14 @@ class RawUdpTransport final : public Transport {
   const OwnedDescriptor& add_socket() {
     const OwnedDescriptor& socket = sockets_.emplace_back(create_socket(SOCK_DGRAM | SOCK_NONBLOCK));
     config_.loop.watch_descriptor(
-        socket.get(), {.is_readable = true},
-        [this, descriptor = socket.get()](Readiness) { receive_datagrams(descriptor); });
+        socket.get(), {.is_readable = true}, [this, descriptor = socket.get()](Readiness) {
+          for (int batch_count = 1; receive_batch(descriptor) && batch_count < kMaxBatchCount;) ++batch_count;
+        });
     return socket;
   }
 
-  void receive_datagrams(int descriptor) {
+  // Returns whether the batch was full.
+  bool receive_batch(int descriptor) {
     const int count = recvmmsg(descriptor, input_.messages.data(), kBatchSize, 0, nullptr);
     for (int index = 0; index < count; ++index) {
       const sockaddr_in& peer = input_.addresses[index];
@@ -105,6 +109,7 @@ class RawUdpTransport final : public Transport {
       entry->second.handler.handle_data(entry->second,
                                         {input_.payloads[index].data(), input_.messages[index].msg_len});
     }
+    return count == kBatchSize;
   }
 
   TransportConfig config_;

@@ -1,0 +1,34 @@
+# Fairness review of the benchmarks
+
+A model that had not written `bench/` read the peers and the method before any tuning. It asked of each case: do all
+implementations get the same traffic, delay, cipher and durability, is every byte verified, does the statistic match its
+definition, and can the generator or the proxy set the result?
+
+## Changed
+
+| Finding | Favored | Change |
+|---|---|---|
+| With the log off, no server read an order's body, so only the cipher protected it, and nothing in `raw_udp` | Nobody | Every server compares each body with the generated one. `hst node` has the setting `verify_order_bodies` for it. The `baseline` program lacks the setting and saves that comparison |
+| `handoff_delay` had 144 samples, so its p99 was the second largest. `handoff_floor` had 32 for each RTT, so its p99 was the maximum | Chance | 408 and 104 samples in each repetition. Four RTTs instead of six pay for the longer runs |
+| A rate trial lasted 0.5 s, so one 5 ms stall of the machine failed it | Chance | 1 s |
+| `raw_udp` committed its log after at most 64 orders, TCP after 256 and HST after 512 | HST | `raw_udp` reads up to four batches before a commit |
+| The idle period that `handoff_cpu` subtracts came directly after the logons, and included each connection's first order | Both, unequally | A pause and one order on each connection come first |
+| `handoff_cpu` only had handoffs 0.5 ms apart, where wake-ups are most of the cost | The peer, which has fewer wake-ups | The result stays paced. `unpaced` is reported beside it for both |
+| `background_latency` counted orders for a fixed 190 ms, so a slower drain would have hidden most of its effect | HST | The window lasts from the request until the last handoff is confirmed, and the drain's duration is reported |
+| `idle_memory` divided by zero when no socket was added | Nobody | Fixed |
+
+## Examined and kept
+
+- **ENet** sends its ACK in a datagram of its own before it returns the packet, so an order costs four datagrams. The public
+  API cannot avoid that. Small hosts and one cached key are the best case for it.
+- **`tcp_tls`** makes one `recv` and one `send` for an order and never reads until `EAGAIN`. In `bulk`, loopback TCP gets
+  64 KiB segmentation offload, and so does HST.
+- **`tcp_tls_reconnect`** uses neither TCP Fast Open nor TLS early data. Both can be replayed, which would place an order twice.
+- **The TCP handoffs** exchange no state between servers, and their relay acknowledges locally. Both favor them.
+- **`no_op`** has a window that is three RTTs shorter than a real handoff's, so it meets fewer stalls of the machine. That is the
+  definition, and it is the stricter choice for HST.
+- **`handoff_rate` and `logon_rate`** are per second of one node's CPU time. `wall_clock_rate` shows whether the rate was reached.
+- **Loopback** charges the server for waking the generator's thread on each reply. The charge is the same for all, so it makes
+  the ratio to `raw_udp` easier and the ratio to `tcp_tls` harder than a network card would.
+- **The proxy** is on HST's path between servers as well, and its delay counts against HST. The generator's lag is checked;
+  the proxy's is not, but `no_op` and `no_handoffs` run through it and bound it.
