@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Usage: install-packages.sh GROUP...
-# Installs the Debian packages of scripts/packages-GROUP.txt that are missing.
+# Installs the Debian packages of scripts/packages-GROUP.txt that are missing. A line is PACKAGE [ONLY_ARCHITECTURE].
 set -euo pipefail
 cd "$(dirname "$0")"
 
 missing_packages=()
 for group in "$@"; do
-  while read -r package; do
+  while read -r package architecture; do
+    [[ -z $architecture || $architecture == "$(dpkg --print-architecture)" ]] || continue
     if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
       missing_packages+=("$package")
     fi

@@ -41,3 +41,16 @@ set_target_properties(hst_shared PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION
 target_link_options(hst_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
 add_library(hst::hst ALIAS hst_static)
+
+# ipsec-mb protects a packet in a third of OpenSSL's time (journal/packet-cipher.md), but exists only for x86-64.
+string(COMPARE EQUAL "${CMAKE_SYSTEM_PROCESSOR}" x86_64 is_x86_64)
+option(HST_USE_IPSEC_MB "Protect packets with ipsec-mb instead of OpenSSL" ${is_x86_64})
+if(HST_USE_IPSEC_MB)
+  find_library(HST_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_sources(hst_crypto PRIVATE crypto/aes_gcm/ipsec_mb.cpp)
+  foreach(target hst_crypto hst_static hst_shared)
+    target_link_libraries(${target} PRIVATE ${HST_IPSEC_MB_LIBRARY})
+  endforeach()
+else()
+  target_sources(hst_crypto PRIVATE crypto/aes_gcm/openssl_evp.cpp)
+endif()

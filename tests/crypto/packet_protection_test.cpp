@@ -72,6 +72,23 @@ TEST(PacketCipherTest, MatchesKnownAnswerWhicheverKeyWasUsedBefore) {
   }
 }
 
+// The libraries have a code path for each number of blocks.
+TEST(PacketCipherTest, MatchesKnownAnswerAtEverySize) {
+  PacketCipher cipher;
+  const auto bytes = create_sequence<9000>(0);
+  Bytes packets;
+  for (std::size_t size = 0; size <= bytes.size(); size += size < 1600 ? 1 : 37) {
+    const ByteView plaintext = ByteView{bytes}.first(size);
+    Bytes packet(size + kTagSize);
+    cipher.seal(kKey, size, kSecret, plaintext, packet.data());
+    Bytes output(size);
+    ASSERT_TRUE(cipher.open(kKey, size, kSecret, packet, output.data())) << "size=" << size;
+    ASSERT_EQ(to_text(output), to_text(plaintext));
+    packets.insert(packets.end(), packet.begin(), packet.end());
+  }
+  EXPECT_EQ(to_hex(compute_mac(kSecret, packets)), "f625dcb5f4e5b3f52f5f517fc096cc48");
+}
+
 TEST(PacketCipherTest, RoundTripsWithinOneBuffer) {
   PacketCipher cipher;
   for (const std::size_t size : {0, 1, 15, 16, 17, 1200, 8984}) {
