@@ -1,0 +1,73 @@
+#include "c_api/c_endpoint.h"
+
+#include <utility>
+
+using namespace hst;
+using namespace hst::c_api;
+
+hst_endpoint::hst_endpoint(const hst_config& config)
+    : event_callback_(require_pointer(config.event_callback, "event_callback")),
+      context_(config.context),
+      credential_files_(to_credential_files(config)),
+      endpoint_(create_endpoint_config(config), read_clock()),
+      driver_(loop_, endpoint_,
+              {.bind_address = config.bind_address ? parse_address(config.bind_address) : SocketAddress{}},
+              [this](Event& event) { dispatch_event(event); }),
+      local_address_(to_string(driver_.get_local_address())) {
+  loop_.set_batch_callback([this] { commit_batch(); });
+}
+
+EndpointConfig hst_endpoint::create_endpoint_config(const hst_config& config) {
+  EndpointConfig result = to_endpoint_config(config);
+  result.credentials = load_tls_credentials(credential_files_);
+  if (config.log_directory != nullptr)
+    result.delivery_store = &log_.emplace(config.log_directory, to_log_config(config));
+  return result;
+}
+
+hst_status hst_endpoint::run_once(std::int64_t timeout_ns) noexcept {
+  if (std::exchange(is_running_, true))
+    return report_error(HST_ERROR_INVALID_STATE, "event_callback must not call hst_run_once");
+  const hst_status status = call_endpoint([&](Endpoint&) {
+    const TimePoint now = timeout_ns > 0 ? read_clock() : TimePoint{};
+    loop_.run_once(timeout_ns < 0 ? kNever : now + std::min(Duration{timeout_ns}, kNever - now));
+  });
+  is_running_ = false;
+  if (is_destruction_requested_) delete this;
+  return status;
+}
+
+void hst_endpoint::request_destruction() noexcept {
+  is_destruction_requested_ = true;
+  if (!is_running_) delete this;
+}
+
+Status hst_endpoint::consume_input(ConnectionHandle handle, std::size_t size, ByteView log_payload) {
+  // The record is appended first, because log_payload may point into the bytes that consume() releases.
+  if (log_ && size > 0 && size <= endpoint_.peek(handle).size()) {
+    const ConnectionInfo info = endpoint_.get_info(handle).value();
+    log_->append({info.id, info.epoch, info.consumed_offset, info.consumed_offset + size, log_payload});
+  }
+  return endpoint_.consume(handle, size);
+}
+
+void hst_endpoint::dispatch_event(const Event& event) {
+  if (is_destruction_requested_ || failure_ != HST_OK) return;
+  std::string text_storage;
+  const hst_event c_event = to_c_event(event, text_storage);
+  event_callback_(this, &c_event, context_);
+}
+
+void hst_endpoint::commit_batch() {
+  // A call inside the event callback has failed. The exception ends the iteration before it sends.
+  if (failure_ != HST_OK)
+    throw Error(failure_ == HST_ERROR_STORAGE ? ErrorKind::kStorage : ErrorKind::kSystem,
+                failure_message_.data());
+  if (log_) log_->commit();
+}
+
+void hst_endpoint::record_failure(hst_status status) noexcept {
+  if (failure_ != HST_OK) return;
+  failure_ = status;
+  std::string_view{hst_get_error_message()}.copy(failure_message_.data(), failure_message_.size() - 1);
+}

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "c_api/conversions.h"
+#include "c_api/errors.h"
+#include "hst/event_loop.h"
+
+// An Endpoint together with the event loop, the driver and the delivery log that a C++ application would own.
+struct hst_endpoint {
+ public:
+  explicit hst_endpoint(const hst_config& config);
+
+  hst_status run_once(std::int64_t timeout_ns) noexcept;
+  // Deletes this object now, or at the end of the run_once() in progress.
+  void request_destruction() noexcept;
+
+  // Calls `function` with the Endpoint. A system or storage failure may have interrupted a state change, so
+  // every later call fails too, and nothing more is sent.
+  template <typename Function>
+  hst_status call_endpoint(const Function& function) noexcept {
+    if (failure_ != HST_OK) return hst::c_api::report_error(failure_, failure_message_.data());
+    const hst_status status = hst::c_api::translate_errors([&] { return function(endpoint_); });
+    if (status == HST_ERROR_SYSTEM || status == HST_ERROR_STORAGE) record_failure(status);
+    return status;
+  }
+
+  hst::Status consume_input(hst::ConnectionHandle handle, std::size_t size, hst::ByteView log_payload);
+
+  const hst::Endpoint& get_endpoint() const { return endpoint_; }
+  const hst::EventLoop& get_loop() const { return loop_; }
+  const hst::CredentialFiles& get_credential_files() const { return credential_files_; }
+  const std::string& get_local_address() const { return local_address_; }
+
+ private:
+  hst::EndpointConfig create_endpoint_config(const hst_config& config);
+  void dispatch_event(const hst::Event& event);
+  void commit_batch();
+  void record_failure(hst_status status) noexcept;
+
+  decltype(hst_config::event_callback) event_callback_;
+  void* context_;
+  hst::CredentialFiles credential_files_;
+  std::optional<hst::DeliveryLog> log_;
+  hst::EventLoop loop_;
+  hst::Endpoint endpoint_;
+  hst::UdpDriver driver_;
+  std::string local_address_;
+  hst_status failure_ = HST_OK;
+  std::array<char, 512> failure_message_{};
+  bool is_running_ = false;
+  bool is_destruction_requested_ = false;
+};
