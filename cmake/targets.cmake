@@ -27,3 +27,17 @@ function(hst_add_test name)
   add_test(NAME ${name} COMMAND ${name})
   set_tests_properties(${name} PROPERTIES TIMEOUT 900)
 endfunction()
+
+# Runs Python with this build's hst package.
+set(HST_PYTHON_COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/python
+                       LD_LIBRARY_PATH=${PROJECT_BINARY_DIR}/src python3)
+
+# hst_add_consumer_test(NAME COMMAND...): a test in which a program from outside this build loads libhst. Such
+# a program lacks the sanitizers' runtime, so sanitizer builds omit the test.
+function(hst_add_consumer_test name)
+  if(NOT "${CMAKE_CXX_FLAGS} ${CMAKE_CXX_FLAGS_RELEASE}" MATCHES -fsanitize)
+    add_test(NAME ${name} COMMAND ${ARGN})
+    set_tests_properties(${name} PROPERTIES TIMEOUT 900
+                         ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${PROJECT_BINARY_DIR})
+  endif()
+endfunction()

@@ -1,0 +1,74 @@
+"""Runs one native endpoint on the asyncio event loop."""
+
+import asyncio
+import ctypes
+from collections.abc import Callable
+
+from . import _native
+
+
+class Driver:
+    """Owns an hst_endpoint. `endpoint` must not be used after destroy_endpoint()."""
+
+    def __init__(
+        self,
+        config: _native.Config,
+        event_callback: Callable[[_native.Event], None],
+        error_callback: Callable[[BaseException], None],
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._event_callback = event_callback
+        self._error_callback = error_callback
+        self._quiescence_callback: Callable[[], None] | None = None
+        self._callback_exception: BaseException | None = None
+        self._timer: asyncio.Handle | None = None
+        self._native_callback = config.event_callback = _native.EventCallback(self._dispatch_event)
+        self.endpoint = ctypes.c_void_p()
+        _native.check_status(_native.create_endpoint(config, self.endpoint))
+        self._loop.add_reader(_native.get_descriptor(self.endpoint), self._run_once)
+
+    def request_run(self) -> None:
+        """Make the endpoint act on the calls that it has received."""
+        self._replace_timer(self._loop.call_soon(self._run_once))
+
+    def destroy_when_quiescent(self, callback: Callable[[], None]) -> None:
+        """From event_callback: once no peer awaits a packet, destroy the endpoint and call `callback`."""
+        self._quiescence_callback = callback
+
+    def destroy_endpoint(self) -> None:
+        if self.endpoint:
+            self._replace_timer(None)
+            self._loop.remove_reader(_native.get_descriptor(self.endpoint))
+            _native.destroy_endpoint(self.endpoint)
+            self.endpoint.value = None
+
+    def _dispatch_event(
+        self, _endpoint: int, event: "ctypes._Pointer[_native.Event]", _context: None
+    ) -> None:
+        try:
+            self._event_callback(event[0])
+        except BaseException as exception:  # ctypes would discard it, even a KeyboardInterrupt.
+            self._callback_exception = exception
+
+    def _run_once(self) -> None:
+        try:
+            _native.check_status(_native.run_once(self.endpoint, 0))
+            if self._callback_exception is not None:
+                raise self._callback_exception
+        except BaseException as exception:
+            self._error_callback(exception)
+            self.destroy_endpoint()
+            raise
+        if self._quiescence_callback is not None and _native.is_quiescent(self.endpoint):
+            self.destroy_endpoint()
+            self._quiescence_callback()
+            return
+        timeout_ns = _native.get_timeout_ns(self.endpoint)
+        self._replace_timer(
+            None if timeout_ns < 0 else self._loop.call_later(timeout_ns / 1e9, self._run_once)
+        )
+
+    def _replace_timer(self, timer: asyncio.Handle | None) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = timer

@@ -1,0 +1,221 @@
+"""An asyncio transport for one client connection."""
+
+import asyncio
+import ctypes
+from typing import Any
+
+from . import _native
+from ._driver import Driver
+from ._errors import ConnectionFailedError
+
+
+class Transport(asyncio.Transport):
+    """Has its own endpoint and UDP socket. Writing is paused while the native send buffer is full."""
+
+    def __init__(self, config: _native.Config, protocol: asyncio.Protocol) -> None:
+        super().__init__()
+        loop = asyncio.get_running_loop()
+        self._protocol = protocol
+        self._handshake_ended = asyncio.Event()
+        self._final_offset: asyncio.Future[int | None] = loop.create_future()
+        self._failure: ConnectionFailedError | None = None
+        self._connection = ctypes.c_uint64()
+        self._accepted_size = ctypes.c_size_t()
+        self._backlog = bytearray()  # Written bytes that did not fit the native send buffer.
+        self._written_offset = 0
+        self._base_offset = 0
+        self._is_reading = True
+        self._has_delivered_eof = False
+        self._is_eof_requested = False
+        self._is_close_requested = False
+        self._is_aborted = False
+        self._has_ended = False  # Once set, the driver may destroy the endpoint.
+        self._driver = Driver(config, self._handle_event, self._handle_driver_error)
+        self._endpoint = self._driver.endpoint
+
+    def __del__(self) -> None:
+        # The event loop refers to a transport with an endpoint, so that endpoint's loop has been closed.
+        self._has_ended = True
+        if hasattr(self, "_driver"):
+            self._driver.destroy_endpoint()
+
+    async def connect(self, address: str, server_name: str) -> None:
+        status = _native.connect(self._endpoint, address.encode(), server_name.encode(), self._connection)
+        if status != _native.HST_OK:
+            self._driver.destroy_endpoint()
+            _native.check_status(status)
+        self._driver.request_run()
+        try:
+            await self._handshake_ended.wait()
+        except asyncio.CancelledError:
+            self.abort()
+            raise
+        if self._failure is not None:
+            raise self._failure
+
+    def reset_offsets(self) -> None:
+        """Count reported offsets from the next written byte."""
+        self._base_offset = self._written_offset
+
+    # --- asyncio.Transport ---
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        if self._has_ended:
+            return default
+        info = self._get_info()
+        return {
+            "peername": _native.split_address(info.peer_address.decode()),
+            "sockname": _native.split_address(_native.get_local_address(self._endpoint).decode()),
+            "connection_id": info.id,
+            "epoch": info.epoch,
+            "saved_offset": self._to_relative_offset(info.saved_offset),
+        }.get(name, default)
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._has_ended or self._is_eof_requested:
+            raise self._failure or RuntimeError("cannot write after write_eof(), close() or abort()")
+        if not isinstance(data, bytes):
+            data = memoryview(data).tobytes()
+        self._written_offset += len(data)
+        if self._backlog:
+            self._backlog += data
+            return
+        accepted_size = self._write_to_endpoint(data, len(data))
+        if accepted_size < len(data):
+            self._backlog += memoryview(data)[accepted_size:]
+            self._protocol.pause_writing()
+        self._driver.request_run()
+
+    def get_write_buffer_size(self) -> int:
+        return len(self._backlog)
+
+    def can_write_eof(self) -> bool:
+        return True
+
+    def write_eof(self) -> None:
+        self._is_eof_requested = True
+        if not self._has_ended and not self._backlog:
+            self._end_output()
+            self._driver.request_run()
+
+    def close(self) -> None:
+        if not self.is_closing():
+            self._is_close_requested = True
+            self.resume_reading()  # A server that cannot send may stop reading the backlog.
+            self.write_eof()
+
+    def abort(self) -> None:
+        if not self._has_ended:
+            self._is_aborted = self._is_eof_requested = True
+            _native.abort(self._endpoint, self._connection, b"the client aborted the connection")
+            self._driver.request_run()
+
+    def is_closing(self) -> bool:
+        return self._has_ended or self._is_close_requested or self._is_aborted
+
+    def is_reading(self) -> bool:
+        return self._is_reading and not self.is_closing()
+
+    def pause_reading(self) -> None:
+        self._is_reading = False
+
+    def resume_reading(self) -> None:
+        self._is_reading = True
+        if not self._has_ended:
+            self._deliver_input()
+            self._driver.request_run()
+
+    # --- Events ---
+
+    def _handle_event(self, event: _native.Event) -> None:
+        match event.type:
+            case _native.HST_EVENT_READABLE:
+                self._deliver_input()
+            case _native.HST_EVENT_WRITABLE:
+                self._write_backlog()
+            case _native.HST_EVENT_CONNECTED:
+                self._protocol.connection_made(self)
+                self._handshake_ended.set()
+            case _native.HST_EVENT_CLOSED:
+                self._handle_close(event)
+            case _native.HST_EVENT_FINAL_OFFSET_RESOLVED if self._failure is not None:
+                is_known = event.final_offset != _native.HST_UNKNOWN_OFFSET
+                final_offset = self._to_relative_offset(event.final_offset) if is_known else None
+                self._driver.destroy_when_quiescent(lambda: self._final_offset.set_result(final_offset))
+
+    def _deliver_input(self) -> None:
+        if not self._is_reading:
+            return
+        unread = _native.peek(self._endpoint, self._connection)
+        if unread.size:
+            if not self._is_close_requested:
+                self._protocol.data_received(ctypes.string_at(unread.data, unread.size))
+            _native.consume(self._endpoint, self._connection, unread.size, None, 0)
+        # After write_eof(), an EOF implies that every written byte is saved, so it awaits HST_EVENT_CLOSED.
+        if unread.is_finished and not self._is_eof_requested and not self._has_delivered_eof:
+            self._has_delivered_eof = True
+            self._protocol.eof_received()
+
+    def _write_to_endpoint(self, data: object, size: int) -> int:
+        status = _native.write(self._endpoint, self._connection, data, size, self._accepted_size)
+        if status != _native.HST_ERROR_CLOSED:  # HST_EVENT_CLOSED reports that, with the offsets.
+            _native.check_status(status)
+        return self._accepted_size.value
+
+    def _write_backlog(self) -> None:
+        if not self._backlog:
+            return
+        address = ctypes.addressof(ctypes.c_char.from_buffer(self._backlog))
+        del self._backlog[: self._write_to_endpoint(address, len(self._backlog))]
+        if not self._backlog:
+            self._protocol.resume_writing()
+            if self._is_eof_requested:
+                self._end_output()
+
+    def _end_output(self) -> None:
+        _native.finish(self._endpoint, self._connection)
+        if self._is_close_requested:
+            _native.close(self._endpoint, self._connection, b"the client closed the connection")
+
+    def _handle_close(self, event: _native.Event) -> None:
+        self._has_ended = True
+        is_closed_as_requested = (
+            event.cause == _native.HST_CLOSE_CLOSED_LOCALLY
+            and not self._is_aborted
+            and event.saved_offset == self._written_offset
+        )
+        if event.cause == _native.HST_CLOSE_COMPLETED or is_closed_as_requested:
+            self._driver.destroy_when_quiescent(lambda: self._protocol.connection_lost(None))
+        else:
+            cause = _native.get_close_cause_name(event.cause).decode()
+            self._report_failure(
+                cause, event.text.decode(errors="replace"), event.saved_offset, event.sent_offset
+            )
+
+    def _handle_driver_error(self, error: BaseException) -> None:
+        self._has_ended = True
+        if self._failure is None:
+            self._report_failure(
+                "local_error", repr(error), self._get_info().saved_offset, self._written_offset
+            )
+        self._final_offset.set_result(None)
+
+    def _report_failure(self, cause: str, reason: str, saved_offset: int, sent_offset: int) -> None:
+        self._failure = ConnectionFailedError(
+            cause,
+            reason,
+            self._to_relative_offset(saved_offset),
+            self._to_relative_offset(sent_offset),
+            self._final_offset,
+        )
+        self._backlog.clear()
+        self._handshake_ended.set()
+        self._protocol.connection_lost(self._failure)
+
+    def _get_info(self) -> _native.ConnectionInfo:
+        info = _native.ConnectionInfo()
+        _native.get_info(self._endpoint, self._connection, info)
+        return info
+
+    def _to_relative_offset(self, offset: int) -> int:
+        return max(offset - self._base_offset, 0)
