@@ -1,0 +1,3 @@
+foreach(method cmake_install debian_package fetch_content)
+  hst_add_consumer_test(${method}_test ${CMAKE_CURRENT_SOURCE_DIR}/package_test.sh ${method} ${PROJECT_BINARY_DIR})
+endforeach()

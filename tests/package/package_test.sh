@@ -1,0 +1,84 @@
+#!/usr/bin/env bash
+# Usage: package_test.sh cmake_install|debian_package|fetch_content BUILD_DIRECTORY
+# Installs HST into a temporary directory by one method, and uses that copy as docs/installation.md describes.
+set -euxo pipefail
+test_directory=$(realpath "$(dirname "$0")")
+build_directory=$2
+work_directory=$(mktemp -d)
+cluster_pid=
+trap '[[ -z $cluster_pid ]] || { kill "$cluster_pid" && wait; }; rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+export CCACHE_BASEDIR=$work_directory CMAKE_CXX_COMPILER_LAUNCHER=ccache CMAKE_GENERATOR=Ninja
+
+# check_project SOURCE_DIRECTORY CMAKE_OPTION
+check_project() {
+  local output_directory=build-${1##*/}
+  cmake -S "$1" -B "$output_directory" "$2"
+  cmake --build "$output_directory" --parallel 4
+  python3 "$test_directory/check_examples.py" "$output_directory"
+}
+
+# check_program PREFIX
+check_program() {
+  PATH=$1/bin:$PATH
+  [[ $(command -v hst) == "$1/bin/hst" ]]
+  library_directory=$(dirname "$(find "$1" -name libhst.so.0)")
+  hst run "$test_directory/scenario.toml" --output-directory output
+}
+
+check_pkg_config() {
+  local source=$1/share/doc/hst/examples/poll_client.c flags
+  export PKG_CONFIG_PATH=$library_directory/pkgconfig
+  read -ra flags < <(pkg-config --cflags --libs hst)
+  cc "$source" "${flags[@]}" -o shared_client
+  [[ $(LD_LIBRARY_PATH=$library_directory ./shared_client 2>&1) == *usage:* ]]
+  rm "$library_directory"/libhst.so*
+  read -ra flags < <(pkg-config --static --cflags --libs hst)
+  cc "$source" "${flags[@]}" -o static_client
+  [[ $(./static_client 2>&1) == *usage:* ]]
+}
+
+check_python_example() {
+  exec 3< <(exec hst up --directory venue)
+  cluster_pid=$!
+  read -r -u 3
+  hst token --cluster venue/cluster.toml --account alice >alice.token
+  LD_LIBRARY_PATH=$library_directory PYTHONPATH=$1/lib/python3/dist-packages \
+    python3 "$1/share/doc/hst/examples/terminal.py" venue/cluster.toml alice.token >replies.txt
+  printf 'order %d is placed\n' 1 2 3 | diff - replies.txt
+}
+
+test_cmake_install() {
+  # An installation must work after it has been moved.
+  cmake --install "$build_directory" --prefix "$PWD/original"
+  mv original prefix
+  check_program "$PWD/prefix"
+  check_project prefix/share/doc/hst/examples -DCMAKE_PREFIX_PATH="$PWD/prefix"
+  check_project "$test_directory/consumer" -DCMAKE_PREFIX_PATH="$PWD/prefix"
+  [[ ! $(ldd "$library_directory/libhst.so") =~ httplib|prometheus|spdlog|toml ]]
+  check_pkg_config "$PWD/prefix"
+}
+
+test_debian_package() {
+  cpack --config "$build_directory/CPackConfig.cmake" -B "$PWD"
+  [[ $(dpkg-deb --field hst_*.deb Depends) == *libssl3* ]]
+  dpkg-deb --extract hst_*.deb root
+  check_program "$PWD/root/usr"
+  check_python_example "$PWD/root/usr"
+
+  install -D -t root/etc/hst root/usr/share/hst/cluster.toml
+  hst init --directory root/etc/hst
+  sed "s|^ExecStart=|&$PWD/root/usr/bin/|" root/usr/lib/systemd/system/hst-node@.service >hst-node@.service
+  systemd-analyze verify --recursive-errors=no ./hst-node@gateway-0.service
+}
+
+test_fetch_content() {
+  # A new repository includes uncommitted changes, and omits what the library must not need.
+  git init --quiet --initial-branch=main repository
+  cp -r "$test_directory"/../../{CMakeLists.txt,cmake,include,src} repository
+  git -C repository add .
+  git -C repository -c user.name=test -c user.email=test@example.com commit --quiet --no-gpg-sign --message test
+  check_project "$test_directory/consumer" -DREPOSITORY_URL="file://$PWD/repository"
+}
+
+"test_$1"
