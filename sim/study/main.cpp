@@ -110,7 +110,7 @@ void study_bulk(const NetworkCase& network, Side writer) {
                  study.collect_durations(&HandoffAttempt::freeze_time, &HandoffAttempt::activation_time)));
 }
 
-void run_studies() {
+void run_studies(bool includes_orders, bool includes_bulk) {
   const NetworkCase clean{"clean, 30 ms", {.delay = 15ms}};
   const NetworkCase lossy{"30% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.3}};
   fmt::print("Orders; times in ms as p50 / p99\n{:22}{:>8}{:>18}{:>18}{:>18}{:>12}\n", "network", "orders/s",
@@ -121,7 +121,9 @@ void run_studies() {
         lossy,
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
         {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}}}) {
-    for (const Duration interval : {500us, 50'000us}) study_orders(network, interval);
+    for (const Duration interval : {500us, 50'000us}) {
+      if (includes_orders) study_orders(network, interval);
+    }
   }
   fmt::print("\n1 Gbit/s offered, up to 10 handoffs/s\n{:22}{:>8}{:>12}{:>12}{:>18}\n", "network", "writer",
              "Gbit/s", "wire/byte", "stall");
@@ -130,11 +132,17 @@ void run_studies() {
         lossy,
         {"0.5 Gbit/s, 1 MB queue",
          {.delay = 15ms, .bits_per_second = 500'000'000, .queue_size = 1'000'000}}}) {
-    for (const Side writer : {Side::kClient, Side::kServer}) study_bulk(network, writer);
+    for (const Side writer : {Side::kClient, Side::kServer}) {
+      if (includes_bulk) study_bulk(network, writer);
+    }
   }
 }
 
 }  // namespace
 }  // namespace hst::sim
 
-int main() { hst::sim::run_studies(); }
+// Usage: hst_study [orders|bulk]
+int main(int argument_count, char** arguments) {
+  const std::string_view selection = argument_count > 1 ? arguments[1] : "";
+  hst::sim::run_studies(selection != "bulk", selection != "orders");
+}

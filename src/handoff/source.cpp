@@ -41,10 +41,6 @@ void SourceHandoff::handle_client_frames(const Packet& packet) {
   if (get_state() == kCopying) transfer_bytes();
 }
 
-void SourceHandoff::handle_client_segment(const Segment& segment, std::size_t size) {
-  if (get_state() >= kAwaitingVote) sender_.add_late_segment(segment, size);
-}
-
 void SourceHandoff::handle_link_failure() {
   if (target_confirmation_ == Confirmation::kAwaited) target_confirmation_ = Confirmation::kImpossible;
   fire(Trigger::kCancel, "the peer link to the target failed");

@@ -16,7 +16,7 @@ class SourceHandoff {
   void handle_target_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
   // Call it for each segment that the receive buffer has accepted.
-  void handle_client_segment(const Segment& segment, std::size_t size);
+  void handle_client_segment(const Segment& segment, std::size_t size) { sender_.add_segment(segment, size); }
   void handle_link_failure();
   void handle_connection_end() { fire(Trigger::kEnd, "the connection ended"); }
   // These return whether they applied to the current state.

@@ -11,15 +11,17 @@ constexpr std::size_t kMaxBulkBacklog = std::size_t{1} << 20;
 }  // namespace
 
 void StateSender::copy_ahead() {
-  select_lane(stream_.get_buffered_size());
-  if (lane_ == Lane::kControl) return;
+  if (!lane_ && stream_.get_buffered_size() > kMaxControlTransferSize) start_copying(Lane::kBulk);
+  if (!lane_) return;
   send_chunks();
-  if (!awaited_offset_ && from_client_.is_empty() && to_client_.is_empty())
+  if (!awaited_offset_ && from_client_.is_first_copy_sent() && to_client_.is_first_copy_sent()) {
     awaited_offset_ = port_.get_bulk_backlog().end;
+  }
 }
 
 bool StateSender::send_state(const ReadyFrame& consent, ByteView application_state) {
-  select_lane(stream_.get_buffered_size() + application_state.size());
+  const bool is_large = stream_.get_buffered_size() + application_state.size() > kMaxControlTransferSize;
+  if (!lane_) start_copying(is_large ? Lane::kBulk : Lane::kControl);
   awaited_offset_.reset();
   if (!send_chunks()) return false;
 
@@ -28,9 +30,9 @@ bool StateSender::send_state(const ReadyFrame& consent, ByteView application_sta
                          .application_state = application_state};
   stream_.get_receive_buffer().export_state(state);
   stream_.get_send_buffer().export_state(state);
-  port_.send_message(lane_, StateMessage{state});
+  port_.send_message(*lane_, StateMessage{state});
+  has_sent_state_ = true;
   if (lane_ == Lane::kBulk) awaited_offset_ = port_.get_bulk_backlog().end;
-  late_ranges_ = stream_.get_receive_buffer().get_out_of_order_ranges();
   return true;
 }
 
@@ -43,50 +45,45 @@ bool StateSender::poll_progress() {
   return std::exchange(progress_offset_, read_offset) != read_offset;
 }
 
-void StateSender::add_late_segment(const Segment& segment, std::size_t size) {
+void StateSender::add_segment(const Segment& segment, std::size_t size) {
   const StreamOffset end = segment.offset + size;
-  late_ranges_.insert({std::max(segment.offset, stream_.get_receive_buffer().get_consumed_offset()), end});
-  if (segment.has_fin) port_.send_datagram(ChunkMessage{.offset = end, .has_fin = true});
+  if (lane_) from_client_.ranges.insert({segment.offset, end});
+  if (has_sent_state_ && segment.has_fin) port_.send_datagram(ChunkMessage{.offset = end, .has_fin = true});
 }
 
-void StateSender::forward_segments() {
-  const ReceiveBuffer& buffer = stream_.get_receive_buffer();
-  for (OffsetRange range : late_ranges_) {
-    for (; !range.is_empty(); range.begin += PeerPort::kMaxDatagramChunkSize) {
-      const ByteView data =
-          buffer.get_view({range.begin, std::min(range.end, range.begin + PeerPort::kMaxDatagramChunkSize)});
-      port_.send_datagram(
-          ChunkMessage{.base_offset = buffer.get_consumed_offset(), .offset = range.begin, .data = data});
-    }
-  }
-  late_ranges_.clear();
-}
-
-void StateSender::select_lane(std::size_t transfer_size) {
-  if (lane_ == Lane::kBulk || transfer_size <= kMaxControlTransferSize) return;
-  lane_ = Lane::kBulk;
-  from_client_ = stream_.get_receive_buffer().get_unread_range();
-  to_client_ = stream_.get_send_buffer().get_unsaved_range();
+void StateSender::start_copying(Lane lane) {
+  lane_ = lane;
+  const ReceiveBuffer& receive_buffer = stream_.get_receive_buffer();
+  from_client_ = {receive_buffer.get_held_ranges(),
+                  receive_buffer.get_consumed_offset() + receive_buffer.get_size()};
+  to_client_.first_copy_end = stream_.get_send_buffer().get_written_offset();
 }
 
 bool StateSender::send_chunks() {
   const ReceiveBuffer& receive_buffer = stream_.get_receive_buffer();
-  const SendBuffer& send_buffer = stream_.get_send_buffer();
-  return send_chunks(Direction::kFromClient, receive_buffer, receive_buffer.get_unread_range(),
-                     from_client_.begin) &&
-         send_chunks(Direction::kToClient, send_buffer, send_buffer.get_unsaved_range(), to_client_.begin);
+  const OffsetRange unsaved = stream_.get_send_buffer().get_unsaved_range();
+  to_client_.ranges.insert({std::exchange(noted_written_offset_, unsaved.end), unsaved.end});
+  return send_chunks(Direction::kFromClient, receive_buffer, receive_buffer.get_consumed_offset(),
+                     from_client_.ranges) &&
+         send_chunks(Direction::kToClient, stream_.get_send_buffer(), unsaved.begin, to_client_.ranges);
 }
 
 template <typename Buffer>
-bool StateSender::send_chunks(Direction direction, const Buffer& buffer, OffsetRange range,
-                              StreamOffset& cursor) {
-  for (cursor = std::max(cursor, range.begin); cursor < range.end;) {
-    if (lane_ == Lane::kBulk && port_.get_bulk_backlog().get_size() >= kMaxBulkBacklog) return false;
-    const ByteView data = buffer.get_view({cursor, std::min(range.end, cursor + kChunkSize)});
-    port_.send_message(
-        lane_,
-        ChunkMessage{.direction = direction, .base_offset = range.begin, .offset = cursor, .data = data});
-    cursor += data.size();
+bool StateSender::send_chunks(Direction direction, const Buffer& buffer, StreamOffset base_offset,
+                              OffsetRangeSet& ranges) {
+  const std::size_t max_size = has_sent_state_ ? PeerPort::kMaxDatagramChunkSize : kChunkSize;
+  ranges.erase({{}, base_offset});
+  while (!ranges.empty()) {
+    if (!has_sent_state_ && lane_ == Lane::kBulk && port_.get_bulk_backlog().get_size() >= kMaxBulkBacklog)
+      return false;
+    const OffsetRange range{ranges.front().begin,
+                            std::min(ranges.front().end, ranges.front().begin + max_size)};
+    const ChunkMessage chunk{.direction = direction,
+                             .base_offset = base_offset,
+                             .offset = range.begin,
+                             .data = buffer.get_view(range)};
+    has_sent_state_ ? port_.send_datagram(chunk) : port_.send_message(*lane_, chunk);
+    ranges.erase(range);
   }
   return true;
 }

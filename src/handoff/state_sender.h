@@ -19,27 +19,39 @@ class StateSender {
   // Whether the target has read anything on the bulk lane since the previous call.
   bool poll_progress();
 
-  // After STATE: notes a segment that the receive buffer holds, for forward_segments.
-  void add_late_segment(const Segment& segment, std::size_t size);
-  void forward_segments();
+  // Notes a segment that the receive buffer has accepted.
+  void add_segment(const Segment& segment, std::size_t size);
+  // After STATE: sends the noted segments as datagrams.
+  void forward_segments() {
+    if (has_sent_state_) send_chunks();
+  }
 
  private:
-  void select_lane(std::size_t transfer_size);
-  // Returns whether all buffered bytes have been sent.
+  // One direction's bytes that the target lacks.
+  struct Backlog {
+    OffsetRangeSet ranges;
+    StreamOffset first_copy_end;
+
+    bool is_first_copy_sent() const { return ranges.empty() || ranges.front().begin >= first_copy_end; }
+  };
+
+  void start_copying(Lane lane);
+  // These return whether all buffered bytes have been sent.
   bool send_chunks();
   template <typename Buffer>
-  bool send_chunks(Direction direction, const Buffer& buffer, OffsetRange range, StreamOffset& cursor);
+  bool send_chunks(Direction direction, const Buffer& buffer, StreamOffset base_offset,
+                   OffsetRangeSet& ranges);
 
   PeerPort& port_;
   const Stream& stream_;
-  Lane lane_ = Lane::kControl;
-  // For each direction, the next offset to copy and the end of the first full copy.
-  OffsetRange from_client_;
-  OffsetRange to_client_;
+  std::optional<Lane> lane_;  // Empty until copying starts.
+  bool has_sent_state_ = false;
+  Backlog from_client_;
+  Backlog to_client_;
+  StreamOffset noted_written_offset_;
   // Offsets of the bulk lane.
   std::optional<StreamOffset> awaited_offset_;
   StreamOffset progress_offset_;
-  OffsetRangeSet late_ranges_;
 };
 
 }  // namespace hst::core

@@ -7,13 +7,14 @@
 namespace hst::core {
 namespace {
 
-constexpr std::uint32_t kMinWindow = 4 * kBaseDatagramSize;
+constexpr std::uint32_t kMinWindow = 2 * kBaseDatagramSize;
 constexpr std::uint32_t kInitialWindow = 64 * kBaseDatagramSize;
 constexpr std::uint32_t kMaxWindow = 256 << 20;
 constexpr std::size_t kMinBurstSize = 16 * kBaseDatagramSize;
 constexpr double kMaxBurstSize = 60'000;
 // A sender that wakes up late may catch up by this much.
 constexpr Duration kPacingCredit = 4ms;
+constexpr double kMaxPacingCreditSize = 256 << 10;
 
 constexpr double kGrowthGain = 1.25;
 constexpr double kNegligibleLossRate = 0.02;
@@ -51,8 +52,8 @@ std::uint32_t clamp_window(double window) {
 }  // namespace
 
 struct CongestionController::Model {
-  bool is_starting = true;
-  bool was_window_limited = false;  // In the previous round.
+  bool is_starting;
+  double startup_limit = 0;  // The window grows only while it is in use.
   Round round;
   unsigned round_count = 0;
   Extremes current_cycle;
@@ -73,9 +74,15 @@ std::uint32_t CongestionController::get_measured_window() const {
 
 void CongestionController::handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight,
                                        const RttEstimator& rtt) {
-  if (bytes_in_flight >= window_) {
-    if (!model_) model_ = std::make_unique<Model>(Model{.round = {.start_time = now}});
+  // A sender that flow control stops just short of the window loads the path as much as one that fills it.
+  if (bytes_in_flight >= window_ - window_ / 4) {
+    if (!model_) {
+      // An earlier epoch's window is near the capacity, so doubling it would overflow the queue.
+      model_ = std::make_unique<Model>(
+          Model{.is_starting = get_measured_window() == 0, .round = {.start_time = now}});
+    }
     model_->round.is_window_limited = true;
+    model_->startup_limit = 2.0 * static_cast<double>(bytes_in_flight);
   }
   if (bytes_in_flight <= kMinBurstSize) return;
 
@@ -84,8 +91,12 @@ void CongestionController::handle_sent(TimePoint now, std::size_t size, std::siz
   const double bytes_per_nanosecond = gain * window_ / static_cast<double>(rtt.get_smoothed().count());
   burst_size_ += size;
   if (burst_size_ < std::min(bytes_per_nanosecond * 1e6, kMaxBurstSize)) return;
-  burst_time_ = std::max(burst_time_, now - kPacingCredit) +
-                Duration{static_cast<std::int64_t>(burst_size_ / bytes_per_nanosecond)};
+  const auto get_send_duration = [&](double byte_count) {
+    return Duration{static_cast<std::int64_t>(byte_count / bytes_per_nanosecond)};
+  };
+  burst_time_ =
+      std::max(burst_time_, now - std::min(kPacingCredit, get_send_duration(kMaxPacingCreditSize))) +
+      get_send_duration(burst_size_);
   burst_size_ = 0;
 }
 
@@ -99,13 +110,12 @@ void CongestionController::handle_delivered(TimePoint now, std::size_t size, Tim
   Round& round = model_->round;
   round.delivered_size += static_cast<double>(size);
   round.min_rtt = std::min(round.min_rtt, rtt.get_latest());
-  if (model_->is_starting && (round.is_window_limited || model_->was_window_limited)) {
+  if (model_->is_starting && window_ < model_->startup_limit) {
     window_ = clamp_window(static_cast<double>(window_ + size));
   }
   if (sent_time <= round.start_time) return;
   // A round in which the application had too little to send says nothing about the path.
   if (round.is_window_limited) finish_round(rtt);
-  model_->was_window_limited = round.is_window_limited;
   round = {.start_time = now};
 }
 
@@ -129,8 +139,8 @@ void CongestionController::finish_round(RttEstimator& rtt) {
 
   if (round.min_rtt > rtt.get_queue_threshold()) {
     // A delay that persists at the smallest window is not this connection's queue: the path has changed.
-    model.is_starting = window_ == kMinWindow;
-    if (model.is_starting) return rtt.reset_minimum();
+    model.is_starting = false;
+    if (window_ == kMinWindow) return rtt.reset_minimum();
     window_ = clamp_window(window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / round.min_rtt));
   } else if (model.is_starting) {
     return;

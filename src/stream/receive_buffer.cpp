@@ -6,7 +6,7 @@ namespace {
 // Bounds the cost of an insertion.
 constexpr std::size_t kMaxOutOfOrderRanges = 8192;
 // The sender resends whatever a report omits.
-constexpr std::size_t kMaxReportedRanges = 32;
+constexpr std::size_t kMaxReportedRanges = 36;
 
 }  // namespace
 
@@ -33,6 +33,12 @@ void ReceiveBuffer::advance_contiguous_offset(StreamOffset offset) {
     contiguous_offset_ = std::max(contiguous_offset_, range.end);
   }
   out_of_order_.erase({{}, contiguous_offset_});
+}
+
+OffsetRangeSet ReceiveBuffer::get_held_ranges() const {
+  OffsetRangeSet ranges = out_of_order_;
+  ranges.insert(get_unread_range());
+  return ranges;
 }
 
 WindowFrame ReceiveBuffer::advertise_window() {

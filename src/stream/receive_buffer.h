@@ -23,7 +23,9 @@ class ReceiveBuffer {
   StreamOffset get_consumed_offset() const { return buffer_.get_begin(); }
   StreamOffset get_contiguous_offset() const { return contiguous_offset_; }
   OffsetRange get_unread_range() const { return {get_consumed_offset(), contiguous_offset_}; }
-  const OffsetRangeSet& get_out_of_order_ranges() const { return out_of_order_; }
+  // Both include the bytes that arrived out of order.
+  OffsetRangeSet get_held_ranges() const;
+  std::size_t get_size() const { return buffer_.get_size(); }
   ByteView get_view(OffsetRange range) const { return buffer_.get_view(range); }
   bool has_fin_at(StreamOffset offset) const { return fin_offset_ == offset; }
   bool is_finished() const { return has_fin_at(contiguous_offset_); }

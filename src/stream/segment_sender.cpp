@@ -3,20 +3,23 @@
 namespace hst::core {
 namespace {
 
-// After a handoff, resending this much is cheaper than waiting a round trip for a range report.
+// After a handoff, this many of the latest bytes are resent without waiting a round trip for a range report.
+// The commit may have overtaken them.
 constexpr std::size_t kMaxBlindResendSize = 10 * kBaseDatagramSize;
 // Unsent data of this size justifies an MTU probe.
 constexpr std::size_t kBulkSize = 16 * kBaseDatagramSize;
 
 constexpr int kProbesWithoutBackoff = 4;
-constexpr int kMaxProbeCount = 24;
+constexpr int kMaxProbeCount = 100;
 constexpr int kBlackHoleProbeCount = 3;
 constexpr Duration kMaxProbeInterval = 1s;
 
-// Enough copies to bring the chance of losing all transmissions to about 1%. Beyond 50% the loss is more
-// likely congestion, which copies would worsen.
-std::size_t get_copy_count(double loss_rate) {
-  if (loss_rate > 0.5) return 0;
+// Enough copies to bring the chance of losing all transmissions to about 1%.
+int get_copy_count(const LossRecovery& recovery) {
+  const double loss_rate = recovery.get_loss_rate();
+  // Loss that comes with delay, or that exceeds 50%, is more likely queue overflow, which copies would
+  // worsen.
+  if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
   return loss_rate > 0.2 ? 3 : loss_rate > 0.1 ? 2 : 1;
 }
 
@@ -25,15 +28,14 @@ std::size_t get_copy_count(double loss_rate) {
 SegmentSender::SegmentSender(StreamRole role, const PathEstimate& estimate, std::size_t datagram_size_limit,
                              SendBuffer& buffer)
     : recovery_(estimate), role_(role), mtu_(datagram_size_limit) {
-  recent_sent_offsets_.fill(buffer.get_sent_offset());
-  buffer.forget_receipts();
-  const OffsetRange inherited{buffer.get_saved_offset(), buffer.get_sent_offset()};
-  if (inherited.get_size() <= kMaxBlindResendSize) {
-    buffer.mark_lost(inherited);
-  } else {
-    inherited_end_ = inherited.end;
+  OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
+  if (resent.get_size() > kMaxBlindResendSize) {
+    unreported_ranges_ = std::make_unique<OffsetRangeSet>(buffer.get_unreceived_ranges());
     is_probe_due_ = true;
+    resent.begin += resent.get_size() - kMaxBlindResendSize;
   }
+  buffer.forget_receipts();
+  buffer.mark_lost(resent);
 }
 
 void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer) {
@@ -56,7 +58,7 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
 }
 
 void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffer& buffer) {
-  if (inherited_end_ == StreamOffset{}) return;
+  if (!unreported_ranges_) return;
   StreamOffset cursor = report.contiguous_offset;
   buffer.mark_received({{}, cursor});
   for (const RangeStep& step : report.steps) {
@@ -64,10 +66,12 @@ void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffe
     cursor = begin + step.length;
     buffer.mark_received({begin, cursor});
   }
-  buffer.mark_lost({{}, std::exchange(inherited_end_, {})});
+  for (const OffsetRange& range : *unreported_ranges_) buffer.mark_lost(range);
+  unreported_ranges_.reset();
 }
 
 void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
+  if (!copies_.is_empty()) copies_.retain(buffer.get_unreceived_ranges());
   if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer);
   if (now >= probe_deadline_) {
     // One timer recovers a lost last packet, a lost ACK and a lost window update.
@@ -82,13 +86,11 @@ TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   if (is_probe_due_) return kImmediately;
   if (!buffer.get_lost_ranges().empty() || !buffer.get_unsent_range().is_empty())
     return recovery_.get_send_time();
-  if (get_copy_begin(buffer) == buffer.get_sent_offset()) return kNever;
-  const Duration copy_interval = std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
-  return std::max(recovery_.get_send_time(), last_segment_time_ + copy_interval);
+  return std::max(recovery_.get_send_time(), copies_.get_due_time());
 }
 
 void SegmentSender::write(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
-  if (inherited_end_ != StreamOffset{}) packet.frames.write_tagged(RangeQueryFrame{});
+  if (unreported_ranges_) packet.frames.write_tagged(RangeQueryFrame{});
   if (now < get_send_time(buffer)) return;
   if (is_probe_due_) {
     probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount);
@@ -102,50 +104,39 @@ void SegmentSender::write(TimePoint now, OutgoingPacket& packet, bool is_reply, 
 }
 
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
-  packet.header.segment.emplace();
-  const OffsetRange range = select_range(buffer, mtu_.get_datagram_size() - packet.get_size());
-  if (range.is_empty()) return packet.header.segment.reset();
+  const OffsetRangeSet& overdue = is_probe_due_ ? buffer.get_unreceived_ranges() : buffer.get_lost_ranges();
+  OffsetRange range = overdue.empty() ? buffer.get_unsent_range() : overdue.front();
+  if (range.is_empty() && copies_.is_empty()) return;
+  Segment& segment = packet.header.segment.emplace();
+  const std::size_t max_size = mtu_.get_datagram_size() - packet.get_size();
+  // A retransmission takes the new bytes along if everything up to them fits.
+  const StreamOffset sendable_end = buffer.get_unsent_range().end;
+  range.end =
+      sendable_end - range.begin <= max_size ? sendable_end : std::min(range.end, range.begin + max_size);
+  if (is_path_lossy() || !copies_.is_empty()) range = add_copies(now, range, max_size);
 
   const bool allows_late_ack = is_reply && role_ == StreamRole::kServer && !is_probe_due_ &&
                                !is_path_lossy() && !buffer.is_finished() &&
                                buffer.get_free_size() >= kBulkSize;
-  packet.header.segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
+  segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
-
-  if (range.end >= buffer.get_sent_offset()) {
-    recent_sent_offsets_ = {buffer.get_sent_offset(), recent_sent_offsets_[0], recent_sent_offsets_[1]};
-  }
-  last_segment_time_ = now;
   buffer.mark_sent(range);
   recovery_.handle_sent(now, packet.header.number, range);
 }
 
-OffsetRange SegmentSender::select_range(const SendBuffer& buffer, std::size_t max_size) const {
-  const OffsetRange unsent = buffer.get_unsent_range();
-  const OffsetRangeSet& overdue = is_probe_due_ ? buffer.get_unreceived_ranges() : buffer.get_lost_ranges();
-  const OffsetRange required = overdue.empty() ? unsent : overdue.front();
-  if (unsent.end - required.begin > max_size)
-    return {required.begin, std::min(required.end, required.begin + max_size)};
-  // Everything from the required bytes on fits, and the remaining space takes redundant copies.
-  const StreamOffset earliest{unsent.end.get_value() - std::min(unsent.end.get_value(), max_size)};
-  return {std::clamp(get_copy_begin(buffer), earliest, required.begin), unsent.end};
+OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::size_t max_size) {
+  OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
+  const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
+  copies_.handle_sent(range, due_time);
+  if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty())
+    copies_.add(required, count, due_time);
+  // The copy of a full packet loses its tail if this packet has more frames.
+  range.end = std::min(range.end, range.begin + max_size);
+  return range;
 }
 
 bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0.01; }
-
-StreamOffset SegmentSender::get_copy_begin(const SendBuffer& buffer) const {
-  StreamOffset begin = buffer.get_sent_offset();
-  const RttEstimator& rtt = recovery_.get_rtt();
-  // Loss that comes with delay is queue overflow.
-  if (!is_path_lossy() || rtt.get_latest() > rtt.get_queue_threshold()) return begin;
-  if (const std::size_t copy_count = get_copy_count(recovery_.get_loss_rate()); copy_count > 0) {
-    buffer.get_unreceived_ranges().visit_intersection(
-        {recent_sent_offsets_[copy_count - 1], begin},
-        [&](OffsetRange part) { begin = std::min(begin, part.begin); });
-  }
-  return begin;
-}
 
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
@@ -154,8 +145,11 @@ Duration SegmentSender::get_probe_timeout() const {
   const Duration min_margin = role_ == StreamRole::kPeerLink || is_path_lossy() ? 1ms : 10ms;
   const Duration base = rtt.get_smoothed() + std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
+  // A peer link must outlast a loss burst within vote_timeout, and few links probe one server.
+  const int backoff_divisor = role_ == StreamRole::kPeerLink ? 16 : is_path_lossy() ? 4 : 2;
   Duration timeout = base;
-  for (int count = kProbesWithoutBackoff; count < probe_count_; ++count) timeout += timeout / 2;
+  for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)
+    timeout += timeout / backoff_divisor;
   return std::min(timeout, std::max(base, kMaxProbeInterval));
 }
 

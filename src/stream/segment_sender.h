@@ -1,9 +1,8 @@
 #pragma once
 
-#include <array>
-
 #include "stream/loss_recovery.h"
 #include "stream/mtu_search.h"
+#include "stream/redundant_copies.h"
 
 namespace hst::core {
 
@@ -35,21 +34,19 @@ class SegmentSender {
   const LossRecovery& get_recovery() const { return recovery_; }
 
  private:
-  static constexpr std::size_t kMaxCopyCount = 3;
-
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
   bool is_path_lossy() const;
-  // Where the sent bytes begin that are owed another redundant copy; the sent offset if there are none.
-  StreamOffset get_copy_begin(const SendBuffer& buffer) const;
-  OffsetRange select_range(const SendBuffer& buffer, std::size_t max_size) const;
+  // Returns what to send in place of `required`, which is empty if the packet is only a copy.
+  OffsetRange add_copies(TimePoint now, OffsetRange required, std::size_t max_size);
   void write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
   Duration get_probe_timeout() const;
 
   LossRecovery recovery_;
   TimePoint probe_deadline_ = kNever;
-  TimePoint last_segment_time_;
-  std::array<StreamOffset, kMaxCopyCount> recent_sent_offsets_;  // Before each recent packet, latest first.
-  StreamOffset inherited_end_;  // Unless zero, earlier epochs sent up to here, and a range report is awaited.
+  RedundantCopies copies_;
+  // While a range report is awaited: what earlier epochs sent without getting a SACK. The report decides
+  // which of it to resend. SACKed bytes have moved with the state, and only a probe would resend them.
+  std::unique_ptr<OffsetRangeSet> unreported_ranges_;
   StreamRole role_;
   std::uint8_t probe_count_ = 0;  // Since the last progress.
   bool is_probe_due_ = false;

@@ -59,6 +59,7 @@ bool SendBuffer::import_state(const TransferredState& state) {
   saved_offset_ = state.saved_offset;
   sent_offset_ = state.sent_offset;
   peer_limit_ = state.send_limit;
+  forget_receipts();
   return exclude_fin(sent_offset_) <= peer_limit_;
 }
 

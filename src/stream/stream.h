@@ -23,7 +23,7 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   PathEstimate estimate_path(Duration rtt) const { return sender_.get_recovery().estimate_path(rtt); }
   std::size_t get_buffered_size() const {
-    return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_unread_range().get_size();
+    return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_size();
   }
   bool is_complete() const { return send_buffer_.is_complete() && receive_buffer_.is_complete(); }
 
