@@ -40,11 +40,18 @@ struct CrashHistory : LogHarness {
   void commit_random_batch(Incarnation incarnation) {
     const std::chrono::milliseconds idle_time(draw_below(3000));
     now += idle_time;
-    if (draw_below(30) == 0) {
-      disk.fail_next_sync();
-      if (idle_time > std::chrono::seconds(1)) ambiguous_incarnations.insert(incarnation);
-    }
+    if (draw_below(30) == 0) disk.fail_next_sync();
     disk.set_full(draw_below(10) == 0);
+    try {
+      commit_random_records(incarnation);
+    } catch (const Error& error) {
+      const bool is_failed_sync = std::string_view{error.what()}.ends_with("input/output error");
+      if (is_failed_sync && idle_time > std::chrono::seconds(1)) ambiguous_incarnations.insert(incarnation);
+      throw;
+    }
+  }
+
+  void commit_random_records(Incarnation incarnation) {
     for (std::uint64_t record_count = 1 + draw_below(3); record_count > 0; --record_count) {
       const std::uint64_t connection = draw_below(kConnectionCount);
       append_text(connection, std::string(1 + draw_below(std::uint64_t{1} << draw_below(13)), 'x'));
