@@ -99,13 +99,15 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
     });
   }
 
+  const std::size_t running_count = count_in_scope(select_running_nodes(nodes));
   const auto operation = std::make_shared<Operation>(
-      Operation{{}, read_clock(), node_count, node_count, callback, start_callback});
+      Operation{{}, read_clock(), running_count, node_count, callback, start_callback});
   for (const std::string& name : nodes) {
     if (!is_in_scope(name)) continue;
     const ControlRequest::Body request = make_request(name);
     client_->send_request(
-        *placement_.find_node(name), request, [this, operation, name](const ControlReply::Body& reply) {
+        *placement_.find_node(name), request,
+        [this, operation, name, is_running = !paused_nodes_.contains(name)](const ControlReply::Body& reply) {
           OperationResult& result = operation->result;
           const bool is_first_reply = result.replies.insert_or_assign(name, reply).second;
           if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
@@ -113,7 +115,7 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
             result.failures[name] = failure->reason;
           }
           result.duration = read_clock() - operation->start_time;
-          if (is_first_reply && --operation->unstarted_count == 0 && operation->start_callback)
+          if (is_first_reply && is_running && --operation->unstarted_count == 0 && operation->start_callback)
             operation->start_callback();
           if (!is_last_reply(reply)) {
             if (progress_callback_) progress_callback_(result);
@@ -122,6 +124,12 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
           }
         });
   }
+  if (running_count == 0 && start_callback) start_callback();
+}
+
+ClusterController::NodeNames ClusterController::select_running_nodes(NodeNames nodes) const {
+  std::erase_if(nodes, [this](const std::string& name) { return paused_nodes_.contains(name); });
+  return nodes;
 }
 
 std::size_t ClusterController::count_in_scope(const NodeNames& nodes) const {
@@ -139,17 +147,28 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
   if (request.policy.rate == 0) {
     return send_requests(nodes, [&](const std::string&) { return request; }, callback, start_callback);
   }
-  send_request(nodes, count_request, [=, this](const OperationResult& counts) {
+  send_request(select_running_nodes(nodes), count_request, [=, this](const OperationResult& counts) {
     NodeNames reachable_nodes;
     std::uint64_t total_count = 0;
     for (const auto& [name, reply] : counts.replies) {
       reachable_nodes.push_back(name);
       total_count += get_connection_count(reply);
     }
+    // A paused node is assumed to have the mean count.
+    const std::uint64_t mean_count =
+        std::max<std::uint64_t>(total_count / std::max<std::size_t>(reachable_nodes.size(), 1), 1);
+    for (const std::string& name : nodes) {
+      if (!is_in_scope(name) || counts.replies.contains(name) || counts.failures.contains(name)) continue;
+      reachable_nodes.push_back(name);
+      total_count += mean_count;
+    }
     const double scope_rate = request.policy.rate * count_in_scope(nodes) / nodes.size();
     const auto make_request = [&](const std::string& name) {
       // A node without connections may still receive some, and a rate of zero would be unpaced.
-      const auto count = std::max<std::uint64_t>(get_connection_count(counts.replies.at(name)), 1);
+      const auto reply = counts.replies.find(name);
+      const auto count = reply == counts.replies.end()
+                             ? mean_count
+                             : std::max<std::uint64_t>(get_connection_count(reply->second), 1);
       Request node_request = request;
       node_request.policy.rate = scope_rate * count / std::max(total_count, count);
       if constexpr (std::is_same_v<Request, MoveRequest>) {

@@ -47,6 +47,8 @@ class ClusterController {
   // For one controller per machine. Operations then contact and report only `nodes`, which get their share of
   // a rate by node count. Directory changes are still saved in full.
   void restrict_to_nodes(const NodeNames& nodes) { scope_.emplace(nodes.begin(), nodes.end()); }
+  // The other nodes' part of a later operation does not wait for `nodes`. They do theirs when they continue.
+  void set_paused_nodes(const NodeNames& nodes) { paused_nodes_ = {nodes.begin(), nodes.end()}; }
   // Throws Error unless each of `nodes` is a member and has `role`.
   void check_nodes(const NodeNames& nodes, std::optional<NodeRole> role = {}) const;
 
@@ -77,9 +79,10 @@ class ClusterController {
   using RequestFactory = std::function<ControlRequest::Body(const std::string& name)>;
 
   bool is_in_scope(const std::string& name) const { return !scope_ || scope_->contains(name); }
+  NodeNames select_running_nodes(NodeNames nodes) const;
   std::size_t count_in_scope(const NodeNames& nodes) const;
   void send_change(const std::string& name, const DirectoryChange& change);
-  // `start_callback` runs when each node has sent a first reply or failed.
+  // `start_callback` runs when each node that is not paused has sent a first reply or failed.
   void send_requests(const NodeNames& nodes, const RequestFactory& make_request, const Callback& callback,
                      const std::function<void()>& start_callback = {});
   template <typename Request>
@@ -92,6 +95,7 @@ class ClusterController {
   Placement placement_;
   std::shared_ptr<ControlClient> client_;  // Posted callbacks hold weak references, to detect destruction.
   std::optional<std::set<std::string>> scope_;
+  std::set<std::string> paused_nodes_;
   Callback progress_callback_;
   bool has_unsaved_change_ = false;
 };

@@ -88,8 +88,9 @@ class ConnectionChecker {
     if (!connection_.is_rejected) return;
     for (const OwnedRange& range : ranges_) {
       if (!range.owner->is_gateway && range.order_count == 0) continue;
-      add_violation(ViolationKind::kRejectedLogonDelivered, "{} delivered offsets {} to {} of a rejected logon",
-                    range.owner->node_name, range.begin_offset.get_value(), range.end_offset.get_value());
+      add_violation(ViolationKind::kRejectedLogonDelivered,
+                    "{} delivered offsets {} to {} of a rejected logon", range.owner->node_name,
+                    range.begin_offset.get_value(), range.end_offset.get_value());
     }
   }
 
@@ -116,11 +117,12 @@ class ConnectionChecker {
     if (ranges_.empty() || lacks_answered_orders()) return;
     const StreamPrefix written = find_written_prefix(logged_.end_offset);
     if (written == logged_) return;
-    add_violation(ViolationKind::kContentMismatch,
-                  "the logs have {} orders with digest {:08x} before offset {}, but the terminal wrote {} with "
-                  "digest {:08x} before offset {}",
-                  logged_.order_count, logged_.digest, logged_.end_offset.get_value(), written.order_count,
-                  written.digest, written.end_offset.get_value());
+    add_violation(
+        ViolationKind::kContentMismatch,
+        "the logs have {} orders with digest {:08x} before offset {}, but the terminal wrote {} with "
+        "digest {:08x} before offset {}",
+        logged_.order_count, logged_.digest, logged_.end_offset.get_value(), written.order_count,
+        written.digest, written.end_offset.get_value());
   }
 
   std::uint64_t count_lost_orders() const {
@@ -150,8 +152,9 @@ class ConnectionChecker {
 
   template <typename... Arguments>
   void add_violation(ViolationKind kind, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    violations_.add_violation(kind, fmt::format("account {}, connection {:016x}: {}", account_, connection_.id.get_value(),
-                                      fmt::format(format, std::forward<Arguments>(arguments)...)));
+    violations_.add_violation(
+        kind, fmt::format("account {}, connection {:016x}: {}", account_, connection_.id.get_value(),
+                          fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
 
   const ConnectionHistory& connection_;
@@ -170,9 +173,10 @@ void check_duplicates(std::vector<SequenceRange> placed, const CheckOptions& opt
     if (range.begin < covered.end) {
       const std::uint64_t order_count = std::min(range.end, covered.end) - range.begin;
       result.duplicated_order_counts[range.terminal_index] += order_count;
-      result.violations.add_violation(ViolationKind::kDuplicateOrder,
-                            fmt::format("account {}: {} orders from sequence number {} on were placed again",
-                                        options.get_account_name(range.terminal_index), order_count, range.begin));
+      result.violations.add_violation(
+          ViolationKind::kDuplicateOrder,
+          fmt::format("account {}: {} orders from sequence number {} on were placed again",
+                      options.get_account_name(range.terminal_index), order_count, range.begin));
     }
     covered.end = std::max(covered.end, range.end);
   }
@@ -191,9 +195,10 @@ void check_unknown_connections(const History& history, OwnedRanges ranges, const
     if (std::ranges::binary_search(known_ids, range.connection)) continue;
     ++result.unchecked_connection_count;
     if (!options.has_every_connection) continue;
-    result.violations.add_violation(ViolationKind::kUnknownConnection,
-                          fmt::format("{} logged orders of connection {:016x}, which no terminal opened",
-                                      range.owner->node_name, range.connection.get_value()));
+    result.violations.add_violation(
+        ViolationKind::kUnknownConnection,
+        fmt::format("{} logged orders of connection {:016x}, which no terminal opened",
+                    range.owner->node_name, range.connection.get_value()));
   }
 }
 
@@ -204,7 +209,8 @@ CheckResult check_history(const History& history, const CheckOptions& options) {
   const std::vector<OwnedRange> all_ranges = sort_ranges(history);
   std::vector<SequenceRange> placed;
   for (const ConnectionHistory& connection : history.connections) {
-    const OwnedRanges ranges = std::ranges::equal_range(all_ranges, connection.id, {}, &OwnedRange::connection);
+    const OwnedRanges ranges =
+        std::ranges::equal_range(all_ranges, connection.id, {}, &OwnedRange::connection);
     ConnectionChecker checker(connection, ranges, options.get_account_name(connection.terminal_index),
                               result.violations);
     checker.check_contiguity();
@@ -218,7 +224,8 @@ CheckResult check_history(const History& history, const CheckOptions& options) {
     for (const OwnedRange& range : ranges) {
       if (range.order_count == 0) continue;
       result.logged_order_count += range.order_count;
-      placed.push_back({connection.terminal_index, range.first_sequence, range.first_sequence + range.order_count});
+      placed.push_back(
+          {connection.terminal_index, range.first_sequence, range.first_sequence + range.order_count});
     }
   }
   check_duplicates(std::move(placed), options, result);

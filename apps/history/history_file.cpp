@@ -24,10 +24,16 @@ static void to_json(nlohmann::json& row, const ConnectionHistory& connection) {
     if (!offset) return nullptr;
     return static_cast<std::int64_t>(offset->get_value() - connection.answered_offset.get_value());
   };
-  row = {connection.terminal_index, connection.id.get_value(), connection.is_rejected,
-         connection.answered_offset.get_value(), connection.answered_count, connection.answered_digest,
-         connection.unanswered_orders, encode_offset(connection.saved_offset),
-         encode_offset(connection.sent_offset), encode_offset(connection.final_offset)};
+  row = {connection.terminal_index,
+         connection.id.get_value(),
+         connection.is_rejected,
+         connection.answered_offset.get_value(),
+         connection.answered_count,
+         connection.answered_digest,
+         connection.unanswered_orders,
+         encode_offset(connection.saved_offset),
+         encode_offset(connection.sent_offset),
+         encode_offset(connection.final_offset)};
 }
 
 static void from_json(const nlohmann::json& row, ConnectionHistory& connection) {

@@ -13,9 +13,11 @@ namespace {
 History reduce_logs(const NodeLogs& node) {
   LogReducer reducer(node.name, node.is_gateway);
   for (const std::filesystem::path& directory : node.directories) {
-    // Neither a missing nor a damaged log is a violation in itself: the checker finds the bytes that it lacks.
+    // Neither a missing nor a damaged log is a violation in itself: the checker finds the bytes that it
+    // lacks.
     if (!std::filesystem::exists(directory)) continue;
-    const ReplaySummary summary = replay_delivery_log(directory, [&](const ReplayedRecord& record) { reducer.add_record(record); });
+    const ReplaySummary summary =
+        replay_delivery_log(directory, [&](const ReplayedRecord& record) { reducer.add_record(record); });
     for (const std::string& damage : summary.damage) {
       log_warning("a delivery log is damaged", {{"directory", directory.string()}, {"damage", damage}});
     }

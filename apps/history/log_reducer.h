@@ -12,7 +12,8 @@ namespace hst::history {
 // Verifies the orders in one node's log records, and reduces the records to a few ranges per ownership.
 class LogReducer {
  public:
-  LogReducer(std::string node_name, bool is_gateway) : node_name_(std::move(node_name)), is_gateway_(is_gateway) {}
+  LogReducer(std::string node_name, bool is_gateway)
+      : node_name_(std::move(node_name)), is_gateway_(is_gateway) {}
 
   // The following records come from another copy of the log, and are skipped where an earlier copy has them.
   void begin_copy() { ++copy_index_; }

@@ -14,9 +14,19 @@ void add_example(Violations::Entry& entry, std::string description) {
 }  // namespace
 
 std::string_view to_string(ViolationKind kind) {
-  static constexpr std::array kNames{"gap", "overlap", "epoch_order", "multiple_owners", "content_mismatch",
-      "saved_not_logged", "answered_not_logged", "unsent_logged", "final_offset_mismatch", "duplicate_order",
-      "rejected_logon_delivered", "unknown_connection", "invalid_reply"};
+  static constexpr std::array kNames{"gap",
+                                     "overlap",
+                                     "epoch_order",
+                                     "multiple_owners",
+                                     "content_mismatch",
+                                     "saved_not_logged",
+                                     "answered_not_logged",
+                                     "unsent_logged",
+                                     "final_offset_mismatch",
+                                     "duplicate_order",
+                                     "rejected_logon_delivered",
+                                     "unknown_connection",
+                                     "invalid_reply"};
   static_assert(kNames.size() == static_cast<std::size_t>(ViolationKind::kInvalidReply) + 1);
   return kNames.at(static_cast<std::size_t>(kind));
 }

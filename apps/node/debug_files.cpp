@@ -29,7 +29,13 @@ void append_line(const OwnedDescriptor& file, std::string line) {
 
 std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::path& path,
                                                         const std::string& node_name) {
-  return [file = open_for_append(path, kPublicFileMode), node_name](const TraceRecord& record) {
+  const auto file = open_for_append(path, kPublicFileMode);
+  const nlohmann::ordered_json first_line{{"unix_ns", to_unix_nanoseconds(read_clock())},
+                                          {"node", node_name},
+                                          {"machine", "node"},
+                                          {"to", "started"}};
+  append_line(*file, first_line.dump());
+  return [file, node_name](const TraceRecord& record) {
     // The time comes first and, unlike record.time, differs for each line, so that sort(1) merges files in
     // order.
     const nlohmann::ordered_json line{{"unix_ns", to_unix_nanoseconds(read_clock())},

@@ -53,6 +53,7 @@ struct MachineResult {
 
   std::map<std::string, ClassHandoffs> handoffs;  // By terminal class name.
   std::vector<DrainResult> drains;
+  std::map<std::string, std::uint64_t> trace_counts;  // By report field below "traces.".
   std::map<std::string, std::vector<ConnectionCountSample>> connection_counts;  // By node name.
 
   double server_cpu_s = 0;

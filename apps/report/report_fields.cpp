@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/common/units.h"
+#include "apps/history/handoff_trace.h"
 #include "apps/report/report.h"
 
 namespace hst::report {
@@ -34,7 +35,8 @@ Totals compute_totals(const RunResults& run, std::optional<scenario::ClassIndex>
                 .unlogged_order_count = sum_counts(run.check.lost_order_counts),
                 .duplicated_order_count = sum_counts(run.check.duplicated_order_counts)};
   for (const auto& [class_name, handoffs] : run.machines.handoffs) {
-    if (!class_index || run.scenario.classes[*class_index].name == class_name) totals.handoffs.merge(handoffs);
+    if (!class_index || run.scenario.classes[*class_index].name == class_name)
+      totals.handoffs.merge(handoffs);
   }
   return totals;
 }
@@ -80,7 +82,12 @@ ReportFields describe_totals(const Totals& totals, Duration duration) {
                       {"rate", static_cast<double>(terminals.answered_during_run) / to_seconds(duration)}};
   fields["reports"] = {{"received", terminals.report_count}};
   fields["handoffs"] = describe_handoffs(totals.handoffs.gateway, terminals.handoff_delay);
-  fields["admission_handoffs"] = describe_handoffs(totals.handoffs.admission, terminals.admission_handoff_delay);
+  const auto& sizes = terminals.outstanding_sizes;
+  fields["handoffs"]["outstanding_bytes"] = {
+      {"min", sizes.min <= sizes.max ? ReportFields(sizes.min) : ReportFields()},
+      {"max", sizes.min <= sizes.max ? ReportFields(sizes.max) : ReportFields()}};
+  fields["admission_handoffs"] =
+      describe_handoffs(totals.handoffs.admission, terminals.admission_handoff_delay);
   fields["background_latency_ms"] = describe_distribution(terminals.background_latency);
   return fields;
 }
@@ -97,15 +104,31 @@ ReportFields describe_drains(const std::vector<DrainResult>& drains) {
           {"max_duration_s", has_duration ? ReportFields(total.duration_s) : ReportFields()}};
 }
 
+ReportFields::json_pointer to_pointer(const std::string& field) {
+  return ReportFields::json_pointer("/" + absl::StrReplaceAll(field, {{".", "/"}, {"~", "~0"}, {"/", "~1"}}));
+}
+
+ReportFields describe_traces(const scenario::Scenario& scenario, const history::TraceCounts& counts) {
+  std::vector<std::string> event_names;
+  for (const scenario::Event& event : scenario.events) {
+    if (!event.name.empty()) event_names.push_back(event.name);
+  }
+  ReportFields fields;
+  for (const std::string& field : history::list_trace_fields(event_names))
+    fields[to_pointer(field)] = counts.contains(field) ? counts.at(field) : 0;
+  return fields;
+}
+
 ReportFields describe_measurements(const RunResults& run) {
   const Totals totals = compute_totals(run, {});
   ReportFields fields = describe_totals(totals, run.scenario.duration);
   fields["generator_lag_ms"] = describe_distribution(run.terminals.generator_lag);
   fields["drains"] = describe_drains(run.machines.drains);
-  fields["servers"] = {{"cpu_s", run.machines.server_cpu_s},
-                       {"peak_rss_bytes", run.machines.peak_rss_bytes},
-                       {"stale_packets_rejected", run.machines.stale_packets_rejected},
-                       {"frames_forwarded", run.machines.frames_forwarded}};
+  fields["servers"] = {
+      {"cpu_s", run.machines.server_cpu_s},
+      {"peak_rss_bytes", run.machines.peak_rss_bytes},
+      {"stale_packets_rejected", run.machines.stale_packets_rejected + run.terminals.stale_packets_rejected},
+      {"frames_forwarded", run.machines.frames_forwarded}};
   fields["wire"] = {{"datagrams", run.machines.wire_datagrams + run.terminals.datagrams_sent},
                     {"dropped", run.machines.wire_dropped},
                     {"bytes", run.machines.wire_bytes + run.terminals.bytes_sent},
@@ -114,8 +137,10 @@ ReportFields describe_measurements(const RunResults& run) {
   fields["history"] = {{"checked_connections", run.check.connection_count},
                        {"unchecked_connections", run.check.unchecked_connection_count},
                        {"logged_orders", run.check.logged_order_count}};
+  if (run.scenario.is_traced) fields["traces"] = describe_traces(run.scenario, run.machines.trace_counts);
   for (scenario::ClassIndex index = 0; index < run.scenario.classes.size(); ++index) {
-    fields["classes"][run.scenario.classes[index].name] = describe_totals(compute_totals(run, index), run.scenario.duration);
+    fields["classes"][run.scenario.classes[index].name] =
+        describe_totals(compute_totals(run, index), run.scenario.duration);
   }
   return fields;
 }
@@ -129,8 +154,10 @@ std::vector<std::string> list_errors(const RunResults& run) {
   std::vector<std::string> errors = run.machines.errors;
   if (run.terminals.is_interrupted) errors.emplace_back("the terminals were stopped before the run ended");
   if (get_generator_lag(run) > kMaxGeneratorLag) {
-    errors.push_back(fmt::format("the run is invalid: the p99 generator lag of {:.0f} ms exceeds {:.0f} ms; lower the load or add cores",
-                                 to_milliseconds(get_generator_lag(run)), to_milliseconds(kMaxGeneratorLag)));
+    errors.push_back(
+        fmt::format("the run is invalid: the p99 generator lag of {:.0f} ms exceeds {:.0f} ms; lower the "
+                    "load or add cores",
+                    to_milliseconds(get_generator_lag(run)), to_milliseconds(kMaxGeneratorLag)));
   }
   for (const auto& [kind, entry] : run.check.violations.entries) {
     for (const std::string& example : entry.examples) {
@@ -148,14 +175,15 @@ std::vector<std::string> list_errors(const RunResults& run) {
 }
 
 ReportFields evaluate_expectation(const scenario::Expectation& expectation, const ReportFields& fields) {
-  const ReportFields::json_pointer pointer("/" + absl::StrReplaceAll(expectation.field, {{".", "/"}, {"~", "~0"}, {"/", "~1"}}));
+  const ReportFields::json_pointer pointer = to_pointer(expectation.field);
   const ReportFields value = fields.contains(pointer) ? fields.at(pointer) : ReportFields();
   ReportFields outcome{{"field", expectation.field}, {"value", value}, {"passed", false}};
   if (expectation.min) outcome["min"] = *expectation.min;
   if (expectation.max) outcome["max"] = *expectation.max;
   if (value.is_number() || value.is_boolean()) {
     const double number = value.is_boolean() ? static_cast<double>(value.get<bool>()) : value.get<double>();
-    outcome["passed"] = expectation.min.value_or(number) <= number && number <= expectation.max.value_or(number);
+    outcome["passed"] =
+        expectation.min.value_or(number) <= number && number <= expectation.max.value_or(number);
   }
   return outcome;
 }
@@ -187,7 +215,8 @@ std::vector<std::string> list_report_fields(const scenario::Scenario& scenario) 
   RunResults run{scenario};
   run.terminals.classes.resize(scenario.classes.size());
   std::vector<std::string> names;
-  const auto add_names = [&](const auto& self, const std::string& prefix, const ReportFields& object) -> void {
+  const auto add_names = [&](const auto& self, const std::string& prefix,
+                             const ReportFields& object) -> void {
     for (const auto& [key, value] : object.items()) {
       if (value.is_object()) self(self, prefix + key + ".", value);
       if (value.is_primitive() && !value.is_string()) names.push_back(prefix + key);

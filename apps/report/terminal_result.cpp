@@ -34,6 +34,10 @@ void OrderCounts::merge(const OrderCounts& other) {
   undelivered += other.undelivered;
 }
 
+void SizeBounds::merge(const SizeBounds& other) {
+  *this = {std::min(min, other.min), std::max(max, other.max)};
+}
+
 void ClassResult::merge(const ClassResult& other) {
   connections.merge(other.connections);
   orders.merge(other.orders);
@@ -41,6 +45,7 @@ void ClassResult::merge(const ClassResult& other) {
   report_count += other.report_count;
   payload_bytes += other.payload_bytes;
   committed_handoff_count += other.committed_handoff_count;
+  outstanding_sizes.merge(other.outstanding_sizes);
   logon_time.merge(other.logon_time);
   handoff_delay.merge(other.handoff_delay);
   admission_handoff_delay.merge(other.admission_handoff_delay);
@@ -66,7 +71,9 @@ void TerminalResult::merge(const TerminalResult& other) {
   generator_lag.merge(other.generator_lag);
   datagrams_sent += other.datagrams_sent;
   bytes_sent += other.bytes_sent;
-  for (const auto& [node, count] : other.unexplained_failure_counts) unexplained_failure_counts[node] += count;
+  stale_packets_rejected += other.stale_packets_rejected;
+  for (const auto& [node, count] : other.unexplained_failure_counts)
+    unexplained_failure_counts[node] += count;
 }
 
 ClassResult TerminalResult::get_total() const {
@@ -75,11 +82,18 @@ ClassResult TerminalResult::get_total() const {
   return total;
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionCounts, established, rejected, failed, disconnected, final_offset_resolved, final_offset_unknown)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OrderCounts, sent, resent, answered, lost, in_doubt, saved_unanswered, undelivered)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassResult, connections, orders, answered_during_run, report_count, payload_bytes, committed_handoff_count, logon_time, handoff_delay, admission_handoff_delay, background_latency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionCounts, established, rejected, failed, disconnected,
+                                   final_offset_resolved, final_offset_unknown)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OrderCounts, sent, resent, answered, lost, in_doubt, saved_unanswered,
+                                   undelivered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBounds, min, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassResult, connections, orders, answered_during_run, report_count,
+                                   payload_bytes, committed_handoff_count, outstanding_sizes, logon_time,
+                                   handoff_delay, admission_handoff_delay, background_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, sent, answered, excess_latency)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminalResult, shard_index, shard_count, seed, is_interrupted, is_restarted, classes, intervals, generator_lag, datagrams_sent, bytes_sent, unexplained_failure_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminalResult, shard_index, shard_count, seed, is_interrupted,
+                                   is_restarted, classes, intervals, generator_lag, datagrams_sent,
+                                   bytes_sent, stale_packets_rejected, unexplained_failure_counts)
 
 void write_terminal_result(const std::filesystem::path& path, const TerminalResult& result) {
   history::write_result_file(path, result);

@@ -37,6 +37,14 @@ struct OrderCounts {
   }
 };
 
+// Without a sample, `min` exceeds `max`.
+struct SizeBounds {
+  std::uint64_t min = UINT64_MAX;
+  std::uint64_t max = 0;
+
+  void merge(const SizeBounds& other);
+};
+
 struct ClassResult {
   ConnectionCounts connections;
   OrderCounts orders;
@@ -44,6 +52,7 @@ struct ClassResult {
   std::uint64_t report_count = 0;
   std::uint64_t payload_bytes = 0;
   std::uint64_t committed_handoff_count = 0;  // Between gateways.
+  SizeBounds outstanding_sizes;               // When a handoff between gateways began.
   LatencyHistogram logon_time;
   LatencyHistogram handoff_delay;
   LatencyHistogram admission_handoff_delay;
@@ -74,6 +83,7 @@ struct TerminalResult {
   LatencyHistogram generator_lag;
   std::uint64_t datagrams_sent = 0;
   std::uint64_t bytes_sent = 0;
+  std::uint64_t stale_packets_rejected = 0;
   // The failed connections that no event of the scenario explains, by the name of their owner.
   std::map<std::string, std::uint64_t> unexplained_failure_counts;
 

@@ -109,6 +109,10 @@ fs::path DataDirectory::get_node_results_file(const std::string& node_name) cons
   return path_ / kNodeResults / (node_name + ".jsonl");
 }
 
+fs::path DataDirectory::get_trace_file(const std::string& node_name) const {
+  return path_ / kNodeResults / (node_name + ".trace");
+}
+
 fs::path DataDirectory::get_log_archive_root(const std::string& node_name) const {
   return path_ / kLogArchives / node_name;
 }

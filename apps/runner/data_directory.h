@@ -18,6 +18,7 @@ class DataDirectory {
   std::filesystem::path get_scenario_file() const;
   std::filesystem::path get_process_log(const std::string& process_name) const;
   std::filesystem::path get_node_results_file(const std::string& node_name) const;
+  std::filesystem::path get_trace_file(const std::string& node_name) const;
   // Each subdirectory is a delivery log with records that retention or a disk fault took from the node.
   std::filesystem::path get_log_archive_root(const std::string& node_name) const;
   // The directories that together hold every record that `node` has logged.

@@ -127,6 +127,7 @@ class HostRun {
     proxies_.stop_shards();
     require_within(kExitTimeout, "the exit of the proxies", [&] { return proxies_.have_all_exited(); });
     result_.drains = events_.get_drain_results();
+    if (config_.scenario.is_traced) result_.trace_counts = events_.count_traces();
     result_.wire_dropped = proxies_.sum_counter(kWireDropped);
     result_.wire_overload_drops = proxies_.sum_counter(kWireOverloadDrops);
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "apps/common/units.h"
 
@@ -14,6 +15,23 @@ constexpr Duration kRemotePollInterval = std::chrono::seconds{1};
 bool is_serving(const OperationResult& result) {
   return !result.replies.empty() &&
          std::get<NodeStatus>(result.replies.begin()->second).state == NodeState::kServing;
+}
+
+// The nodes that a fault hits. A cut between nodes isolates its smaller side.
+std::optional<NodeSet> find_subject_nodes(const scenario::Action& action) {
+  using Result = std::optional<NodeSet>;
+  const Overloaded find_nodes{[](const scenario::Kill& kill) -> Result { return kill.nodes; },
+                              [](const scenario::Restart& restart) -> Result { return restart.nodes; },
+                              [](const scenario::Pause& pause) -> Result { return pause.nodes; },
+                              [](const scenario::Cut& cut) -> Result {
+                                const auto* from = std::get_if<NodeSet>(&cut.from);
+                                const auto* to = std::get_if<NodeSet>(&cut.to);
+                                return from != nullptr && (to == nullptr || from->size() <= to->size())
+                                           ? *from
+                                           : std::get<NodeSet>(cut.to);
+                              },
+                              [](const auto&) -> Result { return std::nullopt; }};
+  return std::visit(find_nodes, action);
 }
 
 }  // namespace
@@ -86,6 +104,19 @@ void NodeEvents::apply_event(std::size_t event_index) {
       },
       [](const auto&) { /* The proxies and the terminals apply the other events. */ }};
   std::visit(apply_action, event.action);
+  if (event.name.empty()) return;
+  for (const NodeIndex node : find_subject_nodes(event.action).value_or(context_.config.plan.local_nodes))
+    named_events_by_node_[node].push_back({event.name, std::chrono::system_clock::now()});
+}
+
+history::TraceCounts NodeEvents::count_traces() const {
+  history::TraceCounts counts;
+  auto events_by_node = named_events_by_node_;
+  for (const NodeIndex node : context_.config.plan.local_nodes) {
+    std::ifstream trace(context_.data.get_trace_file(scenario_.get_node_name(node)));
+    history::count_trace(trace, scenario_.is_gateway(node), events_by_node[node], counts);
+  }
+  return counts;
 }
 
 void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& drain) {

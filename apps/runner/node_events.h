@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "apps/history/handoff_trace.h"
 #include "apps/report/machine_result.h"
 #include "apps/runner/disk_faults.h"
 #include "apps/runner/node_group.h"
@@ -28,6 +29,8 @@ class NodeEvents {
   void cancel_restarts() { restart_event_by_node_.clear(); }
   bool has_pending_operations() const { return pending_operation_count_ > 0; }
   const std::vector<report::DrainResult>& get_drain_results() const { return drain_results_; }
+  // Call it after the nodes have exited.
+  history::TraceCounts count_traces() const;
 
  private:
   void apply_event(std::size_t event_index);
@@ -54,6 +57,7 @@ class NodeEvents {
   // The drain event whose restart_after governs a node. A later drain, kill or restart event supersedes it.
   std::map<NodeIndex, std::size_t> restart_event_by_node_;
   std::vector<report::DrainResult> drain_results_;
+  std::map<NodeIndex, std::vector<history::NamedEventTime>> named_events_by_node_;
   std::size_t pending_operation_count_ = 0;
 };
 

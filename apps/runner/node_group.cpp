@@ -30,6 +30,8 @@ void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
             if (line == "ready") ready_callback();
           },
       .exit_callback = [this, &node](int exit_status) { handle_exit(node, exit_status); }};
+  if (context_.config.scenario.is_traced)
+    options.arguments.insert(options.arguments.end(), {"--trace-file", data.get_trace_file(node.name)});
   node.process = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
 }
 
@@ -101,10 +103,13 @@ bool NodeGroup::have_all_exited() const {
 
 ClusterController& NodeGroup::get_controller() {
   ClusterController::NodeNames names;
+  ClusterController::NodeNames paused_names;
   for (const auto& [index, node] : nodes_) {
     if (node.process) names.push_back(node.name);
+    if (node.resume_time > context_.loop.get_time()) paused_names.push_back(node.name);
   }
   controller_.restrict_to_nodes(names);
+  controller_.set_paused_nodes(paused_names);
   return controller_;
 }
 

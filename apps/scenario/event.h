@@ -119,6 +119,7 @@ struct Event {
   Duration at{};  // Since the start time.
   Action action;
   std::string label;  // The action and its subject, such as "drain gateway-[0-1]".
+  std::string name;   // If set, the report counts the handoff states that this event met.
 };
 
 }  // namespace hst::scenario

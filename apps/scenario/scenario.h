@@ -45,6 +45,7 @@ struct Scenario {
   std::uint32_t admission_count = 1;
   std::uint32_t gateway_count = 2;
   Link server_link;
+  bool is_traced = false;
   std::string node_settings;  // The body of the [node] table as TOML text, for the cluster file.
   std::vector<TerminalClass> classes;
   std::vector<Event> events;  // Sorted by time; simultaneous events keep their order in the file.

@@ -15,18 +15,39 @@ namespace {
 
 constexpr std::uint32_t kMaxNodeCount = 5000;  // Of each role.
 constexpr std::size_t kMaxClassCount = 256;
-constexpr std::size_t kMaxClassNameSize = 40;
+constexpr std::size_t kMaxNameSize = 40;
 constexpr std::uint32_t kMaxTerminalCount = 10'000'000;
 constexpr double kMaxZipfExponent = 10;
 
-std::string parse_class_name(const TomlValue& value, const Scenario& scenario) {
+// A name becomes one component of report fields.
+std::string parse_name(const TomlValue& value) {
   std::string name = value.as_string();
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || character == '_' || character == '-';
   };
-  if (name.empty() || name.size() > kMaxClassNameSize || !std::ranges::all_of(name, is_allowed)) {
-    value.fail(fmt::format("must be 1 to {} letters, digits, underscores or hyphens", kMaxClassNameSize));
+  if (name.empty() || name.size() > kMaxNameSize || !std::ranges::all_of(name, is_allowed)) {
+    value.fail(fmt::format("must be 1 to {} letters, digits, underscores or hyphens", kMaxNameSize));
   }
+  return name;
+}
+
+std::vector<Event> parse_events(const TomlValue& tables, const Scenario& scenario) {
+  std::list<Event> events;
+  for (const TomlValue& table : tables.as_list()) {
+    Event& event = events.emplace_back(parse_event(table, scenario));
+    const auto name = table.find("name");
+    if (!name) continue;
+    if (!scenario.is_traced) name->fail("requires the top-level key trace = true");
+    event.name = parse_name(*name);
+    if (std::ranges::count(events, event.name, &Event::name) > 1)
+      name->fail(fmt::format("another event is already named \"{}\"", event.name));
+  }
+  events.sort([](const Event& first, const Event& second) { return first.at < second.at; });  // Stable.
+  return {events.begin(), events.end()};
+}
+
+std::string parse_class_name(const TomlValue& value, const Scenario& scenario) {
+  std::string name = parse_name(value);
   if (has_node_prefix(name))
     value.fail("the prefixes \"admission-\" and \"gateway-\" are reserved for nodes");
   if (std::ranges::count(scenario.classes, name, &TerminalClass::name) > 0) {
@@ -89,7 +110,7 @@ bool is_expectation(const TomlValue& value) {
 Expectation parse_expectation(const TomlValue& value, const std::string& field) {
   const auto parse_bound = [](const TomlValue& bound) { return bound.as_number(); };
   if (!value.is_table()) {
-    const double expected = field == "passed" ? value.as_bool() : parse_bound(value);
+    const double expected = field == "passed" || field == "valid" ? value.as_bool() : parse_bound(value);
     return {field, expected, expected};
   }
   Expectation expectation{field};
@@ -148,12 +169,8 @@ Scenario load_scenario(const std::filesystem::path& path, const ReportFieldListe
   for (const TomlValue& table : terminals.as_list()) {
     scenario.classes.push_back(parse_terminal_class(table, scenario, settings.max_message_size));
   }
-  if (const auto events = root.find("events")) {
-    std::list<Event> list;
-    for (const TomlValue& table : events->as_list()) list.push_back(parse_event(table, scenario));
-    list.sort([](const Event& first, const Event& second) { return first.at < second.at; });  // Stable.
-    scenario.events.assign(list.begin(), list.end());
-  }
+  parse_optional_key(root, "trace", scenario.is_traced, parse_bool);
+  if (const auto tables = root.find("events")) scenario.events = parse_events(*tables, scenario);
   if (const auto table = root.find("expect")) {
     parse_expectations(*table, "",
                        list_report_fields ? list_report_fields(scenario) : std::vector<std::string>{},

@@ -47,7 +47,8 @@ std::size_t ArrivalProcess::take_arrival() {
     index = static_cast<std::size_t>(position / *class_.rate_cap);
   } else {
     const double weight = (position - capped_rate_) / uncapped_rate_ * local_tail_weights_[capped_count_];
-    index = std::ranges::upper_bound(local_tail_weights_, weight, std::greater{}) - local_tail_weights_.begin() - 1;
+    index = std::ranges::upper_bound(local_tail_weights_, weight, std::greater{}) -
+            local_tail_weights_.begin() - 1;
   }
   draw_next_time();
   return std::min(index, ranks_.size() - 1);

@@ -13,20 +13,24 @@ constexpr std::chrono::hours kTokenValidity{1};
 }  // namespace
 
 bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
-                    const std::vector<SocketAddress>& possible_owners, TimePoint begin_time, std::string_view reason) {
+                    const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,
+                    std::string_view reason) {
   const scenario::ClassIndex class_index = terminal.profile.class_index;
   ++context.result.classes[class_index].connections.failed;
-  const scenario::Range<Duration> lifetime{context.get_scenario_time(begin_time), context.get_scenario_time(read_clock())};
+  const scenario::Range<Duration> lifetime{context.get_scenario_time(begin_time),
+                                           context.get_scenario_time(read_clock())};
   std::string owner_name;
   for (const SocketAddress& address : possible_owners) {
     const auto node = context.node_indices.find(address);
     const bool is_known = node != context.node_indices.end();
     if (is_known && context.faults.explains_failure(class_index, node->second, lifetime)) return true;
-    if (owner_name.empty()) owner_name = is_known ? context.scenario.get_node_name(node->second) : to_string(address);
+    if (owner_name.empty())
+      owner_name = is_known ? context.scenario.get_node_name(node->second) : to_string(address);
   }
   ++context.result.unexplained_failure_counts[owner_name];
   log_warning("connection failed", {{"account", context.scenario.get_account_name(terminal.index)},
-                                    {"owner", owner_name}, {"reason", reason}});
+                                    {"owner", owner_name},
+                                    {"reason", reason}});
   return false;
 }
 
@@ -38,14 +42,17 @@ Connection::Connection(ShardContext& context, const TerminalIdentity& terminal, 
       endpoint_(endpoint),
       handle_(handle),
       stream_(terminal.index, endpoint.get_info(handle).value().id,
-              venue::hash_account(context.scenario.get_account_name(terminal.index)), terminal.has_valid_token),
+              venue::hash_account(context.scenario.get_account_name(terminal.index)),
+              terminal.has_valid_token),
       latencies_(result_, read_clock()),
       logon_begin_time_(logon_begin_time),
       owner_(endpoint.get_info(handle).value().peer_address) {
   const scenario::TerminalClass& terminal_class = context.scenario.classes[terminal.profile.class_index];
   // The invalid token is a correctly signed one that has expired.
-  const auto expiry = std::chrono::system_clock::now() + (terminal.has_valid_token ? kTokenValidity : -kTokenValidity);
-  const std::string token = venue::sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
+  const auto expiry =
+      std::chrono::system_clock::now() + (terminal.has_valid_token ? kTokenValidity : -kTokenValidity);
+  const std::string token =
+      venue::sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
   stream_.append_logon({.token = token,
                         .report_rate = terminal_class.report_rate / terminal_class.count,
                         .min_report_size = terminal_class.report_size.min,
@@ -95,13 +102,16 @@ void Connection::read_messages() {
       },
       [&](const LogonRejected&) { ++result_.connections.rejected; },
       [&](const InvalidMessage& invalid) {
-        context_.history.violations.add_violation(history::ViolationKind::kInvalidReply,
-            fmt::format("account {}, connection {:016x}: {}", context_.scenario.get_account_name(terminal_.index),
+        context_.history.violations.add_violation(
+            history::ViolationKind::kInvalidReply,
+            fmt::format("account {}, connection {:016x}: {}",
+                        context_.scenario.get_account_name(terminal_.index),
                         stream_.get_history().id.get_value(), invalid.reason));
         phase_ = Phase::kAbortedOnError;
       }};
   while (phase_ != Phase::kAbortedOnError) {
-    const venue::ParsedMessage parsed = venue::parse_message(input.subspan(read_size), context_.settings.max_message_size);
+    const venue::ParsedMessage parsed =
+        venue::parse_message(input.subspan(read_size), context_.settings.max_message_size);
     if (std::holds_alternative<venue::Incomplete>(parsed.message)) break;
     std::visit(handle_outcome, stream_.handle_message(parsed));
     read_size += parsed.size;
@@ -116,7 +126,8 @@ void Connection::record_answer(TimePoint scheduled_time, TimePoint now) {
   const Duration excess_latency = now - scheduled_time - base_rtt;
   ++result_.orders.answered;
   latencies_.add_order(scheduled_time, excess_latency, now, base_rtt);
-  if (report::Interval* interval = context_.find_interval(scheduled_time)) interval->record_latency(excess_latency);
+  if (report::Interval* interval = context_.find_interval(scheduled_time))
+    interval->record_latency(excess_latency);
   if (report::Interval* interval = context_.find_interval(now)) {
     ++interval->answered;
     ++result_.answered_during_run;
@@ -149,6 +160,11 @@ void Connection::handle_handoff(const HandoffPreparing& handoff) {
   const TimePoint now = read_clock();
   latencies_.begin_handoff(handoff.epoch, is_owner_admission_, now, get_base_rtt(now));
   handoff_targets_[handoff.epoch] = handoff.target_address;
+  if (is_owner_admission_) return;
+  if (const std::optional<ConnectionInfo> info = endpoint_.get_info(handle_)) {
+    const std::uint64_t size = stream_.compute_outstanding_size(info->sent_offset);
+    result_.outstanding_sizes.merge({size, size});
+  }
 }
 
 void Connection::handle_handoff(const HandoffFinished& handoff) {
@@ -181,7 +197,8 @@ OrderQueue Connection::handle_final_offset(std::optional<StreamOffset> final_off
     ++(final_offset ? result_.connections.final_offset_resolved : result_.connections.final_offset_unknown);
   }
   // A completed connection must have delivered every byte, and answered every order.
-  UnansweredOrders orders = stream_.handle_final_offset(is_completed ? stream_.get_end_offset() : final_offset);
+  UnansweredOrders orders =
+      stream_.handle_final_offset(is_completed ? stream_.get_end_offset() : final_offset);
   context_.history.connections.push_back(stream_.get_history());
   if (!terminal_.has_valid_token) return {};
   record_unanswered(orders.saved, is_completed ? result_.orders.lost : result_.orders.saved_unanswered);

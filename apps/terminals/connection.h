@@ -18,26 +18,29 @@ struct TerminalIdentity {
 // Counts a connection, or a handshake, that ended against the terminal's will after it began at `begin_time`.
 // Returns whether an injected fault of one of `possible_owners` explains that.
 bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
-                    const std::vector<SocketAddress>& possible_owners, TimePoint begin_time, std::string_view reason);
+                    const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,
+                    std::string_view reason);
 
 // One connection of a terminal, from the end of the handshake until its final offset is known. It runs an
 // OrderStream on the transport and records the connection's measurements.
 class Connection {
  public:
   // Writes the logon request. `logon_begin_time` is the start of the first handshake for this logon.
-  Connection(ShardContext& context, const TerminalIdentity& terminal, Endpoint& endpoint, ConnectionHandle handle,
-             TimePoint logon_begin_time);
+  Connection(ShardContext& context, const TerminalIdentity& terminal, Endpoint& endpoint,
+             ConnectionHandle handle, TimePoint logon_begin_time);
 
   ConnectionHandle get_handle() const { return handle_; }
   bool is_logged_on() const { return stream_.is_logged_on(); }
   bool is_open() const { return phase_ == Phase::kOpen; }
   // Whether nothing is outstanding: no logon, order or handoff.
-  bool is_idle() const { return is_logged_on() && !stream_.has_unanswered_orders() && handoff_targets_.empty(); }
+  bool is_idle() const {
+    return is_logged_on() && !stream_.has_unanswered_orders() && handoff_targets_.empty();
+  }
   // After handle_close(): whether a scenario event ended the connection.
   bool is_end_injected() const { return is_end_injected_; }
 
-  // Moves orders from `queue` to the transport until it applies backpressure. With `should_split`, a part of the
-  // last order is held back until the next call.
+  // Moves orders from `queue` to the transport until it applies backpressure. With `should_split`, a part of
+  // the last order is held back until the next call.
   void write_orders(OrderQueue& queue, bool should_split);
   void read_messages();
   void finish();
@@ -52,7 +55,14 @@ class Connection {
   OrderQueue handle_final_offset(std::optional<StreamOffset> final_offset);
 
  private:
-  enum class Phase : std::uint8_t { kOpen, kFinishing, kAbortedByEvent, kAbortedOnError, kLogonRefused, kCompleted };
+  enum class Phase : std::uint8_t {
+    kOpen,
+    kFinishing,
+    kAbortedByEvent,
+    kAbortedOnError,
+    kLogonRefused,
+    kCompleted
+  };
 
   void write_message_buffer(std::size_t size_limit);
   bool write_remainder();

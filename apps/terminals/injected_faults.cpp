@@ -21,9 +21,10 @@ InjectedFaults::InjectedFaults(const scenario::Scenario& scenario, Duration live
 }
 
 void InjectedFaults::add_event(const scenario::Event& event, Duration min_duration) {
-  const auto add_outages = [&](const scenario::NodeSet& nodes, std::optional<scenario::ClassIndex> class_index,
-                               Duration end_time) {
-    for (const scenario::NodeIndex node : nodes) outages_.push_back({node, class_index, {event.at, end_time}});
+  const auto add_outages = [&](const scenario::NodeSet& nodes,
+                               std::optional<scenario::ClassIndex> class_index, Duration end_time) {
+    for (const scenario::NodeIndex node : nodes)
+      outages_.push_back({node, class_index, {event.at, end_time}});
   };
   const auto add_restart = [&](const scenario::Restart& restart) {
     for (Outage& outage : outages_) {
@@ -49,7 +50,8 @@ void InjectedFaults::add_event(const scenario::Event& event, Duration min_durati
   const auto add_pause = [&](const scenario::Pause& pause) {
     if (pause.duration >= min_duration) add_outages(pause.nodes, {}, event.at + pause.duration);
   };
-  std::visit(Overloaded{add_kill, add_restart, add_pause, add_cut, add_link_change, [](const auto&) {}}, event.action);
+  std::visit(Overloaded{add_kill, add_restart, add_pause, add_cut, add_link_change, [](const auto&) {}},
+             event.action);
 }
 
 bool InjectedFaults::explains_failure(scenario::ClassIndex class_index, scenario::NodeIndex node,

@@ -16,7 +16,8 @@ void record_latency(LatencyHistogram& histogram, Duration latency) {
 void LatencyClassifier::begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt) {
   record_samples_before(now - base_rtt);
   if (!windows_.empty() && windows_.back().is_aborted && windows_.back().end_time >= now - base_rtt) {
-    windows_.back() = {.epoch = epoch, .is_admission = is_admission, .max_latency = windows_.back().max_latency};
+    windows_.back() = {
+        .epoch = epoch, .is_admission = is_admission, .max_latency = windows_.back().max_latency};
   } else {
     windows_.push_back({epoch, is_admission});
   }
@@ -29,8 +30,8 @@ void LatencyClassifier::begin_handoff(Epoch epoch, bool is_admission, TimePoint 
 void LatencyClassifier::finish_handoff(Epoch epoch, bool is_committed, TimePoint now) {
   for (Window& window : windows_) {
     if (window.epoch != epoch) continue;
- window.is_aborted = !is_committed;
- window.end_time = now + kWindowTail;
+    window.is_aborted = !is_committed;
+    window.end_time = now + kWindowTail;
   }
 }
 
@@ -58,7 +59,8 @@ void LatencyClassifier::record_windows_before(TimePoint time) {
 }
 
 void LatencyClassifier::record_samples_before(TimePoint time) {
-  for (; !recent_samples_.empty() && recent_samples_.front().answer_time < time; recent_samples_.pop_front()) {
+  for (; !recent_samples_.empty() && recent_samples_.front().answer_time < time;
+       recent_samples_.pop_front()) {
     const Sample& sample = recent_samples_.front();
     if (sample.is_background) record_latency(result_.background_latency, sample.excess_latency);
   }

@@ -12,7 +12,8 @@ namespace hst::terminals {
 inline constexpr Duration kInfiniteLatency = Duration::max();
 
 // Assigns the excess latency of each order of one connection to the handoffs in whose window the order was
-// outstanding, or else to the background. A window lasts from the request until kWindowTail after the outcome.
+// outstanding, or else to the background. A window lasts from the request until kWindowTail after the
+// outcome.
 class LatencyClassifier {
  public:
   static constexpr Duration kWindowTail = std::chrono::milliseconds{100};
@@ -21,7 +22,8 @@ class LatencyClassifier {
   LatencyClassifier(report::ClassResult& result, TimePoint connect_time)
       : result_(result), connect_time_(connect_time) {}
 
-  // The terminal cannot see the request, so the window opens `base_rtt` before `now`. An attempt that begins within the window of an aborted one is a retry of the same request, and extends that window.
+  // The terminal cannot see the request, so the window opens `base_rtt` before `now`. An attempt that begins
+  // within the window of an aborted one is a retry of the same request, and extends that window.
   void begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt);
   void finish_handoff(Epoch epoch, bool is_committed, TimePoint now);
   // Call in stream order.

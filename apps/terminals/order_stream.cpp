@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 namespace hst::terminals {
 
 OrderStream::OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account,
                          bool has_valid_token)
-    : account_(account), history_{.terminal_index = terminal_index, .id = id, .is_rejected = !has_valid_token} {}
+    : account_(account),
+      history_{.terminal_index = terminal_index, .id = id, .is_rejected = !has_valid_token} {}
 
 void OrderStream::append_logon(const venue::LogonRequest& request, Bytes& output) {
   const std::size_t initial_size = output.size();
@@ -33,7 +36,8 @@ MessageOutcome OrderStream::handle_message(const venue::ParsedMessage& parsed) {
     return handle_logon_reply(*reply);
   }
   const auto* malformed = std::get_if<venue::Malformed>(&parsed.message);
-  return InvalidMessage{std::string{malformed != nullptr ? malformed->reason : "the message type is unexpected"}};
+  return InvalidMessage{
+      std::string{malformed != nullptr ? malformed->reason : "the message type is unexpected"}};
 }
 
 MessageOutcome OrderStream::handle_logon_reply(const venue::LogonReply& reply) {
@@ -49,15 +53,17 @@ MessageOutcome OrderStream::handle_logon_reply(const venue::LogonReply& reply) {
 
 MessageOutcome OrderStream::handle_reply(const venue::Reply& reply, ByteView body) {
   if (unanswered_.empty()) {
-    return InvalidMessage{fmt::format("a reply has sequence={}, but no order is outstanding", reply.sequence)};
+    return InvalidMessage{
+        fmt::format("a reply has sequence={}, but no order is outstanding", reply.sequence)};
   }
   const auto [order, scheduled_time] = unanswered_.front();
   const auto order_index = static_cast<std::uint32_t>(history_.answered_count);
   if (reply.sequence != order.sequence || reply.order_index != order_index ||
       reply.reply_index != next_reply_index_ || reply.size != order.reply_size) {
     return InvalidMessage{fmt::format(
-        "a reply has sequence={} order_index={} reply_index={} size={}, expected {}, {}, {} and {}", reply.sequence,
-        reply.order_index, reply.reply_index, reply.size, order.sequence, order_index, next_reply_index_, order.reply_size)};
+        "a reply has sequence={} order_index={} reply_index={} size={}, expected {}, {}, {} and {}",
+        reply.sequence, reply.order_index, reply.reply_index, reply.size, order.sequence, order_index,
+        next_reply_index_, order.reply_size)};
   }
   if (!venue::verify_body(account_, reply, body)) {
     return InvalidMessage{fmt::format("the reply with sequence={} has an incorrect body", reply.sequence)};
@@ -74,7 +80,8 @@ MessageOutcome OrderStream::handle_reply(const venue::Reply& reply, ByteView bod
 
 MessageOutcome OrderStream::handle_report(const venue::Report& report, ByteView body) {
   if (report.sequence != report_count_) {
-    return InvalidMessage{fmt::format("a report has sequence={}, expected {}", report.sequence, report_count_)};
+    return InvalidMessage{
+        fmt::format("a report has sequence={}, expected {}", report.sequence, report_count_)};
   }
   if (!venue::verify_body(account_, report, body)) {
     return InvalidMessage{fmt::format("the report with sequence={} has an incorrect body", report.sequence)};
@@ -83,12 +90,25 @@ MessageOutcome OrderStream::handle_report(const venue::Report& report, ByteView 
   return ReportReceived{};
 }
 
+std::uint64_t OrderStream::compute_outstanding_size(StreamOffset sent_offset) const {
+  std::uint64_t size = 0;
+  StreamOffset order_end = history_.answered_offset;
+  std::uint32_t read_reply_count = next_reply_index_;
+  for (const auto& [order, scheduled_time] : unanswered_) {
+    order_end += order.size;
+    if (order_end > sent_offset) break;
+    size += order.size +
+            std::uint64_t{order.reply_size} * (order.reply_count - std::exchange(read_reply_count, 0));
+  }
+  return size;
+}
+
 OrderQueue OrderStream::handle_close(StreamOffset saved_offset, StreamOffset sent_offset) {
   history_.saved_offset = saved_offset;
   history_.sent_offset = sent_offset;
   auto first_unsent = unanswered_.begin();
-  for (StreamOffset offset = history_.answered_offset; first_unsent != unanswered_.end() && offset < sent_offset;
-       ++first_unsent) {
+  for (StreamOffset offset = history_.answered_offset;
+       first_unsent != unanswered_.end() && offset < sent_offset; ++first_unsent) {
     history_.unanswered_orders.push_back(first_unsent->order);
     offset += first_unsent->order.size;
   }

@@ -27,8 +27,8 @@ struct ReportReceived {};
 struct InvalidMessage {
   std::string reason;
 };
-using MessageOutcome =
-    std::variant<OrderAnswered, OrderPartlyAnswered, ReportReceived, LogonAccepted, LogonRejected, InvalidMessage>;
+using MessageOutcome = std::variant<OrderAnswered, OrderPartlyAnswered, ReportReceived, LogonAccepted,
+                                    LogonRejected, InvalidMessage>;
 
 // What became of the orders that were sent but not answered when a connection ended.
 struct UnansweredOrders {
@@ -37,11 +37,12 @@ struct UnansweredOrders {
   OrderQueue undelivered;  // Only these may be resent.
 };
 
-// The terminal's side of the venue protocol on one connection, without I/O. It counts offsets itself, verifies
-// every received byte, and builds the connection's history.
+// The terminal's side of the venue protocol on one connection, without I/O. It counts offsets itself,
+// verifies every received byte, and builds the connection's history.
 class OrderStream {
  public:
-  OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account, bool has_valid_token);
+  OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account,
+              bool has_valid_token);
 
   // Both append the next bytes of the stream to `output`. The logon request comes first.
   void append_logon(const venue::LogonRequest& request, Bytes& output);
@@ -55,6 +56,8 @@ class OrderStream {
   bool is_logged_on() const { return logon_ == Logon::kAccepted; }
   bool is_rejected() const { return logon_ == Logon::kRejected; }
   bool has_unanswered_orders() const { return !unanswered_.empty(); }
+  // The bytes of the unanswered orders before `sent_offset`, plus those of their unread replies.
+  std::uint64_t compute_outstanding_size(StreamOffset sent_offset) const;
   StreamOffset get_end_offset() const { return end_offset_; }
   // Complete after handle_final_offset().
   const history::ConnectionHistory& get_history() const { return history_; }

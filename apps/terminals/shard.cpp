@@ -22,14 +22,16 @@ constexpr Duration kSettleMargin = std::chrono::seconds{10};
 
 ShardContext make_context(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scenario& scenario,
                           const ShardConfig& config) {
-  ShardContext context{.loop = loop,
-                       .scenario = scenario,
-                       .settings = cluster.settings,
-                       .admission_nodes = cluster.get_nodes(NodeRole::kAdmission),
-                       .token_key = load_token_keys(cluster).front(),
-                       .faults = {scenario, cluster.settings.endpoint.liveness_timeout},
-                       .random = make_random_engine({scenario.seed, config.shard_index}),
-                       .result = {.shard_index = config.shard_index, .shard_count = config.shard_count, .seed = scenario.seed}};
+  ShardContext context{
+      .loop = loop,
+      .scenario = scenario,
+      .settings = cluster.settings,
+      .admission_nodes = cluster.get_nodes(NodeRole::kAdmission),
+      .token_key = load_token_keys(cluster).front(),
+      .faults = {scenario, cluster.settings.endpoint.liveness_timeout},
+      .random = make_random_engine({scenario.seed, config.shard_index}),
+      .result = {
+          .shard_index = config.shard_index, .shard_count = config.shard_count, .seed = scenario.seed}};
   if (context.admission_nodes.empty()) throw_invalid_input("{} has no admission node", cluster.path.string());
   context.result.classes.resize(scenario.classes.size());
   context.result.intervals.resize(report::kIntervalCount);
@@ -54,18 +56,23 @@ EndpointConfig make_endpoint_config(const ClusterConfig& cluster) {
 Shard::Shard(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scenario& scenario,
              const ShardConfig& config)
     : context_(make_context(loop, cluster, scenario, config)),
-      logon_rate_(config.logon_rate * static_cast<double>(context_.admission_nodes.size()) / static_cast<double>(config.shard_count)),
+      logon_rate_(config.logon_rate * static_cast<double>(context_.admission_nodes.size()) /
+                  static_cast<double>(config.shard_count)),
       sockets_(loop, {.endpoint = make_endpoint_config(cluster),
                       .server_address = context_.admission_nodes.front().public_address,
                       .class_count = scenario.classes.size(),
-                      .terminal_count = (scenario.get_terminal_count() + config.shard_count - 1) / config.shard_count,
+                      .terminal_count =
+                          (scenario.get_terminal_count() + config.shard_count - 1) / config.shard_count,
                       .socket_count = config.socket_count}) {
-  for (std::uint64_t next = config.shard_index; next < scenario.get_terminal_count(); next += config.shard_count) {
+  for (std::uint64_t next = config.shard_index; next < scenario.get_terminal_count();
+       next += config.shard_count) {
     const auto index = static_cast<std::uint32_t>(next);
     const proxy::TerminalProfile profile{scenario.get_class_index(index), index % proxy::kRttIndexCount};
     const scenario::TerminalClass& terminal_class = scenario.classes[profile.class_index];
-    const bool has_valid_token = !is_selected(index - terminal_class.first_terminal_index, terminal_class.invalid_token_fraction);
-    terminals_.emplace_back(context_, TerminalIdentity{index, profile, has_valid_token}, sockets_.assign_socket(profile));
+    const bool has_valid_token =
+        !is_selected(index - terminal_class.first_terminal_index, terminal_class.invalid_token_fraction);
+    terminals_.emplace_back(context_, TerminalIdentity{index, profile, has_valid_token},
+                            sockets_.assign_socket(profile));
     if (!terminal_class.connect_at) waiting_for_logon_.push_back(&terminals_.back());
   }
 }
@@ -85,26 +92,30 @@ void Shard::start(TimePoint start_time, bool is_restarted) {
   const TimePoint end_time = start_time + context_.scenario.duration;
   const EndpointConfig& endpoint = context_.settings.endpoint;
   context_.loop.add_timer(end_time + LatencyClassifier::kWindowTail, [this] { stop_terminals(0); });
-  context_.loop.add_timer(end_time + endpoint.liveness_timeout + endpoint.final_offset_timeout + kSettleMargin,
-                          [this] { is_finished_ = true; });
+  context_.loop.add_timer(
+      end_time + endpoint.liveness_timeout + endpoint.final_offset_timeout + kSettleMargin,
+      [this] { is_finished_ = true; });
 }
 
 void Shard::run(std::function<void()> ready_callback) {
   ready_callback_ = std::move(ready_callback);
   context_.loop.post([this] { start_setup_logons(0); });
-  context_.loop.set_batch_callback([this] { std::ranges::for_each(workloads_, &Workload::submit_due_orders); });
+  context_.loop.set_batch_callback(
+      [this] { std::ranges::for_each(workloads_, &Workload::submit_due_orders); });
   while (!is_finished_ && !context_.result.is_interrupted) context_.loop.run_once(get_next_order_time());
   std::ranges::for_each(terminals_, &Terminal::abandon);
   for (const EndpointStatistics& statistics : sockets_.list_statistics()) {
     context_.result.datagrams_sent += statistics.datagrams_sent;
     context_.result.bytes_sent += statistics.bytes_sent;
+    context_.result.stale_packets_rejected += statistics.get_drop_count(DropReason::kStaleEpoch);
   }
 }
 
 // `credit` is the fraction of a logon that earlier intervals left unused.
 void Shard::start_setup_logons(double credit) {
   std::erase_if(logging_on_, [](const Terminal* terminal) { return !terminal->is_logon_pending(); });
-  for (credit += logon_rate_ * Seconds{kPacingInterval}.count(); credit >= 1 && !waiting_for_logon_.empty(); --credit) {
+  for (credit += logon_rate_ * Seconds{kPacingInterval}.count(); credit >= 1 && !waiting_for_logon_.empty();
+       --credit) {
     Terminal* terminal = waiting_for_logon_.front();
     const Seconds logon_time = kLogonServiceTime + kLogonRoundTrips * terminal->get_class().link.rtt.max;
     if (static_cast<double>(logging_on_.size()) > logon_rate_ * logon_time.count()) break;
@@ -120,7 +131,8 @@ void Shard::start_setup_logons(double credit) {
 void Shard::stop_terminals(std::size_t first_index) {
   std::size_t index = first_index;
   if (get_next_order_time() == kNever) {
-    const auto batch_size = 1 + static_cast<std::size_t>(kCloseRateFactor * logon_rate_ * Seconds{kPacingInterval}.count());
+    const auto batch_size =
+        1 + static_cast<std::size_t>(kCloseRateFactor * logon_rate_ * Seconds{kPacingInterval}.count());
     for (; index < std::min(first_index + batch_size, terminals_.size()); ++index) {
       terminals_[index].stop();
       stopping_.push_back(&terminals_[index]);
@@ -128,7 +140,8 @@ void Shard::stop_terminals(std::size_t first_index) {
   }
   while (!stopping_.empty() && stopping_.back()->is_finished()) stopping_.pop_back();
   if (index == terminals_.size() && stopping_.empty()) is_finished_ = true;
-  context_.loop.add_timer(context_.loop.get_time() + kPacingInterval, [this, index] { stop_terminals(index); });
+  context_.loop.add_timer(context_.loop.get_time() + kPacingInterval,
+                          [this, index] { stop_terminals(index); });
 }
 
 TimePoint Shard::get_next_order_time() const {

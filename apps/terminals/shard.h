@@ -17,7 +17,8 @@ struct ShardConfig {
 // One process's share of a scenario's terminals: logs them on, runs their workloads, and closes them.
 class Shard {
  public:
-  Shard(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scenario& scenario, const ShardConfig& config);
+  Shard(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scenario& scenario,
+        const ShardConfig& config);
 
   // Sets scenario time 0. A restarted shard omits the orders that its predecessor was due to send.
   void start(TimePoint start_time, bool is_restarted);

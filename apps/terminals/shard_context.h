@@ -17,7 +17,7 @@ struct ShardContext {
   const scenario::Scenario& scenario;
   const NodeSettings& settings;
   std::vector<ClusterNode> admission_nodes;
-  std::map<SocketAddress, scenario::NodeIndex> node_indices;  // By public address.
+  std::map<SocketAddress, scenario::NodeIndex> node_indices;    // By public address.
   std::vector<std::vector<scenario::LinkPeriod>> link_periods;  // By class.
   Secret token_key;
   InjectedFaults faults;
@@ -29,7 +29,9 @@ struct ShardContext {
   history::History history;
 
   // Negative during the setup logons.
-  Duration get_scenario_time(TimePoint time) const { return start_time ? time - *start_time : Duration::min(); }
+  Duration get_scenario_time(TimePoint time) const {
+    return start_time ? time - *start_time : Duration::min();
+  }
 
   // Null outside the scenario's duration.
   report::Interval* find_interval(TimePoint time) {

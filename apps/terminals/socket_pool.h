@@ -28,7 +28,8 @@ class TerminalSocket {
 
   Endpoint& get_endpoint() { return endpoint_; }
   // `receiver` gets the connection's events until release().
-  ConnectionHandle connect(const SocketAddress& address, const std::string& server_name, EventReceiver& receiver);
+  ConnectionHandle connect(const SocketAddress& address, const std::string& server_name,
+                           EventReceiver& receiver);
   void release(ConnectionHandle handle) { receivers_.erase(handle.get_value()); }
   // Moves to another port of the same profile.
   void rebind();

@@ -54,8 +54,9 @@ void Terminal::queue_orders(std::uint32_t order_count, std::uint32_t reply_count
     return std::uniform_int_distribution{range.min, range.max}(context_.random);
   };
   for (std::uint32_t count = 0; count < order_count; ++count) {
-    queue_.push_back({{draw_size(class_.request_size), next_sequence_++, draw_size(class_.reply_size), reply_count},
-                      scheduled_time});
+    queue_.push_back(
+        {{draw_size(class_.request_size), next_sequence_++, draw_size(class_.reply_size), reply_count},
+         scheduled_time});
   }
 
   Connection* connection = find_connection();
@@ -93,7 +94,9 @@ void Terminal::handle_event(const Event& event) {
                         },
                         [&](const HandoffFinished& handoff) { find_connection()->handle_handoff(handoff); },
                         [&](const Closed& closed) { handle_close(closed); },
-                        [&](const FinalOffsetResolved& resolved) { handle_final_offset(event.handle, resolved.final_offset); },
+                        [&](const FinalOffsetResolved& resolved) {
+                          handle_final_offset(event.handle, resolved.final_offset);
+                        },
                         [](const auto& /*server_event*/) {}},
              event.details);
   finish_if_idle();
@@ -102,15 +105,18 @@ void Terminal::handle_event(const Event& event) {
 // --- Connecting ---
 
 void Terminal::start_logon() {
- if (std::holds_alternative<NotStarted>(state_)) start_handshake(read_clock(), 0); }
+  if (std::holds_alternative<NotStarted>(state_)) start_handshake(read_clock(), 0);
+}
 
 // Nothing is written before Connected, so a cancelled handshake leaves no order in doubt.
 void Terminal::start_handshake(TimePoint logon_begin_time, unsigned attempt) {
   const ClusterNode& node = context_.admission_nodes[admission_index_];
-  const Duration timeout = (kHandshakeTimeout + 8 * class_.link.rtt.max) * (1 << attempt / context_.admission_nodes.size());
-  state_ = Handshaking{socket_.connect(node.public_address, node.name, *this),
-                       context_.loop.add_timer(read_clock() + timeout, [this] { handle_handshake_timeout(); }),
-                       logon_begin_time, attempt};
+  const Duration timeout =
+      (kHandshakeTimeout + 8 * class_.link.rtt.max) * (1 << attempt / context_.admission_nodes.size());
+  state_ =
+      Handshaking{socket_.connect(node.public_address, node.name, *this),
+                  context_.loop.add_timer(read_clock() + timeout, [this] { handle_handshake_timeout(); }),
+                  logon_begin_time, attempt};
 }
 
 Terminal::Handshaking Terminal::cancel_handshake() {
@@ -127,7 +133,8 @@ void Terminal::select_next_admission_node() {
 }
 
 void Terminal::handle_handshake_timeout() {
-  if (read_clock() - std::get<Handshaking>(state_).logon_begin_time > context_.settings.endpoint.liveness_timeout) {
+  if (read_clock() - std::get<Handshaking>(state_).logon_begin_time >
+      context_.settings.endpoint.liveness_timeout) {
     return fail_handshake("no admission node answered within liveness_timeout");
   }
   const Handshaking handshake = cancel_handshake();
@@ -136,7 +143,8 @@ void Terminal::handle_handshake_timeout() {
 
 void Terminal::fail_handshake(std::string_view reason) {
   const SocketAddress address = context_.admission_nodes[admission_index_].public_address;
-  is_outage_injected_ = record_failure(context_, identity_, {address}, cancel_handshake().logon_begin_time, reason);
+  is_outage_injected_ =
+      record_failure(context_, identity_, {address}, cancel_handshake().logon_begin_time, reason);
   schedule_reconnect(false);
 }
 
@@ -162,7 +170,8 @@ void Terminal::stop() {
 
 void Terminal::finish_if_idle() {
   if (!is_stopping_ || !queue_.empty()) return;
-  if (Connection* connection = find_connection(); connection != nullptr && connection->is_idle()) connection->finish();
+  if (Connection* connection = find_connection(); connection != nullptr && connection->is_idle())
+    connection->finish();
 }
 
 void Terminal::abandon() {
@@ -198,12 +207,14 @@ void Terminal::handle_final_offset(ConnectionHandle handle, std::optional<Stream
   result_.orders.resent += undelivered.size();
   if (Connection* current = find_connection()) return current->write_orders(queue_, false);
   // Once a logon has failed at every admission node, the next waits for the whole reconnect delay.
-  const bool is_waiting = std::holds_alternative<Reconnecting>(state_) && failed_logon_count_ < context_.admission_nodes.size();
+  const bool is_waiting =
+      std::holds_alternative<Reconnecting>(state_) && failed_logon_count_ < context_.admission_nodes.size();
   if (is_waiting || (std::holds_alternative<Ended>(state_) && !queue_.empty())) reconnect();
 }
 
 void Terminal::schedule_reconnect(bool was_logged_on) {
-  if (!class_.reconnect || !identity_.has_valid_token || (is_stopping_ && !was_logged_on)) return end_trading();
+  if (!class_.reconnect || !identity_.has_valid_token || (is_stopping_ && !was_logged_on))
+    return end_trading();
   state_ = Reconnecting{context_.loop.add_timer(read_clock() + kReconnectDelay, [this] { reconnect(); })};
 }
 

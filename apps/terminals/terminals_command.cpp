@@ -32,7 +32,8 @@ struct TerminalsOptions {
 
 ShardConfig validate_shard_config(ShardConfig config) {
   if (config.shard_index >= config.shard_count) {
-    throw_invalid_input("--shard-index {} must be less than --shard-count {}", config.shard_index, config.shard_count);
+    throw_invalid_input("--shard-index {} must be less than --shard-count {}", config.shard_index,
+                        config.shard_count);
   }
   if (!(config.logon_rate >= 1 && config.logon_rate <= 1e6)) {
     throw_invalid_input("--logon-rate {} must be between 1 and 1000000", config.logon_rate);
@@ -51,7 +52,8 @@ void print_progress(const Shard& shard) {
     handoff_count += result.committed_handoff_count;
   }
   std::cout << fmt::format("progress {} {} {} {} {}", connections.established, orders.sent, orders.answered,
-                           handoff_count, connections.failed) << std::endl;
+                           handoff_count, connections.failed)
+            << std::endl;
 }
 
 void schedule_progress(EventLoop& loop, const Shard& shard) {
@@ -76,7 +78,8 @@ bool has_failed(const Shard& shard) {
   for (const auto& [kind, entry] : shard.get_history().violations.entries) {
     log_error("invalid messages were received", {{"count", entry.count}, {"first", entry.examples.front()}});
   }
-  return lost_count > 0 || shard.get_history().violations.get_count() > 0 || !result.unexplained_failure_counts.empty();
+  return lost_count > 0 || shard.get_history().violations.get_count() > 0 ||
+         !result.unexplained_failure_counts.empty();
 }
 
 int run_terminals(const TerminalsOptions& options) {
@@ -110,21 +113,26 @@ int run_terminals(const TerminalsOptions& options) {
 
 Command make_terminals_command() {
   auto options = std::make_shared<TerminalsOptions>();
-  return {.name = "terminals",
-          .summary = "Simulate a scenario's terminals against a running cluster",
-          .details = "Prints \"ready\" when the setup logons have finished, and twice per second\n"
-                     "\"progress LOGONS SENT ANSWERED HANDOFFS FAILED\". See docs/terminals.md.\n\n"
-                     "Example:\n  hst terminals --cluster venue/cluster.toml --scenario scenarios/demo.toml",
-          .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
-                      {"--scenario", &options->scenario_path, "Scenario file", Presence::kRequired},
-                      {"--seed", &options->seed, "Replaces the scenario's seed"},
-                      {"--output-directory", &options->output_directory, "Directory for the result files"},
-                      {"--shard-index", &options->shard.shard_index, "Index of this process among the shards"},
-                      {"--shard-count", &options->shard.shard_count, "Number of processes on all machines"},
-                      {"--socket-count", &options->shard.socket_count, "Maximum number of sockets; further terminals share them"},
-                      {"--logon-rate", &options->shard.logon_rate, "Setup logons per second for each admission node, from all shards"},
-                      {"--controlled", &options->is_controlled, "Start at the stdin line \"start UNIX_NS\", and stop when stdin ends"}},
-          .run = [options] { return run_terminals(*options); }};
+  return {
+      .name = "terminals",
+      .summary = "Simulate a scenario's terminals against a running cluster",
+      .details =
+          "Prints \"ready\" when the setup logons have finished, and twice per second\n"
+          "\"progress LOGONS SENT ANSWERED HANDOFFS FAILED\". See docs/terminals.md.\n\n"
+          "Example:\n  hst terminals --cluster venue/cluster.toml --scenario scenarios/demo.toml",
+      .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
+                  {"--scenario", &options->scenario_path, "Scenario file", Presence::kRequired},
+                  {"--seed", &options->seed, "Replaces the scenario's seed"},
+                  {"--output-directory", &options->output_directory, "Directory for the result files"},
+                  {"--shard-index", &options->shard.shard_index, "Index of this process among the shards"},
+                  {"--shard-count", &options->shard.shard_count, "Number of processes on all machines"},
+                  {"--socket-count", &options->shard.socket_count,
+                   "Maximum number of sockets; further terminals share them"},
+                  {"--logon-rate", &options->shard.logon_rate,
+                   "Setup logons per second for each admission node, from all shards"},
+                  {"--controlled", &options->is_controlled,
+                   "Start at the stdin line \"start UNIX_NS\", and stop when stdin ends"}},
+      .run = [options] { return run_terminals(*options); }};
 }
 
 }  // namespace hst::terminals

@@ -19,7 +19,8 @@ std::vector<std::uint32_t> list_ranks(const std::vector<Terminal*>& terminals) {
 }  // namespace
 
 bool is_selected(std::uint64_t index, double fraction) {
-  return std::round(static_cast<double>(index + 1) * fraction) > std::round(static_cast<double>(index) * fraction);
+  return std::round(static_cast<double>(index + 1) * fraction) >
+         std::round(static_cast<double>(index) * fraction);
 }
 
 Workload::Workload(ShardContext& context, scenario::ClassIndex class_index, std::vector<Terminal*> terminals,
@@ -32,14 +33,16 @@ Workload::Workload(ShardContext& context, scenario::ClassIndex class_index, std:
                 make_random_engine({context.scenario.seed, context.result.shard_index, class_index})()) {
   while (arrivals_.get_next_time() < resume_time) arrivals_.take_arrival();
   if (class_.connect_at) {
-    std::uniform_int_distribution connect_time{class_.connect_at->min.count(), class_.connect_at->max.count()};
+    std::uniform_int_distribution connect_time{class_.connect_at->min.count(),
+                                               class_.connect_at->max.count()};
     for (Terminal* terminal : terminals_) {
       context.loop.add_timer(*context.start_time + Duration{connect_time(context.random)},
                              [terminal] { terminal->start_logon(); });
     }
   }
   for (std::size_t index = 0; index < context.scenario.events.size(); ++index) {
-    if (context.scenario.events[index].at >= resume_time) schedule_event(context.scenario.events[index], index);
+    if (context.scenario.events[index].at >= resume_time)
+      schedule_event(context.scenario.events[index], index);
   }
 }
 
@@ -51,12 +54,14 @@ void Workload::schedule_event(const scenario::Event& event, std::size_t event_in
   const auto schedule_pause = [&](const scenario::PauseReader& pause) {
     if (pause.readers != scenario::NodesOrClass{class_index_}) return;
     context_.loop.add_timer(time, [this] { std::ranges::for_each(terminals_, &Terminal::pause_reader); });
-    context_.loop.add_timer(time + pause.duration, [this] { std::ranges::for_each(terminals_, &Terminal::resume_reader); });
+    context_.loop.add_timer(time + pause.duration,
+                            [this] { std::ranges::for_each(terminals_, &Terminal::resume_reader); });
   };
   const auto schedule_rebind = [&](const scenario::Rebind& rebind) {
     if (rebind.class_index != class_index_) return;
     std::set<TerminalSocket*> sockets;
-    for (Terminal* terminal : select_terminals(rebind.fraction, event_index)) sockets.insert(&terminal->get_socket());
+    for (Terminal* terminal : select_terminals(rebind.fraction, event_index))
+      sockets.insert(&terminal->get_socket());
     context_.loop.add_timer(time, [sockets] { std::ranges::for_each(sockets, &TerminalSocket::rebind); });
   };
   const auto schedule_disconnect = [&](const scenario::Disconnect& disconnect) {
@@ -67,8 +72,9 @@ void Workload::schedule_event(const scenario::Event& event, std::size_t event_in
       }
     });
   };
-  std::visit(Overloaded{schedule_burst, schedule_pause, schedule_rebind, schedule_disconnect, [](const auto&) {}},
-             event.action);
+  std::visit(
+      Overloaded{schedule_burst, schedule_pause, schedule_rebind, schedule_disconnect, [](const auto&) {}},
+      event.action);
 }
 
 // Every shard computes the same rotation, so together they select exactly `fraction` of the class.
@@ -97,7 +103,8 @@ void Workload::submit_due_orders() {
   }
 }
 
-void Workload::submit_orders(Terminal& terminal, std::uint32_t order_count, std::uint32_t reply_count, Duration time) {
+void Workload::submit_orders(Terminal& terminal, std::uint32_t order_count, std::uint32_t reply_count,
+                             Duration time) {
   const TimePoint scheduled_time = *context_.start_time + time;
   context_.result.generator_lag.record(read_clock() - scheduled_time, order_count);
   terminal.submit_orders(order_count, reply_count, scheduled_time);

@@ -9,6 +9,11 @@ SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, 
       machine_(epoch),
       sender_(*port_, host.get_stream()),
       prepare_{.epoch = epoch, .target_address = target_address} {
+  host_.trace_transition({.epoch = epoch,
+                          .machine = SourceTable::kName,
+                          .from_state = "idle",
+                          .to_state = SourceTable::kStateNames.front(),
+                          .trigger = "start"});
   port_->send_message(Lane::kControl, offer);
   timeout_.start(host_.get_config().prepare_timeout);
 }

@@ -23,8 +23,12 @@ constexpr std::uint32_t kOrderSize = 100;
 constexpr ConnectionId kFirstId{0x1111};
 constexpr ConnectionId kSecondId{0x2222};
 
-constexpr StreamOffset get_offset(std::uint64_t order_index) { return StreamOffset{kLogonSize + order_index * kOrderSize}; }
-constexpr venue::Order make_order(std::uint64_t sequence) { return {.size = kOrderSize, .sequence = sequence}; }
+constexpr StreamOffset get_offset(std::uint64_t order_index) {
+  return StreamOffset{kLogonSize + order_index * kOrderSize};
+}
+constexpr venue::Order make_order(std::uint64_t sequence) {
+  return {.size = kOrderSize, .sequence = sequence};
+}
 
 struct Record : DeliveryRecord {
   Bytes bytes;
@@ -45,16 +49,20 @@ Record make_record(ConnectionId id, std::uint64_t epoch, std::uint64_t order_ind
 
 ConnectionHistory make_connection(ConnectionId id, const std::vector<std::uint64_t>& answered_sequences) {
   const StreamOffset end_offset = get_offset(answered_sequences.size());
-  ConnectionHistory connection{.id = id, .answered_offset = end_offset, .saved_offset = end_offset,
-                               .sent_offset = end_offset, .final_offset = end_offset};
+  ConnectionHistory connection{.id = id,
+                               .answered_offset = end_offset,
+                               .saved_offset = end_offset,
+                               .sent_offset = end_offset,
+                               .final_offset = end_offset};
   for (const std::uint64_t sequence : answered_sequences) {
-    connection.answered_digest += compute_digest(venue::hash_account(kAccount), get_offset(connection.answered_count++), make_order(sequence));
+    connection.answered_digest += compute_digest(
+        venue::hash_account(kAccount), get_offset(connection.answered_count++), make_order(sequence));
   }
   return connection;
 }
 
-// The first connection moves from `source` to `target`, which crashes after it has logged order 4 of 0 to 5. The
-// terminal resends order 5 on a second connection.
+// The first connection moves from `source` to `target`, which crashes after it has logged order 4 of 0 to 5.
+// The terminal resends order 5 on a second connection.
 struct Recording {
   std::vector<Record> admission{make_logon_record(kFirstId), make_logon_record(kSecondId)};
   std::vector<Record> source{make_record(kFirstId, 2, 0, {0, 1}), make_record(kFirstId, 2, 2, {2}),
@@ -90,13 +98,16 @@ CheckResult check_recording(const Recording& recording) {
   append_incarnation(root / "target", recording.target);
   if (recording.has_log_copies) std::filesystem::copy(root / "target", root / "target-copy");
   append_incarnation(root / "target", recording.restarted_target);
-  summarize_logs({{"admission-0", false, {root / "admission"}}, {"gateway-0", true, {root / "source"}}}, root, 0);
+  summarize_logs({{"admission-0", false, {root / "admission"}}, {"gateway-0", true, {root / "source"}}}, root,
+                 0);
   summarize_logs({{"gateway-1", true, {root / "target-copy", root / "target"}}}, root, 1);
   write_history(root / "terminals-0.history", {.connections = {recording.first, recording.second}});
 
   History history;
-  for (const char* name : {"logs-0.history", "logs-1.history", "terminals-0.history"}) history.merge(read_history(root / name));
-  CheckResult result = check_history(history, {[](std::uint32_t) { return std::string{kAccount}; }, recording.has_every_connection});
+  for (const char* name : {"logs-0.history", "logs-1.history", "terminals-0.history"})
+    history.merge(read_history(root / name));
+  CheckResult result = check_history(
+      history, {[](std::uint32_t) { return std::string{kAccount}; }, recording.has_every_connection});
   result.violations.merge(history.violations);
   return result;
 }
@@ -126,63 +137,103 @@ TEST(CheckerTest, AcceptsCorrectHistories) {
   run_test_cases({
       {"unknown final offset", [](Recording& run) { run.first.final_offset.reset(); }, {}},
       {"copy of a log", [](Recording& run) { run.has_log_copies = true; }, {}},
-      {"control connection", [](Recording& run) { run.source.push_back(make_logon_record(ConnectionId{9})); }, {}},
-      {"logon never delivered", [](Recording& run) {
-         run.second = {.id = ConnectionId{9}, .answered_offset = get_offset(0), .sent_offset = get_offset(0), .final_offset = StreamOffset{0}};
+      {"control connection",
+       [](Recording& run) { run.source.push_back(make_logon_record(ConnectionId{9})); },
+       {}},
+      {"logon never delivered",
+       [](Recording& run) {
+         run.second = {.id = ConnectionId{9},
+                       .answered_offset = get_offset(0),
+                       .sent_offset = get_offset(0),
+                       .final_offset = StreamOffset{0}};
          run.source.pop_back();
-       }, {}},
+       },
+       {}},
   });
 }
 
 TEST(CheckerTest, DetectsDefectsInTheStream) {
   run_test_cases({
-      {"record missing", [](Recording& run) { run.source.erase(run.source.begin() + 1); }, {kGap, kContentMismatch}},
+      {"record missing",
+       [](Recording& run) { run.source.erase(run.source.begin() + 1); },
+       {kGap, kContentMismatch}},
       {"logon missing", [](Recording& run) { run.admission.pop_back(); }, {kGap}},
-      {"source delivers after the cutover", [](Recording& run) { run.source.push_back(make_record(kFirstId, 2, 3, {3})); },
+      {"source delivers after the cutover",
+       [](Recording& run) { run.source.push_back(make_record(kFirstId, 2, 3, {3})); },
        {kOverlap, kContentMismatch, kDuplicateOrder}},
-      {"record repeated in a copied log", [](Recording& run) {
+      {"record repeated in a copied log",
+       [](Recording& run) {
          run.has_log_copies = true;
          run.target.push_back(run.target.back());
-       }, {kOverlap, kContentMismatch, kDuplicateOrder}},
-      {"orders reordered", [](Recording& run) { run.source[0] = make_record(kFirstId, 2, 0, {1, 0}); }, {kContentMismatch}},
-      {"unanswered order replaced", [](Recording& run) { run.target[1] = make_record(kFirstId, 4, 4, {40}); }, {kContentMismatch}},
+       },
+       {kOverlap, kContentMismatch, kDuplicateOrder}},
+      {"orders reordered",
+       [](Recording& run) { run.source[0] = make_record(kFirstId, 2, 0, {1, 0}); },
+       {kContentMismatch}},
+      {"unanswered order replaced",
+       [](Recording& run) { run.target[1] = make_record(kFirstId, 4, 4, {40}); },
+       {kContentMismatch}},
       {"body bit flipped", [](Recording& run) { run.source[1].bytes.back() ^= 1; }, {kContentMismatch}},
-      {"reply_size changed", [](Recording& run) { ++run.source[1].bytes[1 + kAccount.size() + 16]; }, {kContentMismatch}},
-      {"payload longer than the range", [](Recording& run) { run.source[1].bytes.push_back(0); }, {kContentMismatch}},
-      {"another account's order", [](Recording& run) { run.source[1] = make_record(kFirstId, 2, 2, {2}, "trader.1"); }, {kContentMismatch}},
+      {"reply_size changed",
+       [](Recording& run) { ++run.source[1].bytes[1 + kAccount.size() + 16]; },
+       {kContentMismatch}},
+      {"payload longer than the range",
+       [](Recording& run) { run.source[1].bytes.push_back(0); },
+       {kContentMismatch}},
+      {"another account's order",
+       [](Recording& run) { run.source[1] = make_record(kFirstId, 2, 2, {2}, "trader.1"); },
+       {kContentMismatch}},
   });
 }
 
 TEST(CheckerTest, DetectsDefectsInOwnership) {
   run_test_cases({
       {"two nodes in one epoch", [](Recording& run) { run.target[0].epoch = Epoch{2}; }, {kMultipleOwners}},
-      {"epoch resumed after a restart", [](Recording& run) {
+      {"epoch resumed after a restart",
+       [](Recording& run) {
          run.restarted_target = {run.target.back()};
          run.target.pop_back();
-       }, {kMultipleOwners}},
-      {"stale owner continues", [](Recording& run) {
+       },
+       {kMultipleOwners}},
+      {"stale owner continues",
+       [](Recording& run) {
          run.target.pop_back();
          run.source.push_back(make_record(kFirstId, 2, 4, {4}));
-       }, {kEpochOrder}},
-      {"rejected logon at a gateway", [](Recording& run) { run.second.is_rejected = true; }, {kRejectedLogonDelivered}},
-      {"orders from no terminal", [](Recording& run) { run.source.push_back(make_record(ConnectionId{9}, 2, 0, {9})); }, {kUnknownConnection}},
-      {"orders from a killed terminal process", [](Recording& run) {
+       },
+       {kEpochOrder}},
+      {"rejected logon at a gateway",
+       [](Recording& run) { run.second.is_rejected = true; },
+       {kRejectedLogonDelivered}},
+      {"orders from no terminal",
+       [](Recording& run) { run.source.push_back(make_record(ConnectionId{9}, 2, 0, {9})); },
+       {kUnknownConnection}},
+      {"orders from a killed terminal process",
+       [](Recording& run) {
          run.source.push_back(make_record(ConnectionId{9}, 2, 0, {9}));
          run.has_every_connection = false;
-       }, {}},
+       },
+       {}},
   });
 }
 
 TEST(CheckerTest, DetectsIncorrectOffsets) {
   run_test_cases({
-      {"saved offset too high", [](Recording& run) { run.first.saved_offset = get_offset(6); }, {kSavedNotLogged}},
+      {"saved offset too high",
+       [](Recording& run) { run.first.saved_offset = get_offset(6); },
+       {kSavedNotLogged}},
       {"sent offset too low", [](Recording& run) { run.first.sent_offset = get_offset(4); }, {kUnsentLogged}},
-      {"final offset too low", [](Recording& run) { run.first.final_offset = get_offset(4); }, {kFinalOffsetMismatch}},
-      {"final offset too high", [](Recording& run) { run.first.final_offset = get_offset(6); }, {kFinalOffsetMismatch}},
-      {"reply before the log", [](Recording& run) {
+      {"final offset too low",
+       [](Recording& run) { run.first.final_offset = get_offset(4); },
+       {kFinalOffsetMismatch}},
+      {"final offset too high",
+       [](Recording& run) { run.first.final_offset = get_offset(6); },
+       {kFinalOffsetMismatch}},
+      {"reply before the log",
+       [](Recording& run) {
          run.target.clear();
          run.first.final_offset = run.first.saved_offset = get_offset(3);
-       }, {kAnsweredNotLogged}},
+       },
+       {kAnsweredNotLogged}},
   });
 }
 

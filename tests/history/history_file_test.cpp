@@ -22,9 +22,19 @@ History make_skewed_history(std::uint32_t connection_count) {
     history.incarnations[0].ranges.push_back({id, Epoch{1}, StreamOffset{0}, offset});
     for (std::uint64_t sequence = 0; sequence < order_count; sequence += range_order_count) {
       const StreamOffset begin_offset = std::exchange(offset, offset + 161 * range_order_count);
-      history.incarnations[1].ranges.push_back({id, Epoch{2}, begin_offset, offset, sequence, range_order_count, static_cast<Digest>(random())});
+      history.incarnations[1].ranges.push_back(
+          {id, Epoch{2}, begin_offset, offset, sequence, range_order_count, static_cast<Digest>(random())});
     }
-    history.connections.push_back({100'000 + index, id, false, offset, order_count, static_cast<Digest>(random()), {}, offset, offset, offset});
+    history.connections.push_back({100'000 + index,
+                                   id,
+                                   false,
+                                   offset,
+                                   order_count,
+                                   static_cast<Digest>(random()),
+                                   {},
+                                   offset,
+                                   offset,
+                                   offset});
   }
   return history;
 }
@@ -42,7 +52,8 @@ TEST(HistoryFileTest, RejectsATruncatedFile) {
   const std::filesystem::path path = directory.get_path() / "sample.history";
   write_history(path, make_skewed_history(10));
   std::filesystem::resize_file(path, 100);
-  EXPECT_THAT(get_error_message([&] { read_history(path); }), testing::HasSubstr("sample.history: the result file is truncated"));
+  EXPECT_THAT(get_error_message([&] { read_history(path); }),
+              testing::HasSubstr("sample.history: the result file is truncated"));
 }
 
 }  // namespace

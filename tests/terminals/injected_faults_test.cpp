@@ -33,7 +33,8 @@ TEST(InjectedFaultsTest, ExplainsOnlyFailuresThatAnEventCanCause) {
   };
   for (const TestCase& test_case : test_cases) {
     const InjectedFaults faults({.events = test_case.events}, 30s);
-    EXPECT_EQ(faults.explains_failure(0, owner.front(), {10s, 50s}), test_case.expected_explained) << test_case.name;
+    EXPECT_EQ(faults.explains_failure(0, owner.front(), {10s, 50s}), test_case.expected_explained)
+        << test_case.name;
   }
 }
 

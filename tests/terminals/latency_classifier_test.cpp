@@ -12,9 +12,11 @@ constexpr Duration kRtt = 30ms;
 class LatencyClassifierTest : public testing::Test {
  protected:
   void add_order(Duration scheduled_time, Duration excess_latency) {
-    classifier.add_order(TimePoint{scheduled_time}, excess_latency, TimePoint{scheduled_time + kRtt + excess_latency}, kRtt);
+    classifier.add_order(TimePoint{scheduled_time}, excess_latency,
+                         TimePoint{scheduled_time + kRtt + excess_latency}, kRtt);
   }
-  void add_handoff(std::uint64_t epoch, Duration prepare_time, Duration finish_time, bool is_committed = true) {
+  void add_handoff(std::uint64_t epoch, Duration prepare_time, Duration finish_time,
+                   bool is_committed = true) {
     classifier.begin_handoff(Epoch{epoch}, false, TimePoint{prepare_time}, kRtt);
     classifier.finish_handoff(Epoch{epoch}, is_committed, TimePoint{finish_time});
   }

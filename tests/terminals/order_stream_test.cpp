@@ -45,7 +45,8 @@ TEST(OrderStreamTest, AnOrderIsAnsweredByItsLastReply) {
   OrderStream stream = make_stream();
   stream.handle_message(venue::parse_message(encode_acceptance()));
   const auto receive_reply = [&](std::uint32_t reply_index) {
-    return stream.handle_message(venue::parse_message(encode_message(venue::Reply{kSize, 0, 0, reply_index})));
+    return stream.handle_message(
+        venue::parse_message(encode_message(venue::Reply{kSize, 0, 0, reply_index})));
   };
   EXPECT_TRUE(std::holds_alternative<OrderPartlyAnswered>(receive_reply(0)));
   EXPECT_TRUE(std::holds_alternative<OrderAnswered>(receive_reply(1)));
@@ -63,10 +64,12 @@ TEST(OrderStreamTest, DetectsTheFirstInvalidMessage) {
       {"skipped reply", {acceptance, reply, encode_message(venue::Reply{kSize, 1, 1, 0})}},
       {"gateway counted another order", {acceptance, encode_message(venue::Reply{kSize, 0, 1, 0})}},
       {"incorrect reply size", {acceptance, encode_message(venue::Reply{kSize + 1, 0, 0, 0})}},
-      {"another account's reply", {acceptance, encode_message(venue::Reply{kSize, 0, 0, 0}, venue::AccountHash{8})}},
+      {"another account's reply",
+       {acceptance, encode_message(venue::Reply{kSize, 0, 0, 0}, venue::AccountHash{8})}},
       {"repeated report", {acceptance, report, report}},
       {"skipped report", {acceptance, encode_message(venue::Report{kSize, 1})}},
-      {"another account's report", {acceptance, encode_message(venue::Report{kSize, 0}, venue::AccountHash{8})}},
+      {"another account's report",
+       {acceptance, encode_message(venue::Report{kSize, 0}, venue::AccountHash{8})}},
       {"lost first byte", {acceptance, Bytes(reply.begin() + 1, reply.end())}},
   };
   for (const auto& [name, messages] : test_cases) {

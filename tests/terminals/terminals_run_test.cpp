@@ -83,8 +83,9 @@ TEST(TerminalsRunTest, SharesSocketsWithoutARunner) {
 duration = "0.5s"
 terminals = [{ name = "trader", count = 600, pipelined_order_count = 1 }]
 )");
-  const ProgramResult result = cluster.run_command({"terminals", "--scenario", scenario_path, "--socket-count", "1", "--shard-index", "1",
-                                                    "--shard-count", "3", "--output-directory", directory.get_path()});
+  const ProgramResult result =
+      cluster.run_command({"terminals", "--scenario", scenario_path, "--socket-count", "1", "--shard-index",
+                           "1", "--shard-count", "3", "--output-directory", directory.get_path()});
   EXPECT_EQ(result.exit_status, 0) << result.errors;
   EXPECT_THAT(result.output, HasSubstr("ready\n"));
   EXPECT_THAT(result.output, testing::EndsWith("progress 200 400 400 0 0\n"));
