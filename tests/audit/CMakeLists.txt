@@ -1,0 +1,11 @@
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+
+add_test(NAME audit_checks_test COMMAND Python3::Interpreter -m unittest tests.audit.checks_test
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+
+foreach(application IN ITEMS echo orders)
+  add_test(NAME audit_${application}_test
+           COMMAND Python3::Interpreter -m tests.audit run ${application} --program $<TARGET_FILE:hst_program>
+                   --duration 20 --liveness-timeout 10
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endforeach()

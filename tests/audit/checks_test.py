@@ -1,0 +1,164 @@
+"""Shows that a correct record passes and that each check detects a planted violation."""
+# mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
+
+import tempfile
+import unittest
+import zlib
+from pathlib import Path
+
+from .applications import APPLICATIONS
+from .plan import LONG_LIVED_NODES
+from .record import (
+    Command,
+    Delivery,
+    Fault,
+    Incident,
+    Record,
+    ResourceSample,
+    Session,
+    Settings,
+    get_tag,
+    load_record,
+    save_record,
+)
+from .report import find_violations
+from .run_checks import RUN_CHECKS
+from .session_checks import SESSION_CHECKS
+
+LOGON_SIZE = 116
+MESSAGE_SIZE = 100
+
+
+def format_offsets(saved=100, sent=300, final=200):
+    return f"hst: lost saved_offset={saved} sent_offset={sent} final_offset={final}\n"
+
+
+def add_session(record, account, logged_count, exit_status, stderr):
+    """Three messages are sent. Message i is logged by gateway-i at time 1 + i."""
+    application = APPLICATIONS[record.settings.application]
+    generator = record.settings.create_generator("messages")
+    header_size = len(application.generate_message(generator, 0))
+    messages = [application.generate_message(generator, MESSAGE_SIZE - header_size) for _ in range(3)]
+    for index, message in enumerate(messages[:logged_count]):
+        begin = LOGON_SIZE + index * MESSAGE_SIZE
+        fields = (2 + index, begin, begin + MESSAGE_SIZE, zlib.crc32(message), get_tag(message))
+        record.deliveries.append(Delivery(f"gateway-{index}", 1 + index, account, "c1", *fields))
+    stdout = application.compute_output(account, b"".join(messages[:logged_count]))
+    record.get_stream_path(account, "stdin").write_bytes(b"".join(messages))
+    record.get_stream_path(account, "stdout").write_bytes(stdout)
+    record.sessions.append(Session(account, account, "steady", 0, 50, None, exit_status, stderr))
+
+
+def create_correct_record(directory, application):
+    """alice (deliveries 0 to 2) completes. bob (deliveries 3 and 4) loses his gateway."""
+    record = Record(directory, Settings(application, 1, 1800, 30, 2))
+    (directory / "streams").mkdir()
+    add_session(record, "alice", 3, 0, "")
+    add_session(record, "bob", 2, 1, format_offsets())
+    record.faults = [Fault("kill", "keep", "gateway-1", 4, 5), Fault("drained", "", "gateway-0", 6, 7)]
+    record.commands = [Command(["move", "alice", "gateway-1"], 1, 2, 0, 1, 0.1, "") for _ in range(100)]
+    record.commands[0].duration_s = 3
+    record.samples = [
+        ResourceSample(node, time, 5 << 20, 10, 16 << 20) for time in range(5) for node in LONG_LIVED_NODES
+    ]
+    return record
+
+
+def set_fields(table, index, **values):
+    return lambda record: vars(getattr(record, table)[index]).update(values)
+
+
+def edit_stream(account, stream_name, edit):
+    def apply_edit(record):
+        path = record.get_stream_path(account, stream_name)
+        path.write_bytes(edit(path.read_bytes()))
+
+    return apply_edit
+
+
+def flip_last_bit(content):
+    return content[:-1] + bytes([content[-1] ^ 1])
+
+
+PLANTED_VIOLATIONS = {
+    "check_logged_input": {
+        "gap": lambda record: record.deliveries.pop(1),
+        "missing first record": lambda record: record.deliveries.pop(0),
+        "duplicate": lambda record: record.deliveries.append(record.deliveries[1]),
+        "reordering": set_fields("deliveries", 1, time=3.5),
+        "changed byte": edit_stream("alice", "stdin", flip_last_bit),
+    },
+    "check_output": {
+        "changed byte": edit_stream("bob", "stdout", flip_last_bit),
+        "duplicate": edit_stream("bob", "stdout", lambda content: content * 2),
+        "incomplete on success": edit_stream("alice", "stdout", lambda content: content[:-1]),
+        "reply to input that is in no log": lambda record: record.deliveries.clear(),
+    },
+    "check_message_boundary": {
+        "partial order": set_fields("deliveries", 4, end=LOGON_SIZE + 150),
+    },
+    "check_offsets": {
+        "success with lost input": lambda record: record.deliveries.pop(2),
+        "final too low": set_fields("sessions", 1, stderr=format_offsets(final=100)),
+        "final too high": set_fields("sessions", 1, stderr=format_offsets(final=300)),
+        "saved but not logged": set_fields("sessions", 1, stderr=format_offsets(saved=300)),
+        "logged but not sent": set_fields("sessions", 1, stderr=format_offsets(sent=100)),
+    },
+    "check_termination": {
+        "hang": set_fields("sessions", 1, exit_status=None),
+        "crash": set_fields("sessions", 1, exit_status=-6),
+        "no offsets": set_fields("sessions", 1, stderr="failed\n"),
+    },
+    "check_final_offset_known": {
+        "intact log": set_fields("sessions", 1, stderr=format_offsets(final="unknown")),
+    },
+    "check_single_owner": {
+        "two owners": set_fields("deliveries", 1, epoch=2),
+        "stale owner": set_fields("deliveries", 2, epoch=2),
+        "silent reconnect": set_fields("deliveries", 2, connection="c2"),
+    },
+    "check_survival": {
+        "drained node": set_fields("faults", 0, kind="kill_drained"),
+        "short pause": set_fields("faults", 0, kind="pause", end_time=19),
+        "crash that it outlived": set_fields("faults", 0, start_time=0, end_time=1),
+    },
+    "check_handoff_duration": {"2% slow": set_fields("commands", 1, duration_s=2.1)},
+    "check_log_attribution": {"wrong account": set_fields("deliveries", 0, account="carol")},
+    "check_drained_nodes": {"delivery": set_fields("faults", 1, start_time=0)},
+    "check_log_size": {"too large": set_fields("samples", 3, log_size=21 << 20)},
+    "check_resource_growth": {
+        "memory": set_fields("samples", -1, memory_size=7 << 20),
+        "descriptors": set_fields("samples", -1, descriptor_count=11),
+    },
+    "check_incidents": {"crash": lambda record: record.incidents.append(Incident(1, "exited"))},
+    "check_coverage": {
+        "no session": lambda record: record.sessions.clear(),
+        "no move": lambda record: record.commands.clear(),
+        "no fault": lambda record: record.faults.clear(),
+    },
+}
+
+
+def list_failed_checks(application, plant_violation):
+    with tempfile.TemporaryDirectory() as directory:
+        record = create_correct_record(Path(directory), application)
+        plant_violation(record)
+        save_record(record)
+        return [check for check, _ in find_violations(load_record(record.directory))]
+
+
+class ChecksTest(unittest.TestCase):
+    def test_correct_record_passes(self):
+        for application in APPLICATIONS:
+            self.assertEqual(list_failed_checks(application, lambda record: None), [])
+
+    def test_every_check_has_a_planted_violation(self):
+        names = {check.__name__ for check in SESSION_CHECKS + RUN_CHECKS}
+        self.assertEqual(names, set(PLANTED_VIOLATIONS))
+
+    def test_planted_violations_are_detected(self):
+        for check, cases in PLANTED_VIOLATIONS.items():
+            for application in ["orders"] if check == "check_message_boundary" else APPLICATIONS:
+                for name, plant_violation in cases.items():
+                    with self.subTest(check=check, application=application, name=name):
+                        self.assertIn(check, list_failed_checks(application, plant_violation))

@@ -1,0 +1,95 @@
+"""Applies the planned faults to the nodes and records when each was in effect."""
+
+import asyncio
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .cluster import Cluster
+from .disk_faults import DISK_FAULTS, Disk, back_up_log
+from .log_reader import LogReader
+from .plan import PlannedFault
+from .program import send_signal
+from .record import Fault
+
+
+class FaultInjector:
+    """Applies one node's faults, one after another."""
+
+    def __init__(self, cluster: Cluster, log_reader: LogReader) -> None:
+        self.cluster = cluster
+        self.log_reader = log_reader
+        self.node = log_reader.node
+        self.disk = Disk(
+            cluster.get_log_directory(self.node),
+            cluster.directory / "backups" / self.node,
+            cluster.record.settings.create_generator(self.node),
+        )
+
+    @contextmanager
+    def record_fault(self, kind: str, variant: str = "") -> Iterator[Fault]:
+        fault = Fault(kind, variant, self.node, time.time(), end_time=float("inf"))
+        self.cluster.record.faults.append(fault)
+        yield fault
+        fault.end_time = time.time()
+
+    async def restart_node(self, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        await self.cluster.start_node(self.node)
+
+    async def crash_node(self, planned: PlannedFault) -> None:
+        if planned.variant.startswith("stale"):
+            await asyncio.to_thread(back_up_log, self.disk)
+            await asyncio.sleep(self.disk.generator.uniform(0, 1))
+        with self.record_fault("kill", planned.variant):
+            await self.cluster.stop_server(self.node)
+            if planned.variant not in ("keep", "torn"):
+                await self.log_reader.collect_deliveries()
+                self.log_reader.is_damaged = True
+            async with self.log_reader.lock:
+                await asyncio.to_thread(DISK_FAULTS[planned.variant], self.disk)
+            await self.restart_node(planned.duration_s)
+
+    async def pause_node(self, planned: PlannedFault) -> None:
+        with self.record_fault("pause"):
+            send_signal(self.cluster.processes[self.node], signal.SIGSTOP)
+            await asyncio.sleep(planned.duration_s)
+            send_signal(self.cluster.processes[self.node], signal.SIGCONT)
+
+    async def drain_node(self, planned: PlannedFault) -> None:
+        with self.record_fault("drain"):
+            is_drained = await self.cluster.move_connections("drain", self.node)
+            if is_drained and planned.kind == "drain_and_kill":
+                with self.record_fault("kill_drained"):
+                    await self.cluster.stop_server(self.node)
+                    await self.restart_node(planned.duration_s)
+            elif is_drained:
+                with self.record_fault("drained"):
+                    await asyncio.sleep(planned.duration_s)
+            await self.cluster.move_connections("undrain", self.node)
+
+    async def terminate_node(self, planned: PlannedFault) -> None:
+        with self.record_fault("terminate") as fault:
+            if await self.cluster.stop_server(self.node, signal.SIGTERM) != 0:
+                # The node reported an incomplete drain, so its exit counts as a crash.
+                fault.kind, fault.variant = "kill", "keep"
+            await self.restart_node(planned.duration_s)
+
+    async def apply_faults(self, faults: list[PlannedFault], start_time: float) -> None:
+        handlers = {
+            "kill": self.crash_node,
+            "pause": self.pause_node,
+            "drain": self.drain_node,
+            "drain_and_kill": self.drain_node,
+            "terminate": self.terminate_node,
+        }
+        for planned in (fault for fault in faults if fault.node == self.node):
+            due_time = start_time + planned.at_s
+            await asyncio.sleep(due_time - time.time())
+            if planned.kind in handlers:
+                await handlers[planned.kind](planned)
+            else:  # The proxy applies cuts by itself.
+                end_time = due_time + planned.duration_s
+                cut = Fault(planned.kind, planned.variant, self.node, due_time, end_time)
+                self.cluster.record.faults.append(cut)

@@ -1,0 +1,64 @@
+"""Copies delivery-log records into the record before retention or a disk fault removes them."""
+
+import asyncio
+import re
+import zlib
+from datetime import datetime
+
+from .cluster import Cluster
+from .record import Delivery, get_tag
+
+LINE_PATTERN = re.compile(
+    r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"', re.MULTILINE
+)
+
+
+class LogReader:
+    def __init__(self, cluster: Cluster, node: str) -> None:
+        self.cluster = cluster
+        self.node = node
+        self.lock = asyncio.Lock()  # Held while the log is read or damaged.
+        self.is_damaged = False
+        self.last_timestamp = ""
+
+    async def read_log(self, *options: str) -> bytes:
+        result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
+        if result.exit_status not in ((0, 1) if self.is_damaged else (0,)):
+            self.cluster.report_incident(
+                f"hst log of {self.node}: status {result.exit_status}: {result.stderr}"
+            )
+        return result.stdout
+
+    async def read_consistent_log(self) -> tuple[str, bytes]:
+        """Returns the lines and the payloads, both starting at the same record."""
+        lines = await self.read_log()
+        while True:
+            payloads = await self.read_log("--raw")
+            later_lines = await self.read_log()
+            if later_lines.startswith(lines):
+                return lines.decode(), payloads
+            lines = later_lines
+
+    async def collect_deliveries(self) -> None:
+        async with self.lock:
+            lines, payloads = await self.read_consistent_log()
+        previous_timestamp = self.last_timestamp
+        payload_end = 0
+        for timestamp, connection, epoch, begin, end, account in LINE_PATTERN.findall(lines):
+            payload_begin, payload_end = payload_end, payload_end + int(end) - int(begin)
+            if timestamp > previous_timestamp:
+                self.last_timestamp = timestamp
+                payload = payloads[payload_begin:payload_end]
+                self.cluster.record.deliveries.append(
+                    Delivery(
+                        node=self.node,
+                        time=datetime.fromisoformat(timestamp).timestamp(),
+                        account=account,
+                        connection=connection,
+                        epoch=int(epoch),
+                        begin=int(begin),
+                        end=int(end),
+                        payload_crc=zlib.crc32(payload),
+                        payload_tag=get_tag(payload),
+                    )
+                )

@@ -1,0 +1,108 @@
+"""Runs clients, moves and faults against one cluster, and fills the record."""
+
+import asyncio
+import itertools
+import time
+
+from .bridge import BRIDGE_ACCOUNT, run_bridge
+from .clients import THIN_BEHAVIORS, run_session
+from .cluster import Cluster
+from .injector import FaultInjector
+from .log_reader import LogReader
+from .network import format_scenario
+from .plan import GATEWAYS, NODES, PlannedFault, cycle_shuffled, plan_faults
+from .program import Program
+from .record import Record
+from .resources import sample_resources
+from .traffic import BULK_BEHAVIORS
+
+SAMPLE_INTERVAL_S = 2
+
+
+class Recorder:
+    def __init__(self, program: Program, record: Record) -> None:
+        self.settings = record.settings
+        self.cluster = Cluster(program, record)
+        self.log_readers = {node: LogReader(self.cluster, node) for node in NODES}
+        self.accounts: list[str] = []
+        self.end_time = 0.0
+
+    async def repeat_sessions(self, client_index: int) -> None:
+        generator = self.settings.create_generator(f"client-{client_index}")
+        behaviors = BULK_BEHAVIORS if client_index == 0 else THIN_BEHAVIORS
+        for session_index, behavior in enumerate(cycle_shuffled(generator, behaviors)):
+            if time.time() >= self.end_time:
+                return
+            account = f"client-{client_index}.{session_index}"
+            self.accounts.append(account)
+            await run_session(self.cluster, account, behavior)
+            self.accounts.remove(account)
+
+    async def repeat_moves(self, mover_index: int, accounts: list[str]) -> None:
+        generator = self.settings.create_generator(f"mover-{mover_index}")
+        while time.time() < self.end_time:
+            if generator.random() < 0.03:
+                await self.cluster.run_control("clear-override", "--all")
+                await self.cluster.move_connections("rebalance", "--timeout=5s")
+            else:
+                # A chain of up to three hops, each as soon as the previous one is reported.
+                account = generator.choice(accounts)
+                for target in generator.choices(GATEWAYS, k=generator.randint(1, 3)):
+                    await self.cluster.move_connections("move", account, target, "--timeout=5s")
+            await asyncio.sleep(generator.uniform(0, 0.5))
+
+    async def start_proxy(self, faults: list[PlannedFault]) -> float:
+        """Returns the time from which the planned faults count."""
+        path = self.cluster.directory / "network.toml"
+        path.write_text(format_scenario(self.settings, faults))
+        proxy = await self.cluster.start_server("proxy", "proxy", "--controlled", "--scenario", path)
+        assert proxy.stdin
+        start_time_ns = time.time_ns()
+        proxy.stdin.write(f"start {start_time_ns}\n".encode())
+        return start_time_ns / 1e9
+
+    async def run_workload(self) -> None:
+        faults = plan_faults(self.settings)
+        start_time = await self.start_proxy(faults)
+        self.end_time = start_time + self.settings.duration_s
+        injectors = [FaultInjector(self.cluster, reader) for reader in self.log_readers.values()]
+        account_lists = [[BRIDGE_ACCOUNT]] + [self.accounts] * max(1, self.settings.client_count // 4)
+        await asyncio.gather(
+            run_bridge(self.cluster, self.end_time),
+            *map(self.repeat_sessions, range(self.settings.client_count)),
+            *map(self.repeat_moves, itertools.count(), account_lists),
+            *(injector.apply_faults(faults, start_time) for injector in injectors),
+        )
+
+    async def monitor_nodes(self, workload: asyncio.Task[None]) -> None:
+        gateways = itertools.cycle(GATEWAYS)
+        while not workload.done():
+            await asyncio.wait([workload], timeout=SAMPLE_INTERVAL_S)
+            if time.time() < self.end_time:
+                for node in NODES:
+                    sample_resources(self.cluster, node)
+            await self.log_readers[next(gateways)].collect_deliveries()
+        await workload
+
+    async def wait_until_idle(self) -> None:
+        """The connection of a killed client lasts for one more liveness timeout."""
+        deadline = time.time() + 3 * self.settings.liveness_timeout_s
+        while True:
+            nodes = await self.cluster.get_status()
+            busy = [node for node in nodes if node["state"] != "serving" or node["connection_count"]]
+            if not busy:
+                return
+            if time.time() > deadline:
+                self.cluster.report_incident(f"not idle and serving after the run: {busy}")
+                return
+            await asyncio.sleep(0.5)
+
+    async def record_run(self) -> None:
+        await self.cluster.create_files()
+        try:
+            await asyncio.gather(*map(self.cluster.start_node, NODES))
+            await self.monitor_nodes(asyncio.create_task(self.run_workload()))
+            await self.wait_until_idle()
+        finally:
+            await asyncio.gather(*map(self.cluster.stop_server, list(self.cluster.processes)))
+        await asyncio.gather(*(reader.collect_deliveries() for reader in self.log_readers.values()))

@@ -1,0 +1,103 @@
+"""The promises about one connection. Each check yields a description of each violation."""
+
+import itertools
+import signal
+import zlib
+from collections.abc import Callable, Iterator
+
+from .applications import APPLICATIONS
+from .history import History
+from .record import Fault
+
+
+def check_logged_input(history: History) -> Iterator[str]:
+    """P1: the gateways' logs together hold a prefix of stdin, once and in order."""
+    for previous, current in itertools.pairwise(history.deliveries):
+        if current.begin != previous.end:
+            yield f"gap or duplicate between {previous} and {current}"
+            return
+    end = 0
+    for delivery in history.deliveries:
+        begin, end = end, end + delivery.end - delivery.begin
+        if delivery.payload_crc != zlib.crc32(history.stdin[begin:end]):
+            yield f"the payload of {delivery} is not stdin[{begin}:{end}]"
+            return
+
+
+def check_output(history: History) -> Iterator[str]:
+    """P1, P2: stdout is a prefix of the output for the logged input, and all of it on success."""
+    application = APPLICATIONS[history.settings.application]
+    expected = application.compute_output(history.session.account, history.logged_input)
+    if not expected.startswith(history.stdout):
+        yield f"stdout ({len(history.stdout)} bytes) is no prefix of the expected {len(expected)}"
+    elif history.session.exit_status == 0 and history.stdout != expected:
+        yield f"exit status 0 after {len(history.stdout)} of {len(expected)} output bytes"
+
+
+def check_message_boundary(history: History) -> Iterator[str]:
+    if not APPLICATIONS[history.settings.application].is_whole(history.logged_input):
+        yield f"logged_size={history.logged_size} is inside an order"
+
+
+def check_offsets(history: History) -> Iterator[str]:
+    """P2: the exit status and the reported offsets agree with the logs at the end of the run."""
+    logged_size, offsets = history.logged_size, history.offsets
+    if history.session.exit_status == 0 and logged_size != len(history.stdin):
+        yield f"exit status 0 with logged_size={logged_size} of {len(history.stdin)} input bytes"
+    if offsets and not offsets.saved <= logged_size <= offsets.sent <= len(history.stdin):
+        yield f"{offsets} do not bound logged_size={logged_size} of {len(history.stdin)} bytes"
+    if offsets and offsets.final not in (None, logged_size):
+        yield f"final_offset={offsets.final} differs from logged_size={logged_size}"
+
+
+def check_termination(history: History) -> Iterator[str]:
+    """P2, P4: a client succeeds, or fails and reports its offsets."""
+    session = history.session
+    was_killed = session.behavior == "kill" and session.exit_status == -signal.SIGKILL
+    if not (was_killed or session.exit_status == 0 or session.exit_status == 1 and history.offsets):
+        yield f"exit_status={session.exit_status} stderr={session.stderr!r}"
+
+
+def check_final_offset_known(history: History) -> Iterator[str]:
+    """P2: every node returns within the final-offset timeout, so only a lost log gives unknown."""
+    if history.offsets and history.offsets.final is None:
+        if not any(fault.kind == "kill" and fault.variant != "keep" for fault in history.faults):
+            yield f"no log was damaged: {history.session.stderr!r}"
+
+
+def check_single_owner(history: History) -> Iterator[str]:
+    """P3: an epoch has one node, and none logs after a later epoch. P2: no silent reconnect."""
+    for previous, current in itertools.pairwise(history.deliveries):
+        has_two_owners = current.epoch == previous.epoch and current.node != previous.node
+        is_stale = current.epoch < previous.epoch
+        if has_two_owners or is_stale or current.connection != previous.connection:
+            yield f"{current} follows {previous}"
+            return
+
+
+def can_end_connection(fault: Fault, history: History) -> bool:
+    if history.deliveries and history.deliveries[-1].time > fault.end_time:
+        return False  # The connection outlived the fault.
+    is_long = fault.end_time - fault.start_time > 0.6 * history.settings.liveness_timeout_s
+    return fault.kind == "kill" or is_long and fault.kind in ("pause", "cut_clients", "cut_all")
+
+
+def check_survival(history: History) -> Iterator[str]:
+    """P4: loss, moves, drains, a drained node's exit and short outages end no connection."""
+    session = history.session
+    was_stopped = session.signal_time is not None and session.behavior != "pause"
+    if session.exit_status == 1 and not was_stopped:
+        if not any(can_end_connection(fault, history) for fault in history.faults):
+            yield f"failed without a crash or a long outage: {session.stderr!r}"
+
+
+SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [
+    check_logged_input,
+    check_output,
+    check_message_boundary,
+    check_offsets,
+    check_termination,
+    check_final_offset_known,
+    check_single_owner,
+    check_survival,
+]
