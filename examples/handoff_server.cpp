@@ -76,7 +76,10 @@ int main(int argc, char** argv) try {
   const auto credentials =
       hst::load_tls_credentials({.authority_file = argv[1], .certificate_file = argv[2]});
   hst::DeliveryLog log(argv[3]);
-  hst::Endpoint endpoint({.credentials = credentials, .delivery_store = &log}, hst::read_clock());
+  hst::Endpoint endpoint({.credentials = credentials,
+                          .delivery_store = &log,
+                          .status_secret = credentials->derive_status_secret()},
+                         hst::read_clock());
   const hst::SocketAddress next_address = hst::resolve_address(argv[5]);
   LineCounter counter{endpoint,
                       log,

@@ -30,7 +30,7 @@ class Credentials {
   virtual std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const = 0;
   virtual std::unique_ptr<Handshake> create_server_handshake() const = 0;
   virtual PeerIdentity get_identity() const = 0;
-  // A secret that is derived from the private key, and so is the same after a restart.
+  // An EndpointConfig::status_secret for an endpoint whose private key no other endpoint uses.
   virtual Secret derive_status_secret() const = 0;
 };
 

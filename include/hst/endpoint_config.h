@@ -36,8 +36,8 @@ struct EndpointConfig {
   // Server: answers final-offset queries and supplies the incarnation. It must outlive the Endpoint and
   // record every consumed byte range. Without it, the final offset after a crash is unknown.
   DeliveryStore* delivery_store = nullptr;
-  // Server: authenticates final-offset answers across restarts. By default it is derived from the private
-  // key; set it if a restart may change that key.
+  // Server: authenticates final-offset answers across restarts. Required with `delivery_store`, otherwise
+  // random by default. No two endpoints may share it, or one could answer for the other's connections.
   std::optional<Secret> status_secret;
   // If false, consume() acknowledges. If true, the application calls acknowledge(), for example after fsync.
   bool defer_acknowledgement = false;

@@ -40,6 +40,7 @@ void Host::start_process(DiskFault fault) {
   EndpointConfig config = config_.endpoint;
   config.credentials = credentials_;
   config.delivery_store = log_.get();
+  config.status_secret = config.credentials->derive_status_secret();
   config.random_source = [&scheduler](MutableByteView output) { scheduler.get_random().fill_bytes(output); };
   config.trace_callback = [this](const TraceRecord& record) { trace_transition(record); };
   config.key_log_callback = [this](const KeyLogRecord& record) {

@@ -39,7 +39,15 @@ EndpointConfig validate_config(EndpointConfig config) {
 
 std::optional<Secret> select_status_secret(const EndpointConfig& config) {
   if (config.credentials->get_identity().role != PeerRole::kServer) return std::nullopt;
-  return config.status_secret ? config.status_secret : config.credentials->derive_status_secret();
+  if (config.status_secret) return config.status_secret;
+  if (config.delivery_store != nullptr) {
+    throw Error(ErrorKind::kInvalidArgument,
+                "a server with a delivery store requires status_secret: 32 secret bytes that are the same "
+                "after a restart and that no other endpoint uses");
+  }
+  Secret secret;
+  config.random_source(secret);
+  return secret;
 }
 
 }  // namespace
