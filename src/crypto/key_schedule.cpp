@@ -75,7 +75,8 @@ ConnectionId derive_connection_id(const Secret& first_secret) {
   return ConnectionId{std::max<std::uint64_t>(value, 1)};  // Zero denotes an incomplete handshake.
 }
 
-EpochKeys derive_epoch_keys(const Secret& secret) {
+EpochKeys derive_epoch_keys(const Secret& secret, std::uint64_t generation) {
+  if (generation > 0) return derive_epoch_keys(expand_secret(secret, "hst1 generation", generation));
   return {.client_to_server = to_packet_key(expand_secret(secret, "hst1 client")),
           .server_to_client = to_packet_key(expand_secret(secret, "hst1 server"))};
 }
@@ -93,8 +94,12 @@ Mac compute_mac(const Secret& key, ByteView message) {
   return mac;
 }
 
+bool is_same_mac(const Mac& left, const Mac& right) {
+  return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
 bool verify_mac(const Secret& key, ByteView message, const Mac& mac) {
-  return CRYPTO_memcmp(compute_mac(key, message).data(), mac.data(), mac.size()) == 0;
+  return is_same_mac(compute_mac(key, message), mac);
 }
 
 }  // namespace hst

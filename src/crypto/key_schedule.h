@@ -7,6 +7,9 @@
 
 namespace hst {
 
+// The confidentiality limit of AES-GCM (RFC 9001, section 6.6).
+inline constexpr std::uint64_t kPacketsPerKey = 1 << 23;
+
 struct EpochKeys {
   PacketKey client_to_server;
   PacketKey server_to_client;
@@ -19,7 +22,8 @@ Secret derive_first_secret(const Secret& handshake_secret, std::uint32_t client_
                            std::uint32_t server_route);
 Secret derive_next_secret(const Secret& secret, Epoch next_epoch, Incarnation target_incarnation);
 ConnectionId derive_connection_id(const Secret& first_secret);
-EpochKeys derive_epoch_keys(const Secret& secret);
+// The keys of the packets whose number divided by kPacketsPerKey is `generation`.
+EpochKeys derive_epoch_keys(const Secret& secret, std::uint64_t generation = 0);
 // `private_key` is the big-endian scalar of a P-256 key.
 Secret derive_status_secret(const Secret& private_key);
 // The key that authenticates status queries and replies about `ownership`.
@@ -27,7 +31,8 @@ Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownersh
 
 // HMAC-SHA-256, truncated.
 Mac compute_mac(const Secret& key, ByteView message);
-// Compares in constant time.
+// Both compare in constant time.
+bool is_same_mac(const Mac& left, const Mac& right);
 bool verify_mac(const Secret& key, ByteView message, const Mac& mac);
 
 }  // namespace hst

@@ -10,6 +10,8 @@ static_assert(OutgoingPacket::kTrailerSize == kTagSize);
 // Half of the distance that a narrow field can span, which leaves the other half for reordering.
 constexpr std::uint64_t kMaxNarrowSpan = 1 << 14;
 
+std::uint64_t get_key_generation(PacketNumber number) { return number.get_value() / kPacketsPerKey; }
+
 }  // namespace
 
 Channel::Channel(EndpointContext& context, Side side, const KeyLogRecord& keys,
@@ -17,13 +19,21 @@ Channel::Channel(EndpointContext& context, Side side, const KeyLogRecord& keys,
     : epoch_(keys.epoch),
       peer_route_((side == Side::kClient ? keys.server_route : keys.client_route) % kRouteCount),
       peer_address_(peer_address),
+      side_(side),
       last_receive_time_(context.now),
       secret_(keys.secret) {
-  const EpochKeys epoch_keys = derive_epoch_keys(keys.secret);
-  send_key_ = epoch_keys.client_to_server;
-  receive_key_ = epoch_keys.server_to_client;
-  if (side == Side::kServer) std::swap(send_key_, receive_key_);
+  keys_ = derive_keys(PacketNumber{0});
   if (context.config.key_log_callback) context.config.key_log_callback(keys);
+}
+
+Channel::Keys Channel::derive_keys(PacketNumber number) const {
+  const EpochKeys keys = derive_epoch_keys(secret_, get_key_generation(number));
+  if (side_ == Side::kClient) return {.receive = keys.server_to_client, .send = keys.client_to_server};
+  return {.receive = keys.client_to_server, .send = keys.server_to_client};
+}
+
+bool Channel::has_receive_key(PacketNumber number) const {
+  return get_key_generation(number) == get_key_generation(received_end_);
 }
 
 Secret Channel::derive_offer_secret(Epoch attempt_epoch) const {
@@ -42,8 +52,10 @@ std::optional<Packet> Channel::open_packet(EndpointContext& context, ByteView da
   if (ciphertext.size() < kTagSize || packet.header.destination.epoch_tag != get_epoch_tag(epoch_))
     return std::nullopt;
   if (context.plaintext.size() < ciphertext.size()) context.plaintext.resize(ciphertext.size());
-  if (!context.cipher.open(receive_key_, packet.header.number.get_value(),
-                           make_associated_data(packet.header), ciphertext, context.plaintext.data())) {
+  const PacketNumber number = packet.header.number;
+  const PacketKey key = has_receive_key(number) ? keys_.receive : derive_keys(number).receive;
+  if (!context.cipher.open(key, number.get_value(), make_associated_data(packet.header), ciphertext,
+                           context.plaintext.data())) {
     return std::nullopt;
   }
   packet.data = {context.plaintext.data(), ciphertext.size() - kTagSize};
@@ -60,7 +72,9 @@ std::optional<Packet> Channel::open_packet(EndpointContext& context, ByteView da
 void Channel::record_packet(TimePoint now, const Packet& packet, bool is_kept) {
   if (is_kept) received_.insert(packet.header, now);
   if (!is_newest(packet)) return;
-  received_end_ = packet.header.number + 1;
+  const PacketNumber received_end = packet.header.number + 1;
+  if (!has_receive_key(received_end)) keys_.receive = derive_keys(received_end).receive;
+  received_end_ = received_end;
   last_receive_time_ = now;
   if (const auto& acknowledgement = packet.header.acknowledgement) {
     sacked_end_ = std::min(acknowledgement->run_end, next_number_);
@@ -103,8 +117,9 @@ std::size_t Channel::seal_packet(EndpointContext& context, OutgoingPacket& packe
   }
   // Stream data alone is encrypted straight from the send buffer.
   const ByteView plaintext = packet.header.has_frames ? writer.get_bytes().subspan(header_size) : packet.data;
-  context.cipher.seal(send_key_, packet.header.number.get_value(), make_associated_data(packet.header),
+  context.cipher.seal(keys_.send, packet.header.number.get_value(), make_associated_data(packet.header),
                       plaintext, buffer.data() + header_size);
+  if (next_number_.get_value() % kPacketsPerKey == 0) keys_.send = derive_keys(next_number_).send;
   return header_size + plaintext.size() + kTagSize;
 }
 

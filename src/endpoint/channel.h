@@ -43,11 +43,19 @@ class Channel {
   const EpochVerdicts& get_verdicts() const { return verdicts_; }
 
  private:
-  PacketKey receive_key_;
-  PacketKey send_key_;
+  struct Keys {
+    PacketKey receive;
+    PacketKey send;
+  };
+
+  Keys derive_keys(PacketNumber number) const;
+  bool has_receive_key(PacketNumber number) const;
+
+  Keys keys_;  // For the packets numbered received_end_ and next_number_.
   Epoch epoch_;
   Route peer_route_;
   SocketAddress peer_address_;
+  Side side_;
   bool is_peer_wide_ = true;  // The peer may have too much outstanding to expand a narrow acknowledgement.
   std::optional<Token> path_response_;
   TimePoint last_receive_time_;

@@ -17,7 +17,7 @@ class ClientHandshake {
 
   // Empty unless the handshake has failed or timed out.
   std::optional<std::string> get_failure() const;
-  bool is_complete() const { return std::holds_alternative<Handshake::Complete>(stream_.get_progress()); }
+  bool is_complete() const { return stream_.is_complete(); }
   KeyLogRecord derive_keys() const { return stream_.derive_keys(); }
   const SocketAddress& get_address() const { return address_; }
   Duration get_rtt() const;

@@ -23,6 +23,7 @@ class HandshakeStream {
                    std::size_t size_limit);
 
   const Handshake::Progress& get_progress() const { return progress_; }
+  bool is_complete() const { return std::holds_alternative<Handshake::Complete>(progress_); }
   const HandshakePacket& get_identity() const { return next_packet_; }
   bool has_output() const { return !output_.empty(); }
   std::optional<Duration> get_rtt() const { return rtt_; }

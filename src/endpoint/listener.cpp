@@ -8,6 +8,14 @@ namespace {
 constexpr std::size_t kAmplificationLimit = 3;
 // A cookie is valid in the period of its issue and in the next.
 constexpr Duration kCookiePeriod = 30s;
+// The last quarter of max_pending_handshakes is reserved for hosts that have fewer than this.
+constexpr std::size_t kReservedHandshakesPerHost = 8;
+
+// An IPv6 host can usually choose the last 64 bits of its address.
+SocketAddress get_host(SocketAddress address) {
+  if (!address.is_ipv4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
+  return {address.ip};
+}
 
 }  // namespace
 
@@ -19,11 +27,11 @@ void Listener::handle_packet(const SocketAddress& source, const HandshakePacket&
   if (pending == handshakes_.end()) return;
   HandshakeStream& stream = pending->stream;
   // The connection will send to the address that completes the handshake.
-  if (stream.has_output() && stream.has_new_data(packet) && !require_cookie(source, packet)) return;
+  const bool may_complete = stream.is_complete() || (stream.has_output() && stream.has_new_data(packet));
+  if (may_complete && !require_cookie(source, packet)) return;
 
   stream.handle_packet(context_.now, packet);
-  if (std::holds_alternative<Handshake::Complete>(stream.get_progress()))
-    return accept_connection(pending, source);
+  if (stream.is_complete()) return accept_connection(pending, source);
   stream.send_output(context_, source, make_cookie(source, packet.id, context_.now),
                      kAmplificationLimit * datagram_size);
 }
@@ -40,14 +48,23 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   if (datagram_size < kBaseDatagramSize) return drop(DropReason::kMalformed);
   if (handshakes_.size() >= limit) return drop(DropReason::kHandshakeLimit);
   if (!packet.is_peer_link && context_.is_at_connection_limit()) return drop(DropReason::kConnectionLimit);
-  if (handshakes_.size() >= limit / 4 && !require_cookie(source, packet)) return handshakes_.end();
+  std::optional<SocketAddress> host;
+  if (handshakes_.size() >= limit / 4) {
+    if (!require_cookie(source, packet)) return handshakes_.end();
+    host = get_host(source);
+    std::size_t& host_count = handshake_counts_by_host_[*host];
+    if (handshakes_.size() >= limit - limit / 4 && host_count >= kReservedHandshakesPerHost)
+      return drop(DropReason::kHandshakeLimit);
+    ++host_count;
+  }
 
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
   handshakes_.push_back({{context_.config.credentials->create_server_handshake(), identity},
                          handle,
-                         context_.now + context_.config.liveness_timeout});
+                         context_.now + context_.config.liveness_timeout,
+                         host});
   return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
 }
 
@@ -76,6 +93,8 @@ void Listener::expire_handshakes() {
 }
 
 void Listener::remove_handshake(HandshakeList::iterator pending) {
+  if (pending->host && --handshake_counts_by_host_[*pending->host] == 0)
+    handshake_counts_by_host_.erase(*pending->host);
   handshakes_by_token_.erase(pending->stream.get_identity().id.token);
   handshakes_.erase(pending);
 }
@@ -90,8 +109,8 @@ MacField Listener::make_cookie(const SocketAddress& source, const HandshakeId& i
 
 bool Listener::require_cookie(const SocketAddress& source, const HandshakePacket& packet) {
   const MacField cookie = make_cookie(source, packet.id, context_.now);
-  if (packet.cookie == cookie ||
-      packet.cookie == make_cookie(source, packet.id, context_.now - kCookiePeriod))
+  if (is_same_mac(packet.cookie, cookie) ||
+      is_same_mac(packet.cookie, make_cookie(source, packet.id, context_.now - kCookiePeriod)))
     return true;
   context_.send_cleartext(source, encode_with_mac(kPublicMacKey, RetryPacket{packet.id, cookie}));
   ++context_.statistics.retries_sent;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "endpoint/connection_table.h"
 
@@ -21,6 +22,7 @@ class Listener {
     HandshakeStream stream;
     ConnectionHandle handle;
     TimePoint expiry_time;
+    std::optional<SocketAddress> host;  // Only if a cookie proved it: anyone can forge a source address.
   };
   using HandshakeList = std::list<PendingHandshake>;
 
@@ -39,6 +41,7 @@ class Listener {
   const Secret cookie_secret_;
   HandshakeList handshakes_;  // Oldest first.
   absl::flat_hash_map<Token, HandshakeList::iterator> handshakes_by_token_;
+  std::map<SocketAddress, std::size_t> handshake_counts_by_host_;
 };
 
 }  // namespace hst::core
