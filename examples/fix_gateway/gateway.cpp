@@ -21,7 +21,7 @@ Gateway::Gateway(hst::EventLoop& loop, GatewayConfig config)
     : loop_(loop),
       config_(std::move(config)),
       log_(config_.log_directory),
-      endpoint_({.credentials = hst::create_tls_credentials(config_.tls),
+      endpoint_({.credentials = config_.credentials,
                  .delivery_store = &log_,
                  .status_secret = config_.status_secret},
                 hst::read_clock()),

@@ -12,7 +12,7 @@ namespace fix {
 struct GatewayConfig {
   std::string name;
   hst::SocketAddress listen_address;
-  hst::TlsConfig tls;
+  std::shared_ptr<const hst::Credentials> credentials;
   hst::Secret status_secret{};
   std::string log_directory;
   hst::HandoffTarget next_gateway;

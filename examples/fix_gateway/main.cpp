@@ -1,8 +1,10 @@
 // A FIX 4.4 gateway that takes the role of `hst node` for one gateway of a cluster. See docs/fix.md.
 #include <fmt/core.h>
+#include <hst/credential_files.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
@@ -53,10 +55,10 @@ fix::GatewayConfig load_config(const std::filesystem::path& cluster_path, const 
   const std::filesystem::path directory = cluster_path.parent_path();
   const std::filesystem::path credentials =
       directory / cluster["credentials_directory"].value_or("credentials");
-  const std::string identity_pem = read_file(credentials / "nodes" / (name + ".pem"));
   return {.name = name,
           .listen_address = get_address(*self, "listen_address"),
-          .tls = {read_file(credentials / "authority.pem"), identity_pem, identity_pem},
+          .credentials = hst::load_tls_credentials(
+              {credentials / "authority.pem", credentials / "nodes" / (name + ".pem")}),
           .status_secret = read_secret(credentials / "nodes" / (name + ".status-secret")),
           .log_directory = directory / (*self)["log_directory"].value_or("logs/" + name),
           .next_gateway = {get_name(next), get_address(next, "peer_address"),
