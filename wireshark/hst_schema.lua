@@ -1,0 +1,53 @@
+-- The frames, peer messages and cleartext packets by their type byte (docs/protocol.md, "Wire format").
+-- Each has a name and its fields as NAME:ENCODING. The default encoding is an integer.
+local TICKET = " incarnation:id status_key:secret store_position"
+local QUESTION = " client_route challenge:token fence:boolean connection_id:id epoch incarnation:id"
+  .. " first_store_position last_store_position"
+
+return {
+  enumerations = {
+    verdict = { [0] = "commit vote", "abort vote", "committed", "aborted" },
+    direction = { [0] = "from the client", "to the client" },
+    result = { [0] = "unknown", "pending", "nothing", "delivered" },
+  },
+  frames = {
+    "PING",
+    "WINDOW limit",
+    "SACK steps:steps",
+    "RANGE_QUERY",
+    "RANGE_REPORT contiguous_offset steps:steps",
+    "MTU_PROBE datagram_size",
+    "MTU_ACK datagram_size",
+    "PATH_CHALLENGE token:token",
+    "PATH_RESPONSE token:token",
+    "WELCOME" .. TICKET,
+    "STORE_POSITION position",
+    "CLOSE saved_offset deliberate:boolean requests_reply:boolean reason:text",
+    "PREPARE epoch target_ip:ip target_port target_route" .. TICKET,
+    "PROBE timestamp_us source_lost:boolean",
+    "PROBE_ACK timestamp_us",
+    "READY epoch path_token:token target_rtt_us",
+    "VERDICT epoch verdict:verdict cutover_offset requests_reply:boolean",
+    "DATAGRAM message:peer_message",
+  },
+  -- Precedes the type byte of each peer message.
+  peer_header = "ATTEMPT connection_id:id epoch",
+  peer_messages = {
+    "OFFER secret:secret client_route client_rtt_us buffered_size",
+    "ACCEPT target_route" .. TICKET,
+    "REFUSE reason:text",
+    "CHUNK direction:direction base_offset offset fin:boolean data:bytes",
+    "STATE delivered_offset received_offset receive_limit fin_received:boolean saved_offset sent_offset"
+      .. " written_offset send_limit fin_written:boolean rtt_us congestion_window loss_rate path_token:token"
+      .. " application_state:bytes",
+    "VERDICT verdict:verdict",
+    "FORGOTTEN",
+  },
+  cleartext_packets = {
+    [0x80] = "HANDSHAKE client_route token:token from_client:boolean peer_link:boolean server_route"
+      .. " cookie:mac timestamp_us echoed_timestamp_us received_size offset data:bytes mac:mac",
+    [0x81] = "RETRY client_route token:token cookie:mac mac:mac",
+    [0x82] = "STATUS_QUERY" .. QUESTION .. " mac:mac",
+    [0x83] = "STATUS_REPLY" .. QUESTION .. " result:result end_offset mac:mac",
+  },
+}
