@@ -14,10 +14,10 @@ class Transport(asyncio.Transport):
 
     def __init__(self, config: _native.Config, protocol: asyncio.Protocol) -> None:
         super().__init__()
-        loop = asyncio.get_running_loop()
+        self._loop = asyncio.get_running_loop()
         self._protocol = protocol
         self._handshake_ended = asyncio.Event()
-        self._final_offset: asyncio.Future[int | None] = loop.create_future()
+        self._final_offset: asyncio.Future[int | None] = self._loop.create_future()
         self._failure: ConnectionFailedError | None = None
         self._connection = ctypes.c_uint64()
         self._accepted_size = ctypes.c_size_t()
@@ -121,9 +121,8 @@ class Transport(asyncio.Transport):
 
     def resume_reading(self) -> None:
         self._is_reading = True
-        if not self._has_ended:
-            self._deliver_input()
-            self._driver.request_run()
+        # StreamReader calls this just before it starts to wait, and would miss bytes that were delivered now.
+        self._loop.call_soon(self._deliver_paused_input)
 
     # --- Events ---
 
@@ -142,6 +141,11 @@ class Transport(asyncio.Transport):
                 is_known = event.final_offset != _native.HST_UNKNOWN_OFFSET
                 final_offset = self._to_relative_offset(event.final_offset) if is_known else None
                 self._driver.destroy_when_quiescent(lambda: self._final_offset.set_result(final_offset))
+
+    def _deliver_paused_input(self) -> None:
+        if not self._has_ended:
+            self._deliver_input()
+            self._driver.request_run()
 
     def _deliver_input(self) -> None:
         if not self._is_reading:

@@ -13,6 +13,12 @@ def count_descriptors() -> int:
     return len(os.listdir("/proc/self/fd"))
 
 
+async def wait_until_stalled(writer: hst.StreamWriter) -> None:
+    saved_offset = None
+    while saved_offset != (saved_offset := writer.get_extra_info("saved_offset")):
+        await asyncio.sleep(0.5)
+
+
 class StreamsTest(ClusterTestCase):
     async def asyncSetUp(self) -> None:
         await self.start_cluster("--application", "echo")
@@ -50,13 +56,18 @@ class StreamsTest(ClusterTestCase):
         size = 40 << 20  # More than the buffers of both sides.
         writer.write(bytes(size))
         drain = asyncio.create_task(writer.drain())
-        saved_offset = None
-        while saved_offset != (saved_offset := writer.get_extra_info("saved_offset")):
-            await asyncio.sleep(1)
+        await wait_until_stalled(writer)
         self.assertFalse(drain.done())
         writer.write_eof()
         self.assertEqual(len(await reader.read()), size)
         await drain
+
+    async def test_a_read_above_the_limit_gets_the_bytes_that_arrived_while_reading_was_paused(self) -> None:
+        reader, writer = await self.log_on()
+        for _ in range(2):
+            writer.write(bytes(200_000))
+            await wait_until_stalled(writer)
+        self.assertEqual(await asyncio.wait_for(reader.readexactly(400_000), 20), bytes(400_000))
 
     async def test_close_saves_the_backlog_and_releases_the_descriptors(self) -> None:
         descriptor_count = count_descriptors()
