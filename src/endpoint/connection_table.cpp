@@ -34,7 +34,7 @@ void ConnectionTable::insert(std::unique_ptr<Connection> connection) {
 void ConnectionTable::release_route(Route route) {
   if (const ServerConnection* server = as_server(find(route))) ownerships_.erase(server->get_ownership());
   connections_[route].reset();
-  context_.scheduler.cancel_timer(route);
+  context_.scheduler.set_deadline(route, kNever);
   free_routes_.push_back(route);
   --context_.statistics.record_count;
 }

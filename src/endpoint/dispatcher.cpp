@@ -137,7 +137,7 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
   } else if (connection.is_finished()) {
     table_.release_route(route);
   } else {
-    scheduler.arm_timer(route, std::max(connection.get_deadline(), context_.now));
+    scheduler.set_deadline(route, std::max(connection.get_deadline(), context_.now));
   }
   peer_links_.dispatch_pending();
   return transmit;

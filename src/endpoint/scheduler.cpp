@@ -1,43 +1,65 @@
 #include "endpoint/scheduler.h"
 
-#include "base/timers.h"
+#include <algorithm>
 
 namespace hst::core {
+namespace {
 
-void Scheduler::move_timer(Route route, TimePoint deadline) {
+// Half as deep as a binary heap, with about one cache line per level.
+constexpr std::size_t kChildCount = 4;
+
+}  // namespace
+
+void Scheduler::set_deadline(Route route, TimePoint deadline) {
   Entry& entry = entries_[route];
-  std::size_t index = entry.heap_index;
-  if (std::exchange(entry.deadline, deadline) == kNever) {
-    index = heap_.size();
+  if (deadline >= std::exchange(entry.deadline, deadline)) {
+    if (entry.heap_index == 0) update_root();
+  } else if (entry.heap_index == kNotInHeap) {
     heap_.emplace_back();
+    sift_up(heap_.size() - 1, {deadline, route});
+  } else if (deadline < heap_[entry.heap_index].deadline) {
+    sift_up(entry.heap_index, {deadline, route});
   }
-  for (; index > 0 && deadline < heap_[(index - 1) / 2].deadline; index = (index - 1) / 2) {
-    store_timer(index, heap_[(index - 1) / 2]);
-  }
-  store_timer(index, {deadline, route});
-}
-
-void Scheduler::cancel_timer(Route route) {
-  move_timer(route, kImmediately);
-  const Route popped_route = pop_next_timer();
-  HST_CHECK(popped_route == route, "route={} had an immediate timer while route={} was cancelled",
-            popped_route, route);
 }
 
 Route Scheduler::pop_next_timer() {
   const Route route = heap_.front().route;
-  entries_[route].deadline = kNever;
-  const Timer last = heap_.back();
-  heap_.pop_back();
-  if (heap_.empty()) return route;
-  std::size_t index = 0;
-  for (std::size_t child = 1; child < heap_.size(); child = 2 * index + 1) {
-    if (child + 1 < heap_.size() && heap_[child + 1].deadline < heap_[child].deadline) ++child;
-    if (last.deadline <= heap_[child].deadline) break;
-    store_timer(std::exchange(index, child), heap_[child]);
-  }
-  store_timer(index, last);
+  set_deadline(route, kNever);
   return route;
+}
+
+void Scheduler::update_root() {
+  while (!heap_.empty()) {
+    Timer timer = heap_.front();
+    Entry& entry = entries_[timer.route];
+    if (std::exchange(timer.deadline, entry.deadline) == entry.deadline) return;
+    if (entry.deadline == kNever) {
+      entry.heap_index = kNotInHeap;
+      timer = heap_.back();
+      heap_.pop_back();
+    }
+    if (!heap_.empty()) replace_root(timer);
+  }
+}
+
+void Scheduler::sift_up(std::size_t index, Timer timer) {
+  while (index > 0) {
+    const std::size_t parent = (index - 1) / kChildCount;
+    if (heap_[parent].deadline <= timer.deadline) break;
+    store_timer(std::exchange(index, parent), heap_[parent]);
+  }
+  store_timer(index, timer);
+}
+
+void Scheduler::replace_root(Timer timer) {
+  std::size_t index = 0;
+  for (std::size_t first = 1; first < heap_.size(); first = kChildCount * index + 1) {
+    const std::span children{&heap_[first], std::min(kChildCount, heap_.size() - first)};
+    const Timer& child = *std::ranges::min_element(children, {}, &Timer::deadline);
+    if (timer.deadline <= child.deadline) break;
+    store_timer(std::exchange(index, &child - heap_.data()), child);
+  }
+  store_timer(index, timer);
 }
 
 void Scheduler::store_timer(std::size_t index, Timer timer) {

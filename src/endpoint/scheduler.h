@@ -22,19 +22,17 @@ class Scheduler {
     ready_.pop_front();
   }
 
-  // Keeps an earlier timer. Most packets postpone their connection's deadline, and an occasional early expiry
-  // costs less than a heap update for each.
-  void arm_timer(Route route, TimePoint deadline) {
-    if (deadline < entries_[route].deadline) move_timer(route, deadline);
-  }
-  void cancel_timer(Route route);
+  // Replaces the route's deadline. kNever cancels its timer.
+  void set_deadline(Route route, TimePoint deadline);
   TimePoint get_next_deadline() const { return heap_.empty() ? kNever : heap_.front().deadline; }
   Route pop_next_timer();
 
  private:
+  static constexpr std::uint32_t kNotInHeap = UINT32_MAX;
+
   struct Entry {
-    TimePoint deadline = kNever;  // kNever if the route is not in the heap.
-    std::uint32_t heap_index = 0;
+    TimePoint deadline = kNever;
+    std::uint32_t heap_index = kNotInHeap;
     bool is_ready = false;
   };
   struct Timer {
@@ -42,11 +40,16 @@ class Scheduler {
     Route route;
   };
 
-  void move_timer(Route route, TimePoint deadline);
+  // Moves or removes postponed timers until the root has its route's current deadline.
+  void update_root();
+  void sift_up(std::size_t index, Timer timer);
+  void replace_root(Timer timer);
   void store_timer(std::size_t index, Timer timer);
 
   std::vector<Entry> entries_;
   std::deque<Route> ready_;
+  // Most packets postpone their connection's deadline, so a timer keeps the earlier one until it becomes the
+  // root.
   std::vector<Timer> heap_;
 };
 

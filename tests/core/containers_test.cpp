@@ -26,7 +26,7 @@ TEST(RangeSetTest, MatchesABitset) {
   }));
 }
 
-TEST(SchedulerTest, ExpiresEachRouteAtItsEarliestDeadline) {
+TEST(SchedulerTest, ExpiresEachRouteAtItsCurrentDeadline) {
   EXPECT_TRUE(rc::check([](const Operations& operations) {
     constexpr Route kCount = 32;
     Scheduler scheduler;
@@ -34,9 +34,9 @@ TEST(SchedulerTest, ExpiresEachRouteAtItsEarliestDeadline) {
     std::vector<TimePoint> expected(kCount, kNever);
     for (const auto& [kind, index, time] : operations) {
       const Route route = index % kCount;
-      const TimePoint deadline{Duration{time}};
-      kind % 4 == 0 ? scheduler.cancel_timer(route) : scheduler.arm_timer(route, deadline);
-      expected[route] = kind % 4 == 0 ? kNever : std::min(expected[route], deadline);
+      expected[route] = kind % 4 == 0 ? kNever : TimePoint{Duration{time}};
+      scheduler.set_deadline(route, expected[route]);
+      RC_ASSERT(scheduler.get_next_deadline() == std::ranges::min(expected));
     }
     for (TimePoint next; (next = *std::min_element(expected.begin(), expected.end())) != kNever;) {
       RC_ASSERT(scheduler.get_next_deadline() == next);
