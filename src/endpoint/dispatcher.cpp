@@ -8,6 +8,14 @@ namespace {
 // A connection yields to the other ready ones after about one segmentation-offload send.
 constexpr std::size_t kMaxTurnSize = 62'000;
 
+// With thousands of connections, each is out of the cache by its next packet. Loading all of its lines at
+// once overlaps the misses.
+void prefetch_connection(const Connection* connection) {
+  constexpr std::size_t kCacheLineSize = 64;
+  for (std::size_t offset = 0; offset < sizeof(ServerConnection) + kCacheLineSize; offset += kCacheLineSize)
+    __builtin_prefetch(reinterpret_cast<const char*>(connection) + offset);
+}
+
 }  // namespace
 
 void Dispatcher::advance_time(TimePoint now) {
@@ -38,6 +46,7 @@ void Dispatcher::handle_protected_datagram(const SocketAddress& source, ByteView
   if (!destination) return context_.count_drop(DropReason::kMalformed);
   Connection* connection = table_.find(destination->route);
   if (connection == nullptr) return context_.count_drop(DropReason::kUnknownRoute);
+  prefetch_connection(connection);
   // A connection that was waiting in the ready queue during a pause has no timer to expire it.
   connection->apply_liveness_deadline();
   connection->handle_datagram(source, datagram);
