@@ -24,6 +24,8 @@ void OffsetBuffer::write(StreamOffset offset, ByteView data) {
   const std::size_t size = std::max<std::size_t>(size_, offset + data.size() - begin_);
   HST_CHECK(offset >= begin_ && size <= kMaxBufferSize, "offset={} with size={} does not fit at begin={}",
             offset.get_value(), data.size(), begin_.get_value());
+  if (capacity_ == 0 && size <= BlockPool::kBlockSize)
+    set_storage(budget_.pool.take_block(), BlockPool::kBlockSize);
   // Half of the storage is free after each move, so a byte is moved once on average.
   if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, 2 * size));
   std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
@@ -39,6 +41,7 @@ void OffsetBuffer::release(StreamOffset offset) {
   size_ -= released_size;
   budget_.used -= released_size;
   if (size_ == 0) {
+    if (capacity_ == BlockPool::kBlockSize) budget_.pool.return_block(std::move(storage_));
     storage_.reset();
     head_ = capacity_ = 0;
   } else if (capacity_ > kShrinkThreshold && size_ < capacity_ / 64) {
@@ -51,8 +54,12 @@ void OffsetBuffer::reallocate(std::size_t capacity) {
   head_ = 0;
   if (capacity == capacity_) return;
   // realloc grows a large block by remapping its pages instead of copying them.
-  storage_.reset(static_cast<std::uint8_t*>(std::realloc(storage_.release(), capacity)));
-  HST_CHECK(storage_ != nullptr, "cannot allocate capacity={} bytes", capacity);
+  set_storage(Block{static_cast<std::uint8_t*>(std::realloc(storage_.release(), capacity))}, capacity);
+}
+
+void OffsetBuffer::set_storage(Block storage, std::size_t capacity) {
+  HST_CHECK(storage != nullptr, "cannot allocate capacity={} bytes", capacity);
+  storage_ = std::move(storage);
   capacity_ = capacity;
 }
 

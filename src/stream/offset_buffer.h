@@ -1,10 +1,8 @@
 #pragma once
 
-#include <cstdlib>
-#include <memory>
-
 #include "base/range_set.h"
 #include "hst/types.h"
+#include "stream/block_pool.h"
 
 namespace hst::core {
 
@@ -14,13 +12,14 @@ using OffsetRangeSet = RangeSet<StreamOffset>;
 // Keeps the offsets in flight within the range of a wide header field.
 inline constexpr std::size_t kMaxBufferSize = std::size_t{1} << 30;
 
-// The memory limit that a group of buffers shares.
+// The memory limit and the free blocks that a group of buffers shares.
 struct BufferBudget {
   // Every buffer may reach this size, so that large buffers cannot stall small connections.
   static constexpr std::size_t kGuaranteedSize = std::size_t{64} << 10;
 
   std::size_t limit = SIZE_MAX;
   std::size_t used = 0;
+  BlockPool pool;
 
   // The size to which a buffer of `size` bytes may grow.
   std::size_t get_allowed_size(std::size_t size) const {
@@ -48,15 +47,12 @@ class OffsetBuffer {
   void release(StreamOffset offset);
 
  private:
-  struct Deleter {
-    void operator()(std::uint8_t* storage) const { std::free(storage); }
-  };
-
   // Moves the content to the start of the storage and resizes that.
   void reallocate(std::size_t capacity);
+  void set_storage(Block storage, std::size_t capacity);
 
   BufferBudget& budget_;
-  std::unique_ptr<std::uint8_t, Deleter> storage_;
+  Block storage_;
   StreamOffset begin_;
   std::uint32_t head_ = 0;  // The index of begin_ in storage_.
   std::uint32_t size_ = 0;
