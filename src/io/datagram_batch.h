@@ -56,8 +56,8 @@ struct DatagramSequence {
 
 class SendBatch {
  public:
-  // Also the kernel's limit on the segments of one message (UDP_MAX_SEGMENTS).
-  static constexpr std::size_t kMaxDatagramCount = 64;
+  // Two full offloaded messages at an MTU of 1,500 bytes.
+  static constexpr std::size_t kMaxDatagramCount = 88;
 
   // Calls `poll_transmit` like Endpoint::poll_transmit until it is empty or the batch has kMaxDatagramCount
   // datagrams. The result is valid until the next call.

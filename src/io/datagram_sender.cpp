@@ -12,6 +12,7 @@ namespace hst::io {
 namespace {
 
 constexpr std::size_t kMaxMessageSize = 65535 - 40 - 8;  // An IP packet without its IPv6 and UDP headers.
+constexpr std::size_t kMaxSegmentCount = 64;             // UDP_MAX_SEGMENTS in the oldest supported kernel.
 
 // The number of leading datagrams that one offloaded message can carry. Only its last may be shorter.
 std::size_t count_segments(std::span<const Transmit> transmits) {
@@ -20,7 +21,7 @@ std::size_t count_segments(std::span<const Transmit> transmits) {
   std::size_t count = 1;
   for (const Transmit& next : transmits.subspan(1)) {
     if (next.flow != first.flow || next.destination != first.destination || next.size > first.size ||
-        count * first.size + next.size > kMaxMessageSize) {
+        count * first.size + next.size > kMaxMessageSize || count == kMaxSegmentCount) {
       break;
     }
     ++count;
