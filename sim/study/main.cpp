@@ -50,6 +50,10 @@ class Study : public Simulation {
   }
 
   const StreamHistory& get_stream(Side writer) const { return history_.get_stream(writer); }
+  double count_client_datagrams() {
+    const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
+    return static_cast<double>(statistics.datagrams_sent + statistics.datagrams_received);
+  }
   double count_client_bytes() {
     const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
     return static_cast<double>(statistics.bytes_sent + statistics.bytes_received);
@@ -71,6 +75,7 @@ void study_orders(const NetworkCase& network, Duration order_interval) {
   const Duration rtt = 2 * network.access_link.delay;
   Study study(network.access_link, make_order_workload(1'000'000'000, order_interval));
   const double earlier_bytes = study.count_client_bytes();
+  const double earlier_datagrams = study.count_client_datagrams();
   const std::uint64_t first_order = study.get_stream(Side::kClient).written_offset / kOrderSize;
   std::vector<TimePoint> send_times;
   std::vector<Duration> latencies;
@@ -86,10 +91,12 @@ void study_orders(const NetworkCase& network, Duration order_interval) {
       }
     });
   }
-  fmt::print("{:22}{:8}  {}  {}  {}{:12.0f}\n", network.name, 1s / order_interval, format_percentiles(delays),
+  fmt::print("{:22}{:8}  {}  {}  {}{:12.0f}{:12.1f}\n", network.name, 1s / order_interval,
+             format_percentiles(delays),
              format_percentiles(
                  study.collect_durations(&HandoffAttempt::start_time, &HandoffAttempt::confirmation_time)),
-             format_percentiles(latencies), (study.count_client_bytes() - earlier_bytes) / latencies.size());
+             format_percentiles(latencies), (study.count_client_bytes() - earlier_bytes) / latencies.size(),
+             (study.count_client_datagrams() - earlier_datagrams) / kHandoffCount);
 }
 
 void study_bulk(const NetworkCase& network, Side writer) {
@@ -113,15 +120,15 @@ void study_bulk(const NetworkCase& network, Side writer) {
 void run_studies(bool includes_orders, bool includes_bulk) {
   const NetworkCase clean{"clean, 30 ms", {.delay = 15ms}};
   const NetworkCase lossy{"30% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.3}};
-  fmt::print("Orders; times in ms as p50 / p99\n{:22}{:>8}{:>18}{:>18}{:>18}{:>12}\n", "network", "orders/s",
-             "handoff delay", "duration", "excess latency", "bytes/order");
+  fmt::print("Orders; times in ms as p50 / p99\n{:22}{:>8}{:>18}{:>18}{:>18}{:>12}{:>12}\n", "network",
+             "orders/s", "handoff delay", "duration", "excess latency", "bytes/order", "datagrams");
   for (const NetworkCase& network :
        {clean,
         {"clean, 230 ms", {.delay = 115ms}},
         lossy,
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
         {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}}}) {
-    for (const Duration interval : {500us, 50'000us}) {
+    for (const Duration interval : {500us, 50'000us, 1'000'000us}) {
       if (includes_orders) study_orders(network, interval);
     }
   }

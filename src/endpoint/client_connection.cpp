@@ -282,7 +282,7 @@ std::optional<Transmit> ClientConnection::poll_other_channels(MutableByteView bu
   const auto send_if_due = [&](Channel& channel, OutgoingPacket& packet) -> std::optional<Transmit> {
     if (packet.frames.get_size() == 0 && context_.now < channel.get_verdicts().get_deadline())
       return std::nullopt;
-    channel.get_verdicts().write(context_.now, stream_.get_rtt(), packet.frames);
+    channel.get_verdicts().write(context_.now, stream_, packet.frames);
     return Transmit{channel.get_peer_address(), channel.seal_packet(context_, packet, buffer)};
   };
   for (RetiredChannel& retired : retired_channels_) {

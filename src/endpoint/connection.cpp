@@ -203,7 +203,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
                       now >= std::min(stream_deadline_, channel_->get_verdicts().get_deadline());
   if (is_due) {
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write(packet);
-    channel_->get_verdicts().write(now, stream_.get_rtt(), packet.frames);
+    channel_->get_verdicts().write(now, stream_, packet.frames);
     attach_frames(packet.frames);
     if (is_sending()) write_stream(packet);
   } else if (datagram_size > 0) {

@@ -88,6 +88,7 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
     source_->update(context_.now);
     reconcile_handoffs();
   }
+  if (target_) target_->update(context_.now);
   update_closure();
 
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
@@ -112,7 +113,7 @@ void ServerConnection::attach_frames(Writer& frames) {
 
 TimePoint ServerConnection::get_deadline() const {
   return std::min({Connection::get_deadline(), welcome_timer_.get_deadline(),
-                   source_ ? source_->get_deadline() : kNever});
+                   source_ ? source_->get_deadline() : kNever, target_ ? target_->get_deadline() : kNever});
 }
 
 // --- Ending ---

@@ -36,11 +36,14 @@ void ClientHandoff::handle_verdict(const VerdictFrame& frame) {
 }
 
 void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
-  if (ready_timer_.poll_due(now, host_.get_stream().get_rtt())) frames.write_tagged(consent_);
+  const Stream& stream = host_.get_stream();
+  if (ready_timer_.poll_due(now, stream.get_rtt(), stream.get_answer_timeout()))
+    frames.write_tagged(consent_);
 }
 
 void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writer& frames) {
-  if (probe_timer_.poll_due(now, get_state() == kProbing ? consent_.target_rtt : kConsentedProbeRtt)) {
+  if (probe_timer_.poll_due(now, get_state() == kProbing ? consent_.target_rtt : kConsentedProbeRtt,
+                            host_.get_stream().get_answer_timeout())) {
     frames.write_tagged(ProbeFrame{now - start_time_, is_source_lost});
   }
 }

@@ -77,7 +77,10 @@ void SourceHandoff::transfer_bytes() {
 }
 
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
-  if (prepare_timer_.poll_due(now, host_.get_stream().get_rtt())) frames.write_tagged(prepare_);
+  const Stream& stream = host_.get_stream();
+  // The client probes the target before it answers.
+  if (prepare_timer_.poll_due(now, stream.get_rtt(), stream.get_answer_timeout(2)))
+    frames.write_tagged(prepare_);
 }
 
 std::optional<CloseCause> SourceHandoff::get_settled_cause() const {

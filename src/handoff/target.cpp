@@ -1,6 +1,12 @@
 #include "handoff/target.h"
 
 namespace hst::core {
+namespace {
+
+// The source usually seconds the vote within this time, and the client then needs only the outcome.
+constexpr Duration kSourceVoteTimeout = 5ms;
+
+}  // namespace
 
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
   if (const auto* message = std::get_if<VerdictMessage>(&body))
@@ -25,6 +31,13 @@ bool TargetHandoff::accept(const AcceptMessage& message) {
   if (!fire(Trigger::kAccept)) return false;
   port_->send_message(Lane::kControl, message);
   return true;
+}
+
+void TargetHandoff::update(TimePoint now) {
+  source_vote_timeout_.anchor(now);
+  if (!source_vote_timeout_.has_expired(now)) return;
+  source_vote_timeout_.stop();
+  host_.get_verdicts().entry.announce(machine_.get_epoch(), Verdict::kCommitVote, cutover_offset_);
 }
 
 bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
@@ -57,9 +70,11 @@ bool TargetHandoff::fire(Trigger trigger, std::string_view reason) {
 }
 
 void TargetHandoff::enter_state() {
+  source_vote_timeout_.stop();
   switch (get_state()) {
     case kVotedCommit:
-      return announce(Verdict::kCommitVote);
+      source_vote_timeout_.start(kSourceVoteTimeout);
+      return port_->send_verdict(Verdict::kCommitVote);
     case kActive:
       announce(Verdict::kCommitted);
       return host_.emit_event(HandoffActivated{std::move(application_state_)});

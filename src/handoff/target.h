@@ -20,6 +20,10 @@ class TargetHandoff {
   bool accept(const AcceptMessage& message);
   bool refuse(std::string_view reason) { return fire(Trigger::kRefuse, reason); }
 
+  // Call it before each packet.
+  void update(TimePoint now);
+  TimePoint get_deadline() const { return source_vote_timeout_.get_deadline(); }
+
   TargetTable::State get_state() const { return machine_.get_state(); }
   bool has_failed() const { return get_state() > kActive; }
   const std::string& get_reason() const { return reason_; }
@@ -37,6 +41,7 @@ class TargetHandoff {
   HandoffHost& host_;
   std::unique_ptr<PeerPort> port_;
   StateMachine<TargetTable> machine_;
+  Timeout source_vote_timeout_;
   StreamOffset cutover_offset_;
   PathEstimate path_estimate_;
   std::optional<Token> path_token_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/timers.h"
-#include "wire/frames.h"
+#include "stream/stream.h"
 
 namespace hst::core {
 
@@ -29,9 +29,9 @@ class VerdictExchange {
   TimePoint get_deadline() const { return is_reply_due_ ? kImmediately : timer_.get_deadline(); }
 
   // Every packet carries an unconfirmed verdict, so no stream data or CLOSE can arrive ahead of it.
-  void write(TimePoint now, Duration rtt, Writer& frames) {
+  void write(TimePoint now, const Stream& stream, Writer& frames) {
     if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
-    timer_.poll_due(now, rtt);
+    timer_.poll_due(now, stream.get_rtt(), stream.get_answer_timeout());
     frames.write_tagged(frame_);
   }
 
@@ -55,9 +55,9 @@ struct EpochVerdicts {
     }
   }
   TimePoint get_deadline() const { return std::min(entry.get_deadline(), exit.get_deadline()); }
-  void write(TimePoint now, Duration rtt, Writer& frames) {
-    entry.write(now, rtt, frames);
-    exit.write(now, rtt, frames);
+  void write(TimePoint now, const Stream& stream, Writer& frames) {
+    entry.write(now, stream, frames);
+    exit.write(now, stream, frames);
   }
 };
 

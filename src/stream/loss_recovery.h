@@ -16,6 +16,8 @@ class LossRecovery {
   bool handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
                    SendBuffer& buffer);
   void detect_losses(TimePoint now, SendBuffer& buffer);
+  // A missing packet of the peer suggests loss in both directions, though not enough for redundant copies.
+  void handle_incoming_gap() { loss_rate_ = std::max(loss_rate_, kSuspectedLossRate); }
 
   // When detect_losses will next find a loss.
   TimePoint get_loss_deadline() const;
@@ -23,10 +25,13 @@ class LossRecovery {
   std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   const RttEstimator& get_rtt() const { return rtt_; }
   double get_loss_rate() const { return loss_rate_ / 65536.0; }
+  bool has_recent_loss() const { return loss_rate_ > kSuspectedLossRate / 4; }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
 
  private:
+  static constexpr std::uint16_t kSuspectedLossRate = 512;
+
   struct SentPacket {
     PacketNumber number;
     TimePoint time;

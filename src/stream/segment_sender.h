@@ -21,6 +21,7 @@ class SegmentSender {
 
   // Applies the packet's ACK, SACK, window and reports.
   void handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer);
+  void handle_incoming_gap() { recovery_.handle_incoming_gap(); }
   // Applies the loss and probe deadlines.
   void handle_timeout(TimePoint now, SendBuffer& buffer);
   TimePoint get_timeout_deadline() const { return std::min(probe_deadline_, recovery_.get_loss_deadline()); }

@@ -5,6 +5,9 @@ namespace {
 
 constexpr std::uint8_t kWindowRepeatCount = 4;
 constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
+constexpr Duration kAnswerMargin = 10ms;
+// Bounds what unexpected loss adds to each step of a handoff on a long path.
+constexpr Duration kMaxAnswerTimeout = 80ms;
 
 }  // namespace
 
@@ -22,7 +25,13 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
   received_mtu_probe_size_ = 0;
 }
 
+Duration Stream::get_answer_timeout(int round_trip_count) const {
+  if (sender_.get_recovery().has_recent_loss()) return 0s;
+  return std::min(round_trip_count * get_rtt() + kAnswerMargin, kMaxAnswerTimeout);
+}
+
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order) {
+  if (!is_in_order) sender_.handle_incoming_gap();
   sender_.handle_feedback(now, packet, send_buffer_);
   if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
   if (packet.find_frame<RangeQueryFrame>()) {
