@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/variant.h"
 #include "hst/types.h"
 
 namespace hst::core {
@@ -48,8 +47,6 @@ class RepeatTimer {
     // Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused
     // or overloaded, and the interval grows with the time waited.
     deadline_ = now + std::clamp<Duration>(std::max(rtt, now - start_time_ - 2 * rtt) / 4, 5ms, 500ms);
-    if (is_variant("slow_retry")) deadline_ = now + std::max<Duration>(3 * rtt / 2, 5ms);
-    if (is_variant("fast_retry")) deadline_ = now + (deadline_ - now) / 2;
     deadline_ = std::max(deadline_, start_time_ + min_first_interval);
     return true;
   }

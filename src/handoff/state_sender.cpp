@@ -11,7 +11,6 @@ constexpr std::size_t kMaxBulkBacklog = std::size_t{1} << 20;
 }  // namespace
 
 void StateSender::copy_ahead() {
-  if (is_variant("no_precopy")) return;
   if (!lane_ && stream_.get_buffered_size() > kMaxControlTransferSize) start_copying(Lane::kBulk);
   if (!lane_) return;
   send_chunks();
@@ -47,7 +46,6 @@ bool StateSender::poll_progress() {
 }
 
 void StateSender::add_segment(const Segment& segment, std::size_t size) {
-  if (is_variant("no_forwarding") && has_sent_state_) return;
   const StreamOffset end = segment.offset + size;
   if (lane_) from_client_.ranges.insert({segment.offset, end});
   if (has_sent_state_ && segment.has_fin) port_.send_datagram(ChunkMessage{.offset = end, .has_fin = true});

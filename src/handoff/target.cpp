@@ -73,9 +73,6 @@ void TargetHandoff::enter_state() {
   source_vote_timeout_.stop();
   switch (get_state()) {
     case kVotedCommit:
-      if (is_variant("client_vote"))
-        return host_.get_verdicts().entry.announce(machine_.get_epoch(), Verdict::kCommitVote,
-                                                   cutover_offset_);
       source_vote_timeout_.start(kSourceVoteTimeout);
       return port_->send_verdict(Verdict::kCommitVote);
     case kActive:

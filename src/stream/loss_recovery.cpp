@@ -74,7 +74,6 @@ TimePoint LossRecovery::get_loss_deadline() const {
 }
 
 PathEstimate LossRecovery::estimate_path(Duration rtt) const {
-  if (is_variant("restart_congestion")) return {rtt};
   // The same window on a much shorter path would multiply the send rate.
   const double scale = std::min(1.0, 2.0 * rtt / rtt_.get_smoothed());
   return {rtt, static_cast<std::uint32_t>(scale * congestion_.get_measured_window()), loss_rate_};

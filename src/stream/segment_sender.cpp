@@ -16,12 +16,11 @@ constexpr Duration kMaxProbeInterval = 1s;
 
 // Enough copies to bring the chance of losing all transmissions to about 1%.
 int get_copy_count(const LossRecovery& recovery) {
-  if (is_variant("no_copies")) return 0;
   const double loss_rate = recovery.get_loss_rate();
   // Loss that comes with delay, or that exceeds 50%, is more likely queue overflow, which copies would
   // worsen.
   if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
-  return loss_rate > 0.2 ? (is_variant("more_copies") ? 6 : 3) : loss_rate > 0.1 ? 2 : 1;
+  return loss_rate > 0.2 ? 3 : loss_rate > 0.1 ? 2 : 1;
 }
 
 }  // namespace
