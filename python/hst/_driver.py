@@ -8,20 +8,23 @@ from . import _native
 
 
 class Driver:
-    """Owns an hst_endpoint. `endpoint` must not be used after destroy_endpoint()."""
+    """Owns `endpoint`, which is invalid after destroy_endpoint(). Calls `flush_callback` before each run."""
 
     def __init__(
         self,
         config: _native.Config,
         event_callback: Callable[[_native.Event], None],
+        flush_callback: Callable[[], None],
         error_callback: Callable[[BaseException], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._event_callback = event_callback
+        self._flush_callback = flush_callback
         self._error_callback = error_callback
         self._quiescence_callback: Callable[[], None] | None = None
         self._callback_exception: BaseException | None = None
-        self._timer: asyncio.Handle | None = None
+        self._requested_run: asyncio.Handle | None = None
+        self._timer: asyncio.TimerHandle | None = None
         self._native_callback = config.event_callback = _native.EventCallback(self._dispatch_event)
         self.endpoint = ctypes.c_void_p()
         _native.check_status(_native.create_endpoint(config, self.endpoint))
@@ -29,7 +32,8 @@ class Driver:
 
     def request_run(self) -> None:
         """Make the endpoint act on the calls that it has received."""
-        self._replace_timer(self._loop.call_soon(self._run_once))
+        if self._requested_run is None:
+            self._requested_run = self._loop.call_soon(self._handle_request)
 
     def destroy_when_quiescent(self, callback: Callable[[], None]) -> None:
         """From event_callback: once no peer awaits a packet, destroy the endpoint and call `callback`."""
@@ -38,6 +42,8 @@ class Driver:
     def destroy_endpoint(self) -> None:
         if self.endpoint:
             self._replace_timer(None)
+            if self._requested_run is not None:
+                self._requested_run.cancel()
             self._loop.remove_reader(_native.get_descriptor(self.endpoint))
             _native.destroy_endpoint(self.endpoint)
             self.endpoint.value = None
@@ -50,8 +56,17 @@ class Driver:
         except BaseException as exception:  # ctypes would discard it, even a KeyboardInterrupt.
             self._callback_exception = exception
 
+    def _handle_request(self) -> None:
+        self._requested_run = None
+        self._run_once()
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._run_once()
+
     def _run_once(self) -> None:
         try:
+            self._flush_callback()
             _native.check_status(_native.run_once(self.endpoint, 0))
             if self._callback_exception is not None:
                 raise self._callback_exception
@@ -64,11 +79,12 @@ class Driver:
             self._quiescence_callback()
             return
         timeout_ns = _native.get_timeout_ns(self.endpoint)
-        self._replace_timer(
-            None if timeout_ns < 0 else self._loop.call_later(timeout_ns / 1e9, self._run_once)
-        )
+        deadline = self._loop.time() + timeout_ns / 1e9
+        # The deadline moves with every message. An early run costs less than a new timer each time.
+        if timeout_ns >= 0 and (self._timer is None or deadline < self._timer.when()):
+            self._replace_timer(self._loop.call_at(deadline, self._handle_timer))
 
-    def _replace_timer(self, timer: asyncio.Handle | None) -> None:
+    def _replace_timer(self, timer: asyncio.TimerHandle | None) -> None:
         if self._timer is not None:
             self._timer.cancel()
         self._timer = timer

@@ -8,6 +8,9 @@ from . import _native
 from ._driver import Driver
 from ._errors import ConnectionFailedError
 
+# A ctypes call costs more than a copy, so smaller writes share one call in each event loop iteration.
+_MAX_COALESCED_SIZE = 2**14
+
 
 class Transport(asyncio.Transport):
     """Has its own endpoint and UDP socket. Writing is paused while the native send buffer is full."""
@@ -21,16 +24,17 @@ class Transport(asyncio.Transport):
         self._failure: ConnectionFailedError | None = None
         self._connection = ctypes.c_uint64()
         self._accepted_size = ctypes.c_size_t()
-        self._backlog = bytearray()  # Written bytes that did not fit the native send buffer.
+        self._backlog = bytearray()  # Written bytes that are not yet in the native send buffer.
         self._written_offset = 0
         self._base_offset = 0
         self._is_reading = True
+        self._is_writing_paused = False
         self._has_delivered_eof = False
         self._is_eof_requested = False
         self._is_close_requested = False
         self._is_aborted = False
         self._has_ended = False  # Once set, the driver may destroy the endpoint.
-        self._driver = Driver(config, self._handle_event, self._handle_driver_error)
+        self._driver = Driver(config, self._handle_event, self._write_backlog, self._handle_driver_error)
         self._endpoint = self._driver.endpoint
 
     def __del__(self) -> None:
@@ -77,13 +81,13 @@ class Transport(asyncio.Transport):
         if not isinstance(data, bytes):
             data = memoryview(data).tobytes()
         self._written_offset += len(data)
-        if self._backlog:
-            self._backlog += data
-            return
-        accepted_size = self._write_to_endpoint(data, len(data))
-        if accepted_size < len(data):
-            self._backlog += memoryview(data)[accepted_size:]
-            self._protocol.pause_writing()
+        self._backlog += data
+        if len(self._backlog) >= _MAX_COALESCED_SIZE:
+            try:
+                self._write_backlog()
+            except BaseException:
+                self.abort()  # After a KeyboardInterrupt, the backlog may still hold accepted bytes.
+                raise
         self._driver.request_run()
 
     def get_write_buffer_size(self) -> int:
@@ -160,21 +164,23 @@ class Transport(asyncio.Transport):
             self._has_delivered_eof = True
             self._protocol.eof_received()
 
-    def _write_to_endpoint(self, data: object, size: int) -> int:
-        status = _native.write(self._endpoint, self._connection, data, size, self._accepted_size)
-        if status != _native.HST_ERROR_CLOSED:  # HST_EVENT_CLOSED reports that, with the offsets.
-            _native.check_status(status)
-        return self._accepted_size.value
-
     def _write_backlog(self) -> None:
         if not self._backlog:
             return
         address = ctypes.addressof(ctypes.c_char.from_buffer(self._backlog))
-        del self._backlog[: self._write_to_endpoint(address, len(self._backlog))]
-        if not self._backlog:
+        status = _native.write(
+            self._endpoint, self._connection, address, len(self._backlog), self._accepted_size
+        )
+        if status != _native.HST_ERROR_CLOSED:  # HST_EVENT_CLOSED reports that, with the offsets.
+            _native.check_status(status)
+        del self._backlog[: self._accepted_size.value]
+        if self._backlog and not self._is_writing_paused:
+            self._protocol.pause_writing()
+        elif not self._backlog and self._is_writing_paused:
             self._protocol.resume_writing()
-            if self._is_eof_requested:
-                self._end_output()
+        self._is_writing_paused = bool(self._backlog)
+        if not self._backlog and self._is_eof_requested:
+            self._end_output()
 
     def _end_output(self) -> None:
         _native.finish(self._endpoint, self._connection)
