@@ -56,7 +56,10 @@ def create_correct_record(directory, application):
     add_session(record, "alice", 3, 0, "")
     add_session(record, "bob", 2, 1, format_offsets())
     record.faults = [Fault("kill", "keep", "gateway-1", 4, 5), Fault("drained", "", "gateway-0", 6, 7)]
-    record.commands = [Command(["move", "alice", "gateway-1"], 1, 2, 0, 1, 0.1, "") for _ in range(100)]
+    record.commands = [
+        Command(["move", "alice", "gateway-2"], time, time + 0.5, 0, 1, 0.1, "")
+        for time in [2, *range(10, 109)]
+    ]
     record.commands[0].duration_s = 3
     record.samples = [
         ResourceSample(node, time, 5 << 20, 10, 16 << 20) for time in range(5) for node in LONG_LIVED_NODES
@@ -123,6 +126,7 @@ PLANTED_VIOLATIONS = {
         "crash that it outlived": set_fields("faults", 0, start_time=0, end_time=1),
     },
     "check_handoff_duration": {"2% slow": set_fields("commands", 1, duration_s=2.1)},
+    "check_move_target": {"other gateway": set_fields("deliveries", 2, node="gateway-3")},
     "check_log_attribution": {"wrong account": set_fields("deliveries", 0, account="carol")},
     "check_drained_nodes": {"delivery": set_fields("faults", 1, start_time=0)},
     "check_log_size": {"too large": set_fields("samples", 3, log_size=21 << 20)},

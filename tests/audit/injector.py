@@ -1,16 +1,17 @@
 """Applies the planned faults to the nodes and records when each was in effect."""
 
 import asyncio
+import resource
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from .cluster import Cluster
 from .disk_faults import DISK_FAULTS, Disk, back_up_log
 from .log_reader import LogReader
 from .plan import PlannedFault
-from .program import send_signal
+from .program import send_signal, stop_process
 from .record import Fault
 
 
@@ -51,6 +52,17 @@ class FaultInjector:
                 await asyncio.to_thread(DISK_FAULTS[planned.variant], self.disk)
             await self.restart_node(planned.duration_s)
 
+    async def fail_writes(self, planned: PlannedFault) -> None:
+        """The node must not acknowledge what it cannot log. It is killed unless it exits within 3 s."""
+        with self.record_fault("kill", "write_error"):
+            process = self.cluster.processes.pop(self.node)
+            resource.prlimit(process.pid, resource.RLIMIT_CORE, (0, 0))
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), 3)
+            await stop_process(process)
+            await self.restart_node(planned.duration_s)
+
     async def pause_node(self, planned: PlannedFault) -> None:
         with self.record_fault("pause"):
             send_signal(self.cluster.processes[self.node], signal.SIGSTOP)
@@ -79,6 +91,7 @@ class FaultInjector:
     async def apply_faults(self, faults: list[PlannedFault], start_time: float) -> None:
         handlers = {
             "kill": self.crash_node,
+            "write_error": self.fail_writes,
             "pause": self.pause_node,
             "drain": self.drain_node,
             "drain_and_kill": self.drain_node,

@@ -14,7 +14,7 @@ NODES = ADMISSIONS + GATEWAYS
 # These are never restarted, so a leak accumulates in them for the whole run.
 LONG_LIVED_NODES = ["admission-0", "gateway-0"]
 
-RESTART_KINDS = ("kill", "drain_and_kill", "terminate")
+RESTART_KINDS = ("kill", "write_error", "drain_and_kill", "terminate")
 CUT_DIRECTIONS = ("both", "inbound", "outbound")
 # (kind, variant, whether it outlasts the liveness timeout)
 FAULT_TYPES = [
@@ -23,6 +23,7 @@ FAULT_TYPES = [
     *[("cut_peers", direction, False) for direction in CUT_DIRECTIONS],
     *[("pause", "", False)] * 3,
     *[("drain_and_kill", "", False)] * 2,
+    ("write_error", "", False),
     ("drain", "", False),
     ("terminate", "", False),
     ("cut_all", "both", False),

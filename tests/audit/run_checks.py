@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from .history import find_faults, get_group_key, group_deliveries
 from .plan import LONG_LIVED_NODES
-from .record import Record
+from .record import Command, Fault, Record
 
 HANDOFF_LIMIT_S = 2
 MIN_SOAK_DURATION_S = 600
@@ -34,6 +34,24 @@ def check_handoff_duration(record: Record) -> Iterator[str]:
     slow_count = sum(duration > HANDOFF_LIMIT_S for duration in durations)
     if len(durations) >= 100 and slow_count > len(durations) / 100:
         yield f"{slow_count} of {len(durations)} moves took over {HANDOFF_LIMIT_S} s"
+
+
+def check_move_target(record: Record) -> Iterator[str]:
+    """After a successful move, only its target logs the account until another command or a fault."""
+    for (account, tag), deliveries in group_deliveries(record).items():
+        if tag:  # A logon of a shared account can overlap the move and use the earlier placement.
+            continue
+        commands = [c for c in record.commands if c.arguments[0] != "move" or c.arguments[1] == account]
+        events: list[Command | Fault] = [*commands, *record.faults]
+        for move in commands:
+            if move.arguments[0] != "move" or move.exit_status != 0 or not move.moved_count:
+                continue
+            later_times = (e.start_time for e in events if e is not move and e.end_time > move.start_time)
+            end_time = min(later_times, default=math.inf)
+            for delivery in deliveries:
+                if move.end_time < delivery.time < end_time and delivery.node != move.arguments[2]:
+                    yield f"{delivery} after {move}"
+                    break
 
 
 def check_log_attribution(record: Record) -> Iterator[str]:
@@ -93,6 +111,7 @@ def check_coverage(record: Record) -> Iterator[str]:
 
 RUN_CHECKS: list[Callable[[Record], Iterator[str]]] = [
     check_handoff_duration,
+    check_move_target,
     check_log_attribution,
     check_drained_nodes,
     check_log_size,
