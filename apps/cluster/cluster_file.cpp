@@ -80,6 +80,8 @@ EtcdConfig read_etcd_config(const TomlValue& table, const Path& base_directory) 
     if (!url.starts_with("https://") && !url.starts_with("http://")) {
       value.fail(fmt::format(R"(expected a URL such as "https://etcd-0.example.com:2379", found {:?})", url));
     }
+    if (url.starts_with("http://") && !(config.authority_file.empty() && config.certificate_file.empty()))
+      value.fail("authority_file and certificate_file require an https:// URL");
     if (url.ends_with('/')) url.pop_back();
     config.endpoints.push_back(std::move(url));
   }

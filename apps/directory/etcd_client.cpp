@@ -7,6 +7,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <regex>
 
 namespace hst {
 namespace {
@@ -18,24 +19,52 @@ constexpr std::chrono::seconds kRequestTimeout{2};
 constexpr std::chrono::seconds kWatchIdleTimeout{30};
 constexpr std::size_t kMaxTransactionSize = 128;
 constexpr int kHttpOk = 200;
+constexpr int kHttpPort = 80;
+constexpr int kHttpsPort = 443;
 
 [[noreturn]] void throw_etcd_error(std::string_view problem) {
   throw Error(ErrorKind::kSystem, fmt::format("etcd: {}", problem));
 }
 
-httplib::Client create_http_client(const EtcdConfig& config, const std::string& endpoint) {
-  httplib::Client client{endpoint, config.certificate_file.string(), config.key_file.string()};
-  if (!client.is_valid()) {
-    throw_etcd_error(fmt::format("cannot use certificate_file={} and key_file={} for {}",
-                                 config.certificate_file.string(), config.key_file.string(), endpoint));
+std::unique_ptr<httplib::ClientImpl> create_tls_client(const EtcdConfig& config, const std::string& host,
+                                                       int port) {
+  auto client = std::make_unique<httplib::SSLClient>(host, port, config.certificate_file.string(),
+                                                     config.key_file.string());
+  SSL_CTX* context = client->ssl_context();
+  // cpp-httplib loads no intermediate certificates.
+  if (!client->is_valid() ||
+      (!config.certificate_file.empty() &&
+       SSL_CTX_use_certificate_chain_file(context, config.certificate_file.c_str()) != 1)) {
+    throw_etcd_error(fmt::format("cannot use certificate_file={} and key_file={}",
+                                 config.certificate_file.string(), config.key_file.string()));
   }
-  if (!config.authority_file.empty()) client.set_ca_cert_path(config.authority_file);
-  client.set_connection_timeout(kRequestTimeout);
-  client.set_read_timeout(kRequestTimeout);
-  client.set_write_timeout(kRequestTimeout);
-  client.set_tcp_nodelay(true);
+  // Its own check accepts a matching common name even if the certificate lists only other DNS names.
+  const bool is_dns_name =
+      host.find(':') == std::string::npos && host.find_first_not_of("0123456789.") != std::string::npos;
+  if (is_dns_name && X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), host.data(), host.size()) != 1)
+    throw_etcd_error(fmt::format("invalid host name {:?}", host));
+  client->set_ca_cert_path(config.authority_file);
+  return client;
+}
+
+// cpp-httplib's own URL parser takes an IPv6 address with a letter in it for a host name.
+std::unique_ptr<httplib::ClientImpl> create_http_client(const EtcdConfig& config,
+                                                        const std::string& endpoint) {
+  static const std::regex kUrlPattern{R"(http(s)?://(?:\[(.+)\]|([^:/]+))(?::(\d{1,5}))?)"};
+  std::smatch match;
+  if (!std::regex_match(endpoint, match, kUrlPattern))
+    throw_etcd_error(fmt::format("expected an endpoint of the form https://HOST:PORT, found {:?}", endpoint));
+  const bool uses_tls = match[1].matched;
+  const std::string host = match[2].matched ? match[2] : match[3];
+  const int port = match[4].matched ? std::stoi(match[4]) : uses_tls ? kHttpsPort : kHttpPort;
+  auto client =
+      uses_tls ? create_tls_client(config, host, port) : std::make_unique<httplib::ClientImpl>(host, port);
+  client->set_connection_timeout(kRequestTimeout);
+  client->set_read_timeout(kRequestTimeout);
+  client->set_write_timeout(kRequestTimeout);
+  client->set_tcp_nodelay(true);
   // Makes a member that is cut off from its leader fail instead of serving a watch without events.
-  client.set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
+  client->set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
   return client;
 }
 
@@ -74,6 +103,7 @@ bool apply_watch_response(const Json& response, std::size_t prefix_size, EtcdSna
     throw_etcd_error(fmt::format("the member is behind revision {}, as after a restore", snapshot.revision));
   }
   if (!result.contains("events")) return false;
+  const std::int64_t previous_revision = snapshot.revision;
   for (const Json& event : result["events"]) {
     const Json& entry = event.at("kv");
     const std::string key = decode_bytes(entry, "key").substr(prefix_size);
@@ -84,7 +114,7 @@ bool apply_watch_response(const Json& response, std::size_t prefix_size, EtcdSna
     }
     snapshot.revision = decode_integer(entry, "mod_revision");
   }
-  return true;
+  return snapshot.revision > previous_revision;
 }
 
 }  // namespace
@@ -98,7 +128,8 @@ EtcdClient::EtcdClient(EtcdConfig config)
 std::string EtcdClient::post_request(const std::string& path, const std::string& body) {
   std::string failures;
   for (std::size_t attempt = 0; attempt < config_.endpoints.size(); ++attempt, ++endpoint_index_) {
-    httplib::Result result = create_http_client(config_, get_endpoint()).Post(path, body, "application/json");
+    httplib::Result result =
+        create_http_client(config_, get_endpoint())->Post(path, body, "application/json");
     if (result && result->status == kHttpOk) return std::move(result->body);
     failures += (failures.empty() ? "" : "; ") + describe_failure(get_endpoint(), result);
   }
@@ -130,7 +161,9 @@ void EtcdClient::write_values(const std::map<std::string, std::string>& values) 
 void EtcdClient::watch_changes(EtcdSnapshot& snapshot, const std::stop_token& stop,
                                const std::function<void()>& change_callback) {
   Json range = make_key_range(config_.prefix);
-  range["start_revision"] = std::to_string(snapshot.revision + 1);
+  // etcd 3.4.23 omits a deletion at the start revision if it compacted exactly there (etcd-io/etcd#18089).
+  // Starting at the last applied revision turns that case into a cancellation.
+  range["start_revision"] = std::to_string(snapshot.revision);
   httplib::Request request;
   request.method = "POST";
   request.path = "/v3/watch";
@@ -155,11 +188,11 @@ void EtcdClient::watch_changes(EtcdSnapshot& snapshot, const std::stop_token& st
   };
 
   const std::string endpoint = get_endpoint();
-  httplib::Client client = create_http_client(config_, endpoint);
-  client.set_read_timeout(kWatchIdleTimeout);
-  const std::stop_callback interruption{stop, [&] { client.stop(); }};
+  const auto client = create_http_client(config_, endpoint);
+  client->set_read_timeout(kWatchIdleTimeout);
+  const std::stop_callback interruption{stop, [&] { client->stop(); }};
   if (stop.stop_requested()) return;
-  const httplib::Result result = client.send(request);
+  const httplib::Result result = client->send(request);
   if (stop.stop_requested() || (has_response && !failure)) return;
   ++endpoint_index_;
   if (failure) std::rethrow_exception(failure);

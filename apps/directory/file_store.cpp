@@ -76,12 +76,15 @@ void FileStore::save_change(const DirectoryChange& change) {
 
 void FileStore::watch_state(const std::stop_token& stop, const StateCallback& callback) {
   std::optional<std::pair<FileVersion, FileVersion>> seen_versions;
+  bool has_failed = false;
   std::optional<FileVersion> members_version;
   std::vector<ClusterNode> members;
   do {
     // The versions are read first, so that a write during the load causes another load.
     const std::pair versions{get_file_version(cluster_file_), get_file_version(directory_file_)};
-    if (std::exchange(seen_versions, versions) == versions) continue;
+    const bool has_changed = std::exchange(seen_versions, versions) != versions;
+    // A failure to open a file or to resolve a host name may be transient.
+    if (!std::exchange(has_failed, false) && !has_changed) continue;
     try {
       if (members_version != versions.first) members = load_cluster_file(cluster_file_).nodes;
       members_version = versions.first;
@@ -89,7 +92,9 @@ void FileStore::watch_state(const std::stop_token& stop, const StateCallback& ca
       state.members = members;
       callback(std::move(state));
     } catch (const std::exception& error) {
-      log_warning("directory is invalid; keeping the last version", {{"error", error.what()}});
+      has_failed = true;
+      if (has_changed)
+        log_warning("directory is invalid; keeping the last version", {{"error", error.what()}});
     }
   } while (!wait_for_stop(stop, kPollInterval));
 }

@@ -53,6 +53,7 @@ TEST(ClusterFileTest, RejectsInvalidFiles) {
       {"peer_address = '127.0.0.1'", "cluster.toml:5: nodes[0].peer_address: "},
       {"[node]\nliveness_timeout = '0s'", "cluster.toml:6: node.liveness_timeout: must be at least"},
       {"[etcd]\nendpoints = ['127.0.0.1:2379']", "etcd.endpoints[0]: expected a URL"},
+      {"[etcd]\nendpoints = ['http://127.0.0.1:2379']\nauthority_file = 'ca.pem'", "require an https:// URL"},
       {"[[nodes]]\nname = '../a'", "nodes[1].name: expected a letter or digit"},
       {"[[nodes]]\nname = 'gateway-0'\nrole = 'gateway'\naddress = '127.0.0.1:1'", "duplicate node name"},
       {"[[nodes]]\nname = 'a'\nrole = 'admission'\naddress = '127.0.0.1:7000'",

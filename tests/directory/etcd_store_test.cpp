@@ -1,5 +1,6 @@
 #include "apps/directory/etcd_store.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "apps/cluster/port_reservation.h"
@@ -22,7 +23,6 @@ class EtcdStoreTest : public testing::Test {
   void SetUp() override { start_etcd("data"); }
 
   void start_etcd(const std::string& data_name) {
-    const std::string server_file = write_identity({PeerRole::kServer, "127.0.0.1"});
     etcd.emplace(ProcessOptions{
         .arguments = {"etcd", "--data-dir=" + (directory.get_path() / data_name).string(),
                       "--listen-client-urls=" + url, "--advertise-client-urls=" + url,
@@ -44,11 +44,43 @@ class EtcdStoreTest : public testing::Test {
     return directory.write_file(identity.name + ".pem", key.certificate_pem + key.private_key_pem);
   }
 
+  // Returns the path of a file with a new key and a certificate that has `extension`, and the issuer's chain.
+  std::string issue_with_extension(const std::string& issuer_file, const std::string& name,
+                                   const std::string& extension) const {
+    const std::string path = directory.get_path() / (name + ".pem");
+    ChildProcess openssl{{.arguments = {"openssl", "req", "-x509", "-config", "/dev/null", "-newkey", "ec",
+                                        "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-keyout", "-",
+                                        "-subj", "/CN=" + name, "-addext", extension, "-CA", issuer_file},
+                          .output_path = path,
+                          .error_path = directory.get_path() / "openssl.log"}};
+    EXPECT_EQ(openssl.wait_for_exit(kTestTimeout), 0) << read_file(directory.get_path() / "openssl.log");
+    return directory.write_file(name + ".pem", read_file(path) + read_file(issuer_file));
+  }
+
+  std::string write_authority_key() const {
+    return directory.write_file("authority-key.pem", authority.private_key_pem + authority.certificate_pem);
+  }
+
+  std::string get_snapshot_error(const std::string& host) {
+    config.endpoints = {"https://" + host + url.substr(url.rfind(':'))};
+    return get_error_message([&] { EtcdClient{config}.read_snapshot(); });
+  }
+
+  void compact_history(int revision) const {
+    ChildProcess compaction{{.arguments = {"curl", "-fsS", "--noproxy", "*", "--cacert",
+                                           config.authority_file, "--cert", client_file, "--data",
+                                           fmt::format(R"({{"revision": {}, "physical": true}})", revision),
+                                           url + "/v3/kv/compaction"},
+                             .output_path = "/dev/null"}};
+    EXPECT_EQ(compaction.wait_for_exit(kTestTimeout), 0);
+  }
+
   TemporaryDirectory directory;
   PortReservation ports;
   std::string url = "https://" + to_string(ports.reserve_address());
   std::string peer_url = "http://" + to_string(ports.reserve_address());
   CertifiedKey authority = create_authority("authority", kValidity);
+  std::string server_file = write_identity({PeerRole::kServer, "127.0.0.1"});
   std::filesystem::path client_file = write_identity({PeerRole::kClient, "client"});
   EtcdConfig config{.endpoints = {url},
                     .authority_file = directory.write_file("authority.pem", authority.certificate_pem),
@@ -104,14 +136,53 @@ TEST_F(EtcdStoreTest, WatchReloadsAfterCompaction) {
     }
     // This runs between the snapshot and the watch, so the watch starts at a compacted revision.
     for (const char* node : {"a", "b", "c"}) store.save_change({.drain_marks = {{node, true}}});
-    ChildProcess compaction{{.arguments = {"curl", "-fsS", "--noproxy", "*", "--cacert",
-                                           config.authority_file, "--cert", client_file, "--data",
-                                           R"({"revision": 4, "physical": true})", url + "/v3/kv/compaction"},
-                             .output_path = "/dev/null"}};
-    EXPECT_EQ(compaction.wait_for_exit(kTestTimeout), 0);
+    compact_history(4);
   });
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("compact_revision"));
   EXPECT_THAT(mark_counts, testing::ElementsAre(0, 3));
+}
+
+TEST_F(EtcdStoreTest, WatchReportsDeletionAtTheCompactedRevision) {
+  store.save_change({.drain_marks = {{"a", true}}});
+  std::stop_source stop;
+  bool is_first_state = true;
+  EtcdStore{config, {}}.watch_state(stop.get_token(), [&](const DirectoryState& state) {
+    if (std::exchange(is_first_state, false)) {
+      store.save_change({.drain_marks = {{"a", false}}});
+      compact_history(3);
+      store.save_change({.drain_marks = {{"b", true}}});
+    } else if (state.drain_marks.contains("b")) {
+      EXPECT_THAT(state.drain_marks, testing::ElementsAre("b"));
+      stop.request_stop();
+    }
+  });
+}
+
+TEST_F(EtcdStoreTest, SendsIntermediateCertificate) {
+  const std::string issuer_file =
+      issue_with_extension(write_authority_key(), "intermediate", "basicConstraints=critical,CA:TRUE");
+  config.certificate_file = config.key_file =
+      issue_with_extension(issuer_file, "leaf", "extendedKeyUsage=clientAuth");
+  EXPECT_EQ(get_snapshot_error("127.0.0.1"), "no error");
+}
+
+TEST_F(EtcdStoreTest, ConnectsToIpv6AddressWithHexadecimalDigits) {
+  etcd.reset();
+  server_file = issue_with_extension(write_authority_key(), "::ffff:7f00:1", "subjectAltName=IP:127.0.0.1");
+  start_etcd("data");
+  EXPECT_EQ(get_snapshot_error("[::ffff:7f00:1]"), "no error");
+}
+
+TEST_F(EtcdStoreTest, IgnoresCommonNameOfCertificateWithDnsNames) {
+  for (const auto& [dns_name, expected_error] :
+       {std::pair{"localhost", "no error"}, std::pair{"other.invalid", "[Vv]erification"}}) {
+    etcd.reset();
+    std::filesystem::remove(server_file);
+    server_file = issue_with_extension(write_authority_key(), "localhost",
+                                       fmt::format("subjectAltName=IP:127.0.0.1,DNS:{}", dns_name));
+    start_etcd("data");
+    EXPECT_THAT(get_snapshot_error("localhost"), testing::ContainsRegex(expected_error));
+  }
 }
 
 TEST_F(EtcdStoreTest, SkipsUnreachableEndpoints) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "apps/directory/directory.h"
 #include "tests/directory/gateways.h"
@@ -49,6 +50,23 @@ TEST_F(FileStoreTest, MembershipChangeKeepsDirectlyAppliedMarks) {
   write_cluster_file(cluster.path, make_gateways(4), "");
   ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().find_node("gateway-3") != nullptr; }));
   EXPECT_TRUE(view.get_placement().has_drain_mark("gateway-1"));
+}
+
+TEST(FileStoreWatchTest, RetriesUnchangedFilesAfterTransientFailure) {
+  const TemporaryDirectory directory;
+  const auto store =
+      open_directory_store(write_cluster_file(directory.get_path() / "cluster.toml", make_gateways(1), ""));
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit exhausted_limit{0, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  std::atomic<bool> has_state = false;
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    store->watch_state(stop, [&](const DirectoryState&) { has_state = true; });
+  });
+  EXPECT_FALSE(wait_until([&] { return has_state.load(); }, std::chrono::seconds{1}));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_TRUE(wait_until([&] { return has_state.load(); }));
 }
 
 TEST_F(FileStoreTest, ConcurrentWritersLoseNoChange) {
