@@ -46,7 +46,7 @@ class RepeatTimer {
     if (deadline_ == kImmediately) start_time_ = now;
     // Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused
     // or overloaded, and the interval grows with the time waited.
-    deadline_ = now + std::clamp<Duration>(std::max(rtt, now - start_time_ - 2 * rtt) / 4, 5ms, 500ms);
+    deadline_ = now + std::clamp<Duration>(std::max(rtt, now - start_time_ - 2 * rtt) / 4, 8ms, 500ms);
     deadline_ = std::max(deadline_, start_time_ + min_first_interval);
     return true;
   }
