@@ -9,11 +9,6 @@ namespace {
 
 using node_results::RequestOutcome;
 
-// An attempt holds a slot until it finishes or the lease expires. The slots bound the handoff work in one
-// loop iteration, which delays every other connection. The lease keeps a slow target or a silent client from
-// holding one.
-constexpr std::size_t kSlotCount = 64;
-constexpr Duration kSlotLease = std::chrono::milliseconds{3};
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
 
 void run_callbacks(std::vector<Mover::Callback>& callbacks, Session& session, const MoveResult& result) {
@@ -26,7 +21,7 @@ Mover::Mover(const Context& context, Targets& targets, node_results::NodeResults
     : context_(context),
       targets_(targets),
       results_(results),
-      slot_timer_(context.loop, [this] { start_attempts(); }),
+      limiter_timer_(context.loop, [this] { start_attempts(); }),
       check_timer_(context.loop, [this] { check_requests(); }) {}
 
 void Mover::request_move(const Session& session, std::shared_ptr<const MovePlan> plan,
@@ -57,13 +52,12 @@ bool Mover::has_attempts() const {
 }
 
 void Mover::start_attempts() {
-  const TimePoint now = context_.loop.get_time();
-  while (!slots_.empty() && slots_.front().expiry_time <= now) slots_.pop_front();
-  for (; !queue_.empty() && slots_.size() < kSlotCount; queue_.pop_front()) {
+  limiter_.advance_time(context_.loop.get_time());
+  for (; !queue_.empty() && limiter_.allows_attempt(); queue_.pop_front()) {
     const auto entry = requests_.find(queue_.front());
     if (entry != requests_.end()) start_attempt(*context_.sessions.find_session(entry->first), entry->second);
   }
-  if (!queue_.empty()) slot_timer_.set_deadline(slots_.front().expiry_time);
+  if (!queue_.empty()) limiter_timer_.set_deadline(limiter_.get_deadline());
 }
 
 void Mover::handle_freeze_request(Session& session) {
@@ -82,7 +76,6 @@ void Mover::handle_freeze_request(Session& session) {
 
 void Mover::handle_outcome(Session& session, const HandoffFinished& event) {
   Request& request = requests_.at(session.handle);
-  std::erase_if(slots_, [&](const Slot& slot) { return slot.handle == session.handle; });
   ++context_.metrics.attempts_by_outcome[to_string(event.outcome)];
   if (session.phase == SessionPhase::kFrozen) {
     context_.metrics.freeze_duration.Observe(to_seconds(context_.loop.get_time() - request.freeze_time));
@@ -95,6 +88,7 @@ void Mover::handle_outcome(Session& session, const HandoffFinished& event) {
     return;
   }
 
+  limiter_.remove_attempt(session.handle);
   log_info("handoff attempt failed", {{"connection", session.connection_id},
                                       {"epoch", event.epoch},
                                       {"target", request.target.name},
@@ -154,7 +148,7 @@ void Mover::start_attempt(Session& session, Request& request) {
     // In the iteration of its activation, this node has not yet confirmed the previous hop to that hop's
     // source.
     if (!request.plan->avoided_target.empty() && now == request.scheduled_time) request.is_overlapped = true;
-    slots_.push_back({session.handle, now + kSlotLease});
+    limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt);
   } else if (const ClusterNode* unavailable = targets_.find_eligible(session.state.account, *request.plan)) {
     request.failure_reason = targets_.describe_unavailability(*unavailable);
   } else {
@@ -197,6 +191,7 @@ void Mover::check_attempt(Session& session, Request& request) {
 
 void Mover::finish_request(Session& session, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(session.handle).mapped());
+  limiter_.remove_attempt(session.handle);
   const Duration duration = context_.loop.get_time() - request.scheduled_time;
   ++context_.metrics.requests_by_outcome[to_string(request.outcome)];
   if (is_confirmed) context_.metrics.handoff_duration.Observe(to_seconds(duration));

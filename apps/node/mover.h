@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "apps/node/attempt_limiter.h"
 #include "apps/node/targets.h"
 
 namespace hst::node {
@@ -64,11 +65,6 @@ class Mover {
     std::string failure_reason = "no attempt started within the timeout";
   };
 
-  struct Slot {
-    ConnectionHandle handle;
-    TimePoint expiry_time;
-  };
-
   bool is_expired(const Request& request) const;
   void queue_request(ConnectionHandle handle, Request& request);
   void start_attempt(Session& session, Request& request);
@@ -83,8 +79,8 @@ class Mover {
   node_results::NodeResultsWriter* results_;
   std::unordered_map<ConnectionHandle, Request> requests_;
   std::deque<ConnectionHandle> queue_;  // May contain requests that have finished.
-  std::deque<Slot> slots_;              // In order of expiry.
-  Timer slot_timer_;
+  AttemptLimiter limiter_;
+  Timer limiter_timer_;
   Timer check_timer_;
 };
 

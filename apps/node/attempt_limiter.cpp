@@ -1,0 +1,45 @@
+#include "apps/node/attempt_limiter.h"
+
+namespace hst::node {
+
+void AttemptLimiter::add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt) {
+  // PREPARE, PROBE and the commit take one client round trip each.
+  const TimePoint due_time = now + kNewPeriod + 3 * client_rtt + client_rtt / 4;
+  attempts_[handle] = {now + kNewPeriod, due_time, due_time + kOverduePeriod};
+  phases_[kNew].emplace(now + kNewPeriod, handle);
+}
+
+void AttemptLimiter::remove_attempt(ConnectionHandle handle) {
+  const auto attempt = attempts_.extract(handle);
+  if (attempt.empty()) return;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase)
+    phases_[phase].erase({attempt.mapped()[phase], handle});
+}
+
+void AttemptLimiter::advance_time(TimePoint now) {
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    auto& entries = phases_[phase];
+    for (; !entries.empty() && entries.begin()->first <= now; entries.erase(entries.begin())) {
+      const ConnectionHandle handle = entries.begin()->second;
+      if (phase == kOverdue) {
+        attempts_.erase(handle);
+      } else {
+        phases_[phase + 1].emplace(attempts_.at(handle)[phase + 1], handle);
+      }
+    }
+  }
+}
+
+bool AttemptLimiter::allows_attempt() const {
+  return phases_[kNew].size() < kMaxNewCount && phases_[kOverdue].size() < kMaxOverdueCount;
+}
+
+TimePoint AttemptLimiter::get_deadline() const {
+  TimePoint deadline = kNever;
+  for (const auto& entries : phases_) {
+    if (!entries.empty()) deadline = std::min(deadline, entries.begin()->first);
+  }
+  return deadline;
+}
+
+}  // namespace hst::node
