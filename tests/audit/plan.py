@@ -88,5 +88,10 @@ def plan_faults(settings: Settings) -> list[PlannedFault]:
                 nodes = list_eligible_nodes(kind, recent)
         if at_s >= settings.duration_s - 1:
             return faults
-        if at_s + duration_s < settings.duration_s:
-            faults.append(PlannedFault(kind, variant, generator.choice(nodes), at_s, duration_s))
+        if at_s + duration_s >= settings.duration_s:
+            continue
+        node = generator.choice(nodes)
+        if kind == "kill" and generator.random() < 0.5:
+            # Clients miss the last acknowledgements, so only the log has their final offsets.
+            faults.append(PlannedFault("cut_clients", "outbound", node, at_s - 0.5, 1.5))
+        faults.append(PlannedFault(kind, variant, node, at_s, duration_s))
