@@ -104,6 +104,7 @@ void SourceHandoff::enter_state() {
   switch (get_state()) {
     case kPreparing:
       is_client_involved_ = true;
+      timeout_.start(host_.get_config().prepare_timeout);
       return prepare_timer_.start();
     case kFreezing:
       timeout_.start(host_.get_config().freeze_timeout);
