@@ -11,7 +11,7 @@ paths=("$@")
 list_files() { git ls-files -- "${paths[@]}" | grep -E "$1" || true; }
 
 list_files '\.(c|cpp|h)$' | xargs -r clang-format-19 --dry-run --Werror
-list_files '\.sh$|^\.ci/run$' | xargs -r shellcheck
+list_files '\.sh$|^packaging/debian/p|^\.ci/run$' | xargs -r shellcheck
 list_files '\.lua$' | xargs -r luacheck --quiet
 list_files '\.py$' | xargs -r black --quiet --check --diff --line-length 110
 list_files '\.py$' | xargs -r flake8 --max-line-length 110 --extend-ignore E203

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/build.sh
-scripts/install-packages.sh test
+scripts/install-packages.sh test package
 cmake --preset release -DHST_BUILD_TESTS=ON
 cmake --build build/release
 ctest --test-dir build/release --output-on-failure --parallel "$(nproc)" "$@"
