@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 project(consumer LANGUAGES C CXX)
 
 if(REPOSITORY_URL)
-  foreach(program_dependency CLI11 GTest nlohmann_json PkgConfig spdlog tomlplusplus)
+  foreach(program_dependency CLI11 GTest nlohmann_json spdlog tomlplusplus)
     set(CMAKE_DISABLE_FIND_PACKAGE_${program_dependency} ON)
   endforeach()
   include(FetchContent)
