@@ -25,6 +25,7 @@ void MachineResult::merge(const MachineResult& other) {
   drains.insert(drains.end(), other.drains.begin(), other.drains.end());
   connection_counts.insert(other.connection_counts.begin(), other.connection_counts.end());
   for (const auto& [field, count] : other.trace_counts) trace_counts[field] += count;
+  setup_duration_s = std::max(setup_duration_s, other.setup_duration_s);
   server_cpu_s += other.server_cpu_s;
   peak_rss_bytes = std::max(peak_rss_bytes, other.peak_rss_bytes);
   stale_packets_rejected += other.stale_packets_rejected;
@@ -49,9 +50,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassHandoffs, admission, gateway)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainResult, connection_count, duration_s, is_complete)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineResult, scenario_name, seed, machine_index, machine_count,
                                    is_log_enabled, errors, crashed_nodes, handoffs, drains, trace_counts,
-                                   connection_counts, server_cpu_s, peak_rss_bytes, stale_packets_rejected,
-                                   frames_forwarded, wire_datagrams, wire_dropped, wire_bytes,
-                                   wire_overload_drops)
+                                   connection_counts, setup_duration_s, server_cpu_s, peak_rss_bytes,
+                                   stale_packets_rejected, frames_forwarded, wire_datagrams, wire_dropped,
+                                   wire_bytes, wire_overload_drops)
 
 void write_machine_result(const std::filesystem::path& output_directory,
                           const std::filesystem::path& scenario_path, MachineResult result) {

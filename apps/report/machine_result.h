@@ -56,6 +56,7 @@ struct MachineResult {
   std::map<std::string, std::uint64_t> trace_counts;  // By report field below "traces.".
   std::map<std::string, std::vector<ConnectionCountSample>> connection_counts;  // By node name.
 
+  double setup_duration_s = 0;  // From the start of the terminal processes until their last setup logon.
   double server_cpu_s = 0;
   std::uint64_t peak_rss_bytes = 0;  // Of the largest node.
   std::uint64_t stale_packets_rejected = 0;

@@ -122,6 +122,7 @@ ReportFields describe_traces(const scenario::Scenario& scenario, const history::
 ReportFields describe_measurements(const RunResults& run) {
   const Totals totals = compute_totals(run, {});
   ReportFields fields = describe_totals(totals, run.scenario.duration);
+  fields["connections"]["setup_duration_s"] = run.machines.setup_duration_s;
   fields["generator_lag_ms"] = describe_distribution(run.terminals.generator_lag);
   fields["drains"] = describe_drains(run.machines.drains);
   fields["servers"] = {
@@ -143,6 +144,19 @@ ReportFields describe_measurements(const RunResults& run) {
         describe_totals(compute_totals(run, index), run.scenario.duration);
   }
   return fields;
+}
+
+ReportFields describe_timeline(const RunResults& run) {
+  const double interval_s = to_seconds(run.scenario.duration) / kIntervalCount;
+  ReportFields timeline = ReportFields::array();
+  for (const Interval& interval : run.terminals.intervals) {
+    timeline.push_back({{"time_s", interval_s * static_cast<double>(timeline.size())},
+                        {"sent_rate", static_cast<double>(interval.sent) / interval_s},
+                        {"answered_rate", static_cast<double>(interval.answered) / interval_s},
+                        {"excess_latency_ms", describe_distribution(interval.excess_latency)},
+                        {"handoff_delay_ms", describe_distribution(interval.handoff_delay)}});
+  }
+  return timeline;
 }
 
 Duration get_generator_lag(const RunResults& run) {
@@ -208,6 +222,7 @@ ReportFields compute_report_fields(const RunResults& run) {
   fields["passed"] = passed;
   fields["expectations"] = expectations;
   fields["errors"] = errors;
+  fields["timeline"] = describe_timeline(run);
   return fields;
 }
 

@@ -13,6 +13,12 @@ void merge_elements(std::vector<Element>& totals, const std::vector<Element>& el
   for (std::size_t index = 0; index < elements.size(); ++index) totals[index].merge(elements[index]);
 }
 
+void record_rounded(LatencyHistogram& histogram, Duration latency) {
+  if (latency == Duration::max()) return histogram.record_infinite();
+  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration{8}).count());
+  histogram.record(Duration{nanoseconds | (std::bit_floor(nanoseconds) / 4 - 1)});
+}
+
 }  // namespace
 
 void ConnectionCounts::merge(const ConnectionCounts& other) {
@@ -52,15 +58,15 @@ void ClassResult::merge(const ClassResult& other) {
   background_latency.merge(other.background_latency);
 }
 
-void Interval::record_latency(Duration latency) {
-  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration{8}).count());
-  excess_latency.record(Duration{nanoseconds | (std::bit_floor(nanoseconds) / 4 - 1)});
-}
+void Interval::record_latency(Duration latency) { record_rounded(excess_latency, latency); }
+
+void Interval::record_handoff_delay(Duration delay) { record_rounded(handoff_delay, delay); }
 
 void Interval::merge(const Interval& other) {
   sent += other.sent;
   answered += other.answered;
   excess_latency.merge(other.excess_latency);
+  handoff_delay.merge(other.handoff_delay);
 }
 
 void TerminalResult::merge(const TerminalResult& other) {
@@ -90,7 +96,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBounds, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassResult, connections, orders, answered_during_run, report_count,
                                    payload_bytes, committed_handoff_count, outstanding_sizes, logon_time,
                                    handoff_delay, admission_handoff_delay, background_latency)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, sent, answered, excess_latency)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, sent, answered, excess_latency, handoff_delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminalResult, shard_index, shard_count, seed, is_interrupted,
                                    is_restarted, classes, intervals, generator_lag, datagrams_sent,
                                    bytes_sent, stale_packets_rejected, unexplained_failure_counts)

@@ -66,9 +66,12 @@ struct Interval {
   std::uint64_t sent = 0;
   std::uint64_t answered = 0;
   LatencyHistogram excess_latency;
+  LatencyHistogram handoff_delay;  // Of the handoffs between gateways that began in the interval.
 
-  // Rounds up to three significant bits, which keeps the series of hundreds of processes small.
+  // Both round up to three significant bits, which keeps the series of hundreds of processes small.
+  // Duration::max() is infinite.
   void record_latency(Duration latency);
+  void record_handoff_delay(Duration delay);
   void merge(const Interval& other);
 };
 

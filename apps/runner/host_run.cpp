@@ -43,8 +43,7 @@ class HostRun {
  private:
   void start_alone() {
     start_servers({});
-    start_terminals();
-    require_within(kLogonTimeout, "the logons", [&] { return terminals_.are_all_ready(); });
+    if (!log_on_terminals(read_clock() + kLogonTimeout)) throw_timeout(kLogonTimeout, "the logons");
     constexpr Duration kNotificationTime = std::chrono::milliseconds{100};
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
     proxies_.set_start_time(start_time);
@@ -62,9 +61,7 @@ class HostRun {
     events_.schedule_events(*start_time_, elapsed_time);
     if (elapsed_time > config_.scenario.duration) return;
     wait_until_time(*start_time_ - coordination.setup_duration);
-    start_terminals();
-    if (!context_.data.is_resumed() &&
-        !wait_until(*start_time_, [&] { return terminals_.are_all_ready(); })) {
+    if (!log_on_terminals(*start_time_) && !context_.data.is_resumed()) {
       record_error(
           "the setup logons did not finish before --start-time; choose a later time and a longer "
           "--setup-duration");
@@ -92,15 +89,20 @@ class HostRun {
     sample_connection_counts();  // Opens the control connections, so that no event waits for a handshake.
   }
 
-  void start_terminals() {
+  // Returns whether the setup logons finished before `deadline`.
+  bool log_on_terminals(TimePoint deadline) {
     const HostPlan& plan = config_.plan;
-    if (plan.terminal_shards.empty()) return;
+    if (plan.terminal_shards.empty()) return true;
+    const TimePoint begin_time = read_clock();
     print_progress(fmt::format("logging on, terminal processes: {}", plan.terminal_shards.size()));
     for (const std::size_t shard : plan.terminal_shards) {
       terminals_.start_shard(
           shard, {"--output-directory", config_.output_directory, "--shard-index", std::to_string(shard),
                   "--shard-count", std::to_string(plan.terminal_shard_count)});
     }
+    const bool is_finished = wait_until(deadline, [&] { return terminals_.are_all_ready(); });
+    result_.setup_duration_s = to_seconds(read_clock() - begin_time);
+    return is_finished;
   }
 
   void wait_for_terminals() {
@@ -186,7 +188,10 @@ class HostRun {
   }
 
   void require_within(Duration timeout, std::string_view operation, const std::function<bool()>& condition) {
-    if (wait_until(read_clock() + timeout, condition)) return;
+    if (!wait_until(read_clock() + timeout, condition)) throw_timeout(timeout, operation);
+  }
+
+  [[noreturn]] void throw_timeout(Duration timeout, std::string_view operation) const {
     throw Error(ErrorKind::kSystem,
                 fmt::format("{} did not finish within {}; see {}", operation, format_duration(timeout),
                             context_.data.get_process_log("*").string()));

@@ -44,7 +44,11 @@ Connection::Connection(ShardContext& context, const TerminalIdentity& terminal, 
       stream_(terminal.index, endpoint.get_info(handle).value().id,
               venue::hash_account(context.scenario.get_account_name(terminal.index)),
               terminal.has_valid_token),
-      latencies_(result_, read_clock()),
+      latencies_(result_, read_clock(),
+                 [this](TimePoint begin_time, Duration delay) {
+                   if (report::Interval* interval = context_.find_interval(begin_time))
+                     interval->record_handoff_delay(delay);
+                 }),
       logon_begin_time_(logon_begin_time),
       owner_(endpoint.get_info(handle).value().peer_address) {
   const scenario::TerminalClass& terminal_class = context.scenario.classes[terminal.profile.class_index];

@@ -16,10 +16,12 @@ void record_latency(LatencyHistogram& histogram, Duration latency) {
 void LatencyClassifier::begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt) {
   record_samples_before(now - base_rtt);
   if (!windows_.empty() && windows_.back().is_aborted && windows_.back().end_time >= now - base_rtt) {
-    windows_.back() = {
-        .epoch = epoch, .is_admission = is_admission, .max_latency = windows_.back().max_latency};
+    windows_.back() = {.epoch = epoch,
+                       .is_admission = is_admission,
+                       .begin_time = windows_.back().begin_time,
+                       .max_latency = windows_.back().max_latency};
   } else {
-    windows_.push_back({epoch, is_admission});
+    windows_.push_back({epoch, is_admission, now});
   }
   for (Sample& sample : recent_samples_) {
     windows_.back().add_latency(sample.excess_latency);
@@ -54,6 +56,7 @@ void LatencyClassifier::record_windows_before(TimePoint time) {
     if (window.end_time > time) return false;
     LatencyHistogram& delays = window.is_admission ? result_.admission_handoff_delay : result_.handoff_delay;
     if (window.max_latency) record_latency(delays, *window.max_latency);
+    if (window.max_latency && !window.is_admission) delay_callback_(window.begin_time, *window.max_latency);
     return true;
   });
 }

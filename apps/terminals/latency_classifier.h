@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -17,10 +18,12 @@ inline constexpr Duration kInfiniteLatency = Duration::max();
 class LatencyClassifier {
  public:
   static constexpr Duration kWindowTail = std::chrono::milliseconds{100};
+  // Receives the delay of each handoff between gateways.
+  using DelayCallback = std::function<void(TimePoint begin_time, Duration delay)>;
 
   // An order scheduled before `connect_time` waited for a reconnect, which is not the delay of a handoff.
-  LatencyClassifier(report::ClassResult& result, TimePoint connect_time)
-      : result_(result), connect_time_(connect_time) {}
+  LatencyClassifier(report::ClassResult& result, TimePoint connect_time, DelayCallback delay_callback)
+      : result_(result), connect_time_(connect_time), delay_callback_(std::move(delay_callback)) {}
 
   // The terminal cannot see the request, so the window opens `base_rtt` before `now`. An attempt that begins
   // within the window of an aborted one is a retry of the same request, and extends that window.
@@ -35,6 +38,7 @@ class LatencyClassifier {
   struct Window {
     Epoch epoch;
     bool is_admission;
+    TimePoint begin_time;
     bool is_aborted = false;
     TimePoint end_time = kNever;
     std::optional<Duration> max_latency;
@@ -52,6 +56,7 @@ class LatencyClassifier {
 
   report::ClassResult& result_;
   TimePoint connect_time_;
+  DelayCallback delay_callback_;
   std::vector<Window> windows_;
   std::deque<Sample> recent_samples_;  // A window that has not been announced yet may include these.
 };

@@ -102,6 +102,23 @@ TEST(ReportTest, MergesMachines) {
   EXPECT_EQ(fields["wire"]["datagrams"], 220);
 }
 
+TEST(ReportTest, MergesTheTimelineAndTakesTheLongestSetup) {
+  RunFiles run;
+  for (const int index : {0, 1}) {
+    run.machines[index].result.setup_duration_s = 7 - index;
+    Interval& interval = run.machines[index].terminals.intervals[30];
+    interval.answered = 10;
+    interval.record_handoff_delay(index == 0 ? 4ms : Duration::max());
+  }
+  nlohmann::json fields = nlohmann::json::parse(run.make_report().json);
+  EXPECT_EQ(fields["connections"]["setup_duration_s"], 7);
+  nlohmann::json& interval = fields["timeline"][30];
+  EXPECT_DOUBLE_EQ(interval["time_s"], 5);
+  EXPECT_DOUBLE_EQ(interval["answered_rate"], 120);
+  EXPECT_NEAR(interval["handoff_delay_ms"]["p50"], 4.5, 0.5);
+  EXPECT_EQ(interval["handoff_delay_ms"]["max"], nullptr);
+}
+
 TEST(ReportTest, EvaluatesExpectations) {
   const std::pair<const char*, bool> test_cases[] = {
       {R"("orders.sent" = { min = 200, max = 200 })", true},

@@ -22,7 +22,10 @@ class LatencyClassifierTest : public testing::Test {
   }
 
   report::ClassResult result;
-  LatencyClassifier classifier{result, TimePoint{0ms}};
+  std::map<TimePoint, Duration> delays_by_begin_time;
+  LatencyClassifier classifier{result, TimePoint{0ms}, [this](TimePoint begin_time, Duration delay) {
+                                 delays_by_begin_time[begin_time] = delay;
+                               }};
 };
 
 TEST_F(LatencyClassifierTest, TheWindowLastsFromOneRttBeforePrepareUntil100MsAfterTheOutcome) {
@@ -59,6 +62,7 @@ TEST_F(LatencyClassifierTest, ARetryExtendsTheWindowOfTheAbortedAttempt) {
   classifier.flush();
   EXPECT_EQ(result.handoff_delay.get_count(), 1);
   EXPECT_EQ(result.handoff_delay.get_max(), 9ms);
+  EXPECT_EQ(delays_by_begin_time.at(TimePoint{1000ms}), 9ms);
   EXPECT_EQ(result.background_latency.get_count(), 0);
 }
 
