@@ -99,6 +99,13 @@ void DataDirectory::create_cluster(const RunConfig& config) {
   create_missing_credentials(local_cluster);
 }
 
+void DataDirectory::sync_node_results() const {
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kNodeResults)) {
+    if (fdatasync(open_descriptor(entry, O_RDONLY).get()) != 0)
+      throw_from_errno("cannot sync " + entry.path().string());
+  }
+}
+
 fs::path DataDirectory::get_scenario_file() const { return path_ / kScenarioFile; }
 
 fs::path DataDirectory::get_process_log(const std::string& process_name) const {

@@ -26,6 +26,9 @@ class DataDirectory {
   // The earlier state of a delivery log, for the restart event with this index.
   std::filesystem::path get_log_snapshot(const std::string& node_name, std::size_t event_index) const;
 
+  // Makes the nodes' handoff statistics so far survive a power loss.
+  void sync_node_results() const;
+
  private:
   void acquire_lock();
   void create_cluster(const RunConfig& config);

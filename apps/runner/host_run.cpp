@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds{1};
 constexpr Duration kSampleInterval = std::chrono::milliseconds{500};
+constexpr Duration kSyncInterval = std::chrono::seconds{5};
 constexpr Duration kStartTimeout = std::chrono::minutes{2};
 constexpr Duration kLogonTimeout = std::chrono::minutes{10};
 constexpr Duration kExitTimeout = std::chrono::minutes{1};
@@ -34,6 +35,7 @@ class HostRun {
     is_measuring_ = true;
     repeat_callback(kSampleInterval, &HostRun::sample_connection_counts);
     repeat_callback(kProgressInterval, &HostRun::print_counters);
+    if (config_.coordination) repeat_callback(kSyncInterval, &HostRun::sync_node_results);
     wait_until_time(*start_time_ + config_.scenario.duration);
     wait_for_terminals();
     stop_servers();
@@ -141,6 +143,8 @@ class HostRun {
       samples.push_back({to_seconds(read_clock() - *start_time_), count});
     });
   }
+
+  void sync_node_results() { context_.data.sync_node_results(); }
 
   void print_counters() {
     if (config_.plan.terminal_shards.empty())

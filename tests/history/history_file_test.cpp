@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "apps/common/files.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 
@@ -45,6 +46,16 @@ TEST(HistoryFileTest, FourHundredThousandConnectionsFitIn32MiB) {
   write_history(path, make_skewed_history(20'000));
   EXPECT_LT(std::filesystem::file_size(path) * 20, 32 << 20);
   EXPECT_EQ(read_history(path).incarnations[1].ranges.size(), 30'000);
+}
+
+TEST(HistoryFileTest, RejectsAnAlteredByte) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "sample.history";
+  write_history(path, make_skewed_history(10));
+  std::string content = read_file(path);
+  ++content[content.size() / 2];
+  write_file_atomically(path, content);
+  EXPECT_THAT(get_error_message([&] { read_history(path); }), testing::HasSubstr("corrupt"));
 }
 
 TEST(HistoryFileTest, RejectsATruncatedFile) {
