@@ -1,2 +1,3 @@
-# With the prefix /usr or ~/.local, Wireshark loads this directory by itself.
-install(DIRECTORY ./ DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins/hst FILES_MATCHING PATTERN "*.lua")
+# With the prefix /usr, this is the directory from which Debian's Wireshark loads Lua plugins.
+install(DIRECTORY ./ DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/wireshark/plugins/hst
+        FILES_MATCHING PATTERN "*.lua")

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <list>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -32,22 +32,24 @@ class QuickFixTest : public testing::Test {
     create_missing_credentials(cluster);
   }
 
-  void start_server(std::vector<std::string> arguments, const std::string& executable = HST_PROGRAM_PATH) {
-    RunningProgram& server = servers.emplace_back(std::move(arguments), "", executable);
+  void start_server(const std::string& name, std::vector<std::string> arguments,
+                    const std::string& executable = HST_PROGRAM_PATH) {
+    const RunningProgram& server =
+        servers.try_emplace(name, std::move(arguments), "", executable).first->second;
     ASSERT_TRUE(wait_until([&] { return !server.read_output().empty(); })) << server.read_errors();
   }
 
-  void start_bridge() {
-    start_server(
-        {"connect", "--cluster", cluster.path, "--account", "alice", "--listen", to_string(bridge_address)});
+  void start_gateways() {
+    for (const ClusterNode& gateway : cluster.get_nodes(NodeRole::kGateway))
+      start_server(gateway.name, {cluster.path, gateway.name}, FIX_GATEWAY_PATH);
   }
 
-  void start_venue() {
-    start_server({"proxy", "--cluster", cluster.path, "--loss", "0.3"});
-    for (const ClusterNode& gateway : cluster.get_nodes(NodeRole::kGateway))
-      start_server({cluster.path, gateway.name}, FIX_GATEWAY_PATH);
-    start_server({"node", "--cluster", cluster.path, "--name", "admission-0"});
-    start_bridge();
+  void SetUp() override {
+    start_server("proxy", {"proxy", "--cluster", cluster.path, "--loss", "0.3"});
+    start_gateways();
+    start_server("admission", {"node", "--cluster", cluster.path, "--name", "admission-0"});
+    start_server("bridge", {"connect", "--cluster", cluster.path, "--account", "alice", "--listen",
+                            to_string(bridge_address)});
   }
 
   RunningProgram start_initiator() const {
@@ -100,7 +102,7 @@ class QuickFixTest : public testing::Test {
   PortReservation ports;
   SocketAddress bridge_address = ports.reserve_address();
   ClusterConfig cluster;
-  std::list<RunningProgram> servers;  // The proxy is first and the bridge last.
+  std::map<std::string, RunningProgram> servers;
 };
 
 std::multiset<std::string> collect_order_ids(const MessageLog& log) {
@@ -122,24 +124,42 @@ double stop_proxy_and_get_loss(RunningProgram& proxy) {
 }
 
 TEST_F(QuickFixTest, OneSessionTradesAcrossThousandHandoffsAtThirtyPercentLoss) {
-  ASSERT_NO_FATAL_FAILURE(start_venue());
   RunningProgram initiator = start_initiator();
-  EXPECT_TRUE(wait_for_gateway_changes(1000)) << servers.back().read_errors();
+  EXPECT_TRUE(wait_for_gateway_changes(1000)) << servers.at("bridge").read_errors();
   const MessageLog log = stop_initiator(initiator);
   EXPECT_THAT(find_violations(log), testing::IsEmpty());
   EXPECT_EQ(collect_order_ids(read_delivery_logs()), collect_order_ids(log));
-  EXPECT_NEAR(stop_proxy_and_get_loss(servers.front()), 0.3, 0.02);
+  EXPECT_NEAR(stop_proxy_and_get_loss(servers.at("proxy")), 0.3, 0.02);
 }
 
-TEST_F(QuickFixTest, CheckerReportsReconnectAfterBridgeIsKilled) {
-  ASSERT_NO_FATAL_FAILURE(start_venue());
+TEST_F(QuickFixTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
   RunningProgram initiator = start_initiator();
   ASSERT_TRUE(wait_for_gateway_changes(1));
-  servers.pop_back();
-  ASSERT_NO_FATAL_FAILURE(start_bridge());
+  std::erase_if(servers, [](const auto& server) { return server.first.starts_with("gateway"); });
+  ASSERT_NO_FATAL_FAILURE(start_gateways());
+  const RunningProgram& bridge = servers.at("bridge");
+  ASSERT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
+  EXPECT_THAT(bridge.read_errors(), testing::ContainsRegex("final_offset=[0-9]+"));
   const auto is_logon = [](const std::string& message) { return get_field(message, kMsgTypeTag) == "A"; };
   ASSERT_TRUE(wait_until([&] { return std::ranges::count_if(read_message_log(), is_logon) >= 4; }));
   EXPECT_THAT(find_violations(stop_initiator(initiator)), testing::Contains(HasSubstr("one Logon")));
+}
+
+TEST_F(QuickFixTest, IdleSessionReceivesHeartbeat) {
+  const std::string logon =
+      "8=FIX.4.4\0019=40\00135=A\00134=1\00149=TRADER\00156=VENUE\00198=0\001108=1\00110=057\001";
+  // The connection stays open until the output has a heartbeat.
+  constexpr const char* kScript = R"(
+    set -e
+    output=/proc/$$/fd/1
+    { cat; until grep -q 35=0 "$output"; do ((SECONDS < 50)); sleep 0.1; done; } | "$0" "$@")";
+  RunningProgram client{
+      {"-c", kScript, HST_PROGRAM_PATH, "connect", "--cluster", cluster.path, "--account", "alice"},
+      logon,
+      "bash"};
+  const ProgramResult result = client.wait_for_result();
+  EXPECT_EQ(result.exit_status, 0) << result.errors;
+  EXPECT_THAT(result.output, testing::ContainsRegex("35=A.34=1.*35=0.34=2"));
 }
 
 }  // namespace

@@ -65,6 +65,8 @@ test_debian_package() {
   dpkg-deb --extract hst_*.deb root
   check_program "$PWD/root/usr"
   check_python_example "$PWD/root/usr"
+  plugin_directory=$(tshark -G folders | sed -n 's/^Global Lua Plugins:\s*//p')
+  diff -r --exclude=CMakeLists.txt "$test_directory/../../wireshark" "root$plugin_directory/hst"
 
   install -D -t root/etc/hst root/usr/share/hst/cluster.toml
   hst init --directory root/etc/hst
