@@ -46,14 +46,14 @@ TEST(LoopbackCaptureTest, DecryptsBothStreamsAcrossHandoffs) {
     port_filter += fmt::format(" or port {}", node.listen_address.port);
 
   const Capture capture;
-  RunningProgram dumpcap{{"-q", "-i", "lo", "-B", "64", "-f",
+  RunningProgram dumpcap{{"dumpcap", "-q", "-i", "lo", "-B", "64", "-f",
                           "udp and host 127.0.0.1 and (" + port_filter + ")", "-w", capture.get_path()},
                          "",
-                         "dumpcap"};
+                         "env"};
   ASSERT_TRUE(wait_until(
       [&] { return std::filesystem::exists(capture.get_path()) || dumpcap.get_process().poll_exit(); }));
   if (dumpcap.get_process().poll_exit()) {
-    ASSERT_THAT(dumpcap.read_errors(), testing::HasSubstr("permission"));
+    ASSERT_THAT(dumpcap.read_errors(), testing::ContainsRegex("[Pp]ermission"));
     GTEST_SKIP() << "capturing requires CAP_NET_RAW";
   }
 

@@ -1,3 +1,5 @@
+// Without this macro, the header omits the alignment that the library was built with.
+#define LINUX
 #include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
 
@@ -6,6 +8,8 @@
 
 namespace hst {
 namespace {
+
+static_assert(alignof(gcm_key_data) == 64);
 
 // Holds the functions for this processor. They keep no state in the manager, so all threads share it.
 const IMB_MGR* get_manager() {
