@@ -90,6 +90,10 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
       handle_store_position(*report, packet.header);
     if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
     if (const auto* close = packet.find_frame<CloseFrame>()) handle_owner_close(*close);
+    // The address has changed, so an earlier owner that lacks its confirmation can no longer ask for it.
+    if (packet.find_frame<PathChallengeFrame>() != nullptr) {
+      for (RetiredChannel& retired : retired_channels_) retired.channel.get_verdicts().exit.repeat_once();
+    }
   }
   finish_packet(packet);
 }

@@ -21,6 +21,8 @@ class VerdictExchange {
     frame_.requests_reply = false;
     timer_.stop();
   }
+  // Has no effect before announce().
+  void repeat_once() { is_reply_due_ |= frame_.epoch != Epoch{}; }
   // The verdict is still attached to packets that are sent for another reason.
   void stop_repeating() { timer_.stop(); }
 

@@ -160,6 +160,18 @@ TEST(HandoffTest, AppliesBackpressureWhileStalledAtOneGigabitPerSecond) {
   bed.run_to_completion();
 }
 
+TEST(HandoffTest, SourceSettlesAfterALostConfirmationAndARebinding) {
+  Testbed bed;
+  ConnectionHistory& history = bed.establish_connection(make_order_workload(100, 100ms));
+  bed.freeze_connection(history);
+  bed.get_network().cut_link(bed.client.get_index(), bed.source.get_index(), 1s);
+  bed.run_for(1s);
+  bed.get_network().rebind_port(bed.client.get_index());
+  bed.run_for(1s);
+  EXPECT_EQ(bed.source.get_endpoint().get_statistics().connection_count, 0U);
+  bed.expect_exact_streams(history);
+}
+
 TEST(HandoffTest, FollowsARebindingAtEveryStep) {
   test_each_handoff_step([](Testbed& bed, ConnectionHistory& history) {
     bed.get_network().rebind_port(bed.client.get_index());
