@@ -23,7 +23,8 @@ struct ShardContext {
   InjectedFaults faults;
   RandomEngine random;
   std::optional<TimePoint> start_time;
-  Bytes message_buffer;  // Reused for each message that is written.
+  TimePoint last_reconnect_time;  // It may be in the future.
+  Bytes message_buffer;           // Reused for each message that is written.
 
   report::TerminalResult result;
   history::History history;

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kHandshakeTimeout = std::chrono::seconds{2};
 // A reconnect waits at most this long for the final offset, so that resent orders can precede newer ones.
 constexpr Duration kReconnectDelay = std::chrono::seconds{1};
+// A crash ends thousands of connections at once. Unpaced, their TLS handshakes would stall the load
+// generator.
+constexpr Duration kReconnectInterval = std::chrono::milliseconds{2};
 // The second part of a split order follows with the next order, or after this time.
 constexpr Duration kSplitDelay = std::chrono::milliseconds{1};
 // For each class, at 32 bytes per order. Further orders are counted as lost.
@@ -148,6 +151,13 @@ void Terminal::fail_handshake(std::string_view reason) {
   schedule_reconnect(false);
 }
 
+void Terminal::handle_draining_node() {
+  const Handshaking handshake = cancel_handshake();
+  if (handshake.attempt + 1 < context_.admission_nodes.size())
+    return start_handshake(handshake.logon_begin_time, handshake.attempt + 1);
+  schedule_reconnect(false);
+}
+
 void Terminal::handle_connected() {
   const auto handshake = std::get<Handshaking>(state_);
   context_.loop.cancel_timer(handshake.timeout);
@@ -183,7 +193,8 @@ void Terminal::abandon() {
 }
 
 void Terminal::handle_close(const Closed& closed) {
-  if (std::holds_alternative<Handshaking>(state_)) return fail_handshake(closed.reason);
+  if (std::holds_alternative<Handshaking>(state_))
+    return closed.reason == venue::kDrainingReason ? handle_draining_node() : fail_handshake(closed.reason);
   Connection& connection = *closed_connections_.emplace_back(std::move(std::get<Online>(state_).connection));
   const OrderQueue unsent = connection.handle_close(closed);
   queue_.insert(queue_.begin(), unsent.begin(), unsent.end());
@@ -221,7 +232,9 @@ void Terminal::schedule_reconnect(bool was_logged_on) {
 void Terminal::reconnect() {
   if (const auto* waiting = std::get_if<Reconnecting>(&state_)) context_.loop.cancel_timer(waiting->timer);
   if (is_stopping_ && queue_.empty()) return end_trading();
-  start_handshake(read_clock(), 0);
+  state_ = ReconnectQueued{};
+  context_.last_reconnect_time = std::max(read_clock(), context_.last_reconnect_time + kReconnectInterval);
+  context_.loop.add_timer(context_.last_reconnect_time, [this] { start_handshake(read_clock(), 0); });
 }
 
 void Terminal::end_trading() {

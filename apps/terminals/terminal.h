@@ -50,6 +50,7 @@ class Terminal final : public EventReceiver {
   struct Reconnecting {
     TimerId timer;
   };
+  struct ReconnectQueued {};
   struct Ended {};
 
   Connection* find_connection() const;
@@ -58,6 +59,7 @@ class Terminal final : public EventReceiver {
   void select_next_admission_node();
   void handle_handshake_timeout();
   void fail_handshake(std::string_view reason);
+  void handle_draining_node();
   void handle_connected();
   void handle_close(const Closed& closed);
   void handle_final_offset(ConnectionHandle handle, std::optional<StreamOffset> final_offset);
@@ -74,7 +76,7 @@ class Terminal final : public EventReceiver {
   const scenario::TerminalClass& class_;
   report::ClassResult& result_;
   TerminalSocket& socket_;
-  std::variant<NotStarted, Handshaking, Online, Reconnecting, Ended> state_;
+  std::variant<NotStarted, Handshaking, Online, Reconnecting, ReconnectQueued, Ended> state_;
   OrderQueue queue_;  // Orders that wait for a connection or for send capacity. Their bytes do not exist yet.
   std::uint64_t next_sequence_ = 0;
   std::vector<std::unique_ptr<Connection>> closed_connections_;  // Waiting for their final offset.

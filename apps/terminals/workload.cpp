@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 namespace hst::terminals {
@@ -77,12 +78,14 @@ void Workload::schedule_event(const scenario::Event& event, std::size_t event_in
       event.action);
 }
 
-// Every shard computes the same rotation, so together they select exactly `fraction` of the class.
+// Every shard computes the same permutation, so together they select exactly `fraction` of the class.
 std::vector<Terminal*> Workload::select_terminals(double fraction, std::size_t event_index) const {
-  const std::uint64_t rotation = make_random_engine({context_.scenario.seed, event_index})() % class_.count;
+  std::vector<std::uint32_t> permutation(class_.count);
+  std::iota(permutation.begin(), permutation.end(), 0);
+  std::ranges::shuffle(permutation, make_random_engine({context_.scenario.seed, event_index}));
   std::vector<Terminal*> selected;
   for (Terminal* terminal : terminals_) {
-    if (is_selected((terminal->get_rank() + rotation) % class_.count, fraction)) selected.push_back(terminal);
+    if (is_selected(permutation[terminal->get_rank()], fraction)) selected.push_back(terminal);
   }
   return selected;
 }

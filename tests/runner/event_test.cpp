@@ -56,6 +56,31 @@ drains.connection_count = { min = 21 }
   EXPECT_THAT(result.errors, testing::HasSubstr("gateway-0 restarted"));
 }
 
+TEST_F(EventTest, LogonsAvoidADrainingAdmissionNode) {
+  expect_pass(R"(duration = "2s"
+admission_count = 2
+terminals = [{ name = "a", count = 20, connect_at = "1s", reconnect = false }]
+events = [{ at = "0s", action = "drain", nodes = "admission-0" }]
+[expect]
+connections.established = 20
+connections.failed = 0
+)");
+}
+
+TEST_F(EventTest, PacedMoveDoesNotWaitForAPausedNode) {
+  expect_pass(R"(duration = "2s"
+gateway_count = 3
+trace = true
+terminals = [{ name = "a", count = 90, link = { rtt = "100ms" } }]
+events = [{ at = "0s", action = "pause", nodes = "gateway-2", duration = "2s", name = "before" },
+          { at = "100ms", action = "move", class = "a", rate = 90, targets = "gateway-[0-1]" },
+          { at = "1s", action = "pause", nodes = "gateway-0", duration = "1ms", name = "during" }]
+[expect]
+traces.events.before.source.preparing = 0
+traces.events.during.source.preparing = { min = 1 }
+)");
+}
+
 TEST_F(EventTest, RefusedHandoffsLeaveConnectionsAtTheSource) {
   expect_pass(R"(duration = "1s"
 terminals = [{ name = "a", count = 20, order_rate = 200 }]
