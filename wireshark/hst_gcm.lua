@@ -45,6 +45,15 @@ local function compute_length_correction(key, ciphertext_size)
   return multiply_blocks({ 0, 256, 0, bxor(8 * ciphertext_size, 8 * ciphertext_size + 256) }, hash_key)
 end
 
+local length_corrections = setmetatable({}, { __mode = "v" })
+
+local function get_length_correction(key, ciphertext_size)
+  local cache_key = key .. ciphertext_size
+  local correction = length_corrections[cache_key] or compute_length_correction(key, ciphertext_size)
+  length_corrections[cache_key] = correction
+  return correction
+end
+
 -- Does not authenticate.
 function gcm.decrypt(key, nonce, ciphertext)
   return cipher.new("aes-128-gcm"):decrypt(key, nonce):update(ciphertext)
@@ -76,7 +85,7 @@ end
 -- result may differ from `associated_data` at the little-endian bit indexes in `unknown_bits`: the tag is
 -- linear in them, so they are the solution of 128 equations, whose surplus still authenticates the packet.
 function gcm.create_verifier(key, associated_data, ciphertext, tag, unknown_bits)
-  local expected_tag = add_blocks(to_block(tag), compute_length_correction(key, #ciphertext))
+  local expected_tag = add_blocks(to_block(tag), get_length_correction(key, #ciphertext))
   local any_nonce = ("\0"):rep(12)
   local rows = {}
   for row_number, bit_index in ipairs(unknown_bits) do
