@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 
 scripts/build.sh
 scripts/install-packages.sh test package
+scripts/unpack-servers.sh
 cmake --preset release -DHST_BUILD_TESTS=ON
 cmake --build build/release
 ctest --test-dir build/release --output-on-failure --parallel "$(nproc)" "$@"
