@@ -27,7 +27,8 @@ constexpr std::array kColors{"#1f6fd0", "#e0751a", "#1b9e6b", "#c2409a", "#7a5cd
 // Maps one coordinate of the series to the pixel range [begin, end].
 class Axis {
  public:
-  Axis(const std::vector<Series>& all_series, double Point::* coordinate, Scale scale, double begin, double end)
+  Axis(const std::vector<Series>& all_series, double Point::* coordinate, Scale scale, double begin,
+       double end)
       : scale_(scale), begin_(begin), end_(end) {
     std::vector<double> values;
     for (const Series& series : all_series) {
@@ -54,7 +55,8 @@ class Axis {
   }
 
   void add_logarithmic_ticks(int min_exponent, int max_exponent) {
-    for (int exponent = min_exponent; exponent <= max_exponent; ++exponent) ticks_.push_back(std::pow(10, exponent));
+    for (int exponent = min_exponent; exponent <= max_exponent; ++exponent)
+      ticks_.push_back(std::pow(10, exponent));
   }
 
   void add_linear_ticks(double max) {
@@ -78,12 +80,13 @@ std::string format_tick(double value) {
 std::string format_grid(const Axis& x_axis, const Axis& y_axis, const std::string& x_unit) {
   std::string svg;
   for (const double tick : y_axis.get_ticks()) {
-    svg += fmt::format(R"(<path class="grid" d="M{0} {1:.1f}H{2}"/><text x="{3}" y="{1:.1f}" dy="4" text-anchor="end">{4}</text>)",
-                       kLeft, y_axis.get_position(tick), kRight, kLeft - 6, format_tick(tick));
+    svg += fmt::format(
+        R"(<path class="grid" d="M{0} {1:.1f}H{2}"/><text x="{3}" y="{1:.1f}" dy="4" text-anchor="end">{4}</text>)",
+        kLeft, y_axis.get_position(tick), kRight, kLeft - 6, format_tick(tick));
   }
   for (const double tick : x_axis.get_ticks()) {
-    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{} {}</text>)", x_axis.get_position(tick),
-                       kHeight - 5, format_tick(tick), escape_html(x_unit));
+    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{} {}</text>)",
+                       x_axis.get_position(tick), kHeight - 5, format_tick(tick), escape_html(x_unit));
   }
   return svg;
 }
@@ -92,12 +95,16 @@ std::string format_markers(const std::vector<Marker>& markers, const Axis& x_axi
   std::string svg;
   double label_position = 0;
   for (std::size_t index = 0; index < markers.size(); ++index) {
-    const double position = x_axis.get_position(markers[index].x);
-    svg += fmt::format(R"(<path class="marker" d="M{:.1f} {}V{}"><title>{}</title></path>)", position, kTop - 4, kBottom,
-                       escape_html(markers[index].label));
+    const double position = std::min(x_axis.get_position(markers[index].x), kRight);
+    const double end_position = std::clamp(x_axis.get_position(markers[index].end_x), position, kRight);
+    svg += fmt::format(
+        R"(<path class="span" d="M{0:.1f} {2}H{1:.1f}V{3}H{0:.1f}z"/><path class="marker" d="M{0:.1f} {2}V{3}"/>)",
+        position, end_position, kTop, kBottom);
     if (position < label_position + kMarkerLabelWidth) continue;
     label_position = position;
-    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{}</text>)", position, kTop - 7, index + 1);
+    svg += fmt::format(R"(<g class="badge"><title>{0}</title><circle cx="{1:.1f}" cy="{2}" r="7"/>)"
+                       R"(<text x="{1:.1f}" y="{2}" dy="3.5" text-anchor="middle">{3}</text></g>)",
+                       escape_html(markers[index].label), position, kTop - 8, index + 1);
   }
   return svg;
 }
@@ -105,7 +112,8 @@ std::string format_markers(const std::vector<Marker>& markers, const Axis& x_axi
 }  // namespace
 
 std::string escape_html(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&#39;"}});
+  return absl::StrReplaceAll(
+      text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&#39;"}});
 }
 
 std::string format_chart(const Chart& chart) {
@@ -120,13 +128,15 @@ std::string format_chart(const Chart& chart) {
     for (const Point& point : chart.series[index].points) {
       points += fmt::format("{:.1f},{:.1f} ", x_axis.get_position(point.x), y_axis.get_position(point.y));
     }
-    svg += fmt::format(R"(<polyline stroke="{}" points="{}"><title>{}</title></polyline>)", color, points, name);
+    svg +=
+        fmt::format(R"(<polyline stroke="{}" points="{}"><title>{}</title></polyline>)", color, points, name);
     if (chart.series.size() > kMaxLegendSize) continue;
     legend += fmt::format(R"(<span><i style="background:{}"></i>{}</span> )", color, name);
   }
-  return fmt::format(R"(<figure><figcaption>{0}</figcaption><svg role="img" aria-label="{0}" viewBox="0 0 {1} {2}">)"
-                     R"({3}</svg><p class="legend">{4}</p></figure>)",
-                     escape_html(chart.title), kWidth, kHeight, svg, legend);
+  return fmt::format(
+      R"(<figure><figcaption>{0}</figcaption><svg role="img" aria-label="{0}" viewBox="0 0 {1} {2}">)"
+      R"({3}</svg><p class="legend">{4}</p></figure>)",
+      escape_html(chart.title), kWidth, kHeight, svg, legend);
 }
 
 }  // namespace hst::report

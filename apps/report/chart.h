@@ -17,6 +17,7 @@ struct Series {
 
 struct Marker {
   double x = 0;
+  double end_x = 0;  // The range [x, end_x] is shaded.
   std::string label;
 };
 

@@ -21,7 +21,13 @@ h1 span { padding: 3px 10px; border-radius: 4px; font-size: 14px; vertical-align
 h1 .PASSED { background: #167a52 }
 h1 .INVALID { background: #96600a }
 p, ol { margin: 4px 0; color: var(--muted) }
-ol { columns: 260px }
+ol { display: flex; flex-wrap: wrap; gap: 2px 24px; padding: 0; list-style: none; font-size: 13px }
+li::before { content: counter(list-item); margin-right: 6px; padding: 1px 5px; border-radius: 9px;
+             font-size: 11px; color: var(--page); background: var(--muted) }
+dl { display: flex; flex-wrap: wrap; gap: 10px; margin: 14px 0 0 }
+dl div { flex: auto; padding: 8px 12px; border: 1px solid var(--line); border-radius: 6px }
+dt { font-size: 12px; color: var(--muted) }
+dd { margin: 0; font-size: 22px; font-weight: 600 }
 .error { padding: 4px 12px; border-left: 3px solid #c22f2f; color: inherit }
 .charts { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(440px, 100%), 1fr));
           gap: 12px 28px; margin: 20px 0 12px }
@@ -32,23 +38,47 @@ polyline { fill: none; stroke-width: 1.6; stroke-linejoin: round }
 polyline:hover { stroke-width: 3.5 }
 .grid { stroke: var(--line) }
 .marker { stroke: var(--muted); stroke-dasharray: 3 3 }
+.span { opacity: 0.09 }
+.badge text { font-size: 10px; fill: var(--page) }
 .legend { margin: 0; font-size: 12px }
 .legend span { margin-right: 10px; white-space: nowrap }
 .legend i { display: inline-block; width: 12px; height: 3px; margin-right: 5px; vertical-align: middle }
 section { margin-top: 22px; overflow-x: auto }
-table { border-collapse: collapse; font-variant-numeric: tabular-nums }
+table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { min-width: 64px; padding: 3px 0 3px 22px; border-bottom: 1px solid var(--line); text-align: right;
          white-space: pre }
-tr > :first-child { min-width: 210px; padding-left: 0; text-align: left }
+tr:hover td { background: var(--line) }
+tr > :first-child { width: 260px; padding-left: 0; text-align: left }
 )";
 
-Chart make_time_chart(const RunResults& run, std::string title) {
-  Chart chart{.title = std::move(title), .x_unit = "s"};
-  for (const scenario::Event& event : run.scenario.events) chart.markers.push_back({to_seconds(event.at), event.label});
-  return chart;
+// Simultaneous events share a marker.
+std::vector<Marker> make_markers(const scenario::Scenario& scenario) {
+  const auto get_duration = [](const auto& action) -> std::optional<Duration> {
+    if constexpr (requires { action.duration; }) return action.duration;
+    return std::nullopt;
+  };
+  std::vector<Marker> markers;
+  for (const scenario::Event& event : scenario.events) {
+    const bool is_new_time = markers.empty() || markers.back().x != to_seconds(event.at);
+    Marker& marker = is_new_time ? markers.emplace_back(Marker{to_seconds(event.at)}) : markers.back();
+    const Duration duration = std::visit(get_duration, event.action).value_or(Duration{});
+    marker.end_x = std::max(marker.end_x, to_seconds(event.at + duration));
+    marker.label += (is_new_time ? fmt::format("{:g} s: ", marker.x) : "; ") + event.label;
+    if (const auto* action = std::get_if<scenario::SetLink>(&event.action);
+        action != nullptr && action->link.loss)
+      marker.label += fmt::format(" to {:g}% loss", 100 * *action->link.loss);
+    if (duration > Duration{}) marker.label += fmt::format(" for {:g} s", to_seconds(duration));
+  }
+  return markers;
 }
 
-double get_interval_seconds(const RunResults& run) { return to_seconds(run.scenario.duration) / kIntervalCount; }
+Chart make_time_chart(const RunResults& run, std::string title) {
+  return {.title = std::move(title), .x_unit = "s", .markers = make_markers(run.scenario)};
+}
+
+double get_interval_seconds(const RunResults& run) {
+  return to_seconds(run.scenario.duration) / kIntervalCount;
+}
 
 // `get_value` maps an Interval to an optional number.
 template <typename GetValue>
@@ -56,7 +86,8 @@ Series make_interval_series(const RunResults& run, std::string name, GetValue ge
   Series series{std::move(name)};
   for (std::size_t index = 0; index < run.terminals.intervals.size(); ++index) {
     const std::optional<double> value = get_value(run.terminals.intervals[index]);
-    if (value) series.points.push_back({(static_cast<double>(index) + 0.5) * get_interval_seconds(run), *value});
+    if (value)
+      series.points.push_back({(static_cast<double>(index) + 0.5) * get_interval_seconds(run), *value});
   }
   return series;
 }
@@ -124,7 +155,8 @@ std::string format_table(const Table& table) {
   std::string html;
   for (const Row& row : table) {
     html += "<tr>";
-    for (const std::string& cell : row) html += fmt::format("<{0}>{1}</{0}>", &row == &table.front() ? "th" : "td", escape_html(cell));
+    for (const std::string& cell : row)
+      html += fmt::format("<{0}>{1}</{0}>", &row == &table.front() ? "th" : "td", escape_html(cell));
     html += "</tr>\n";
   }
   return "<section><table>\n" + html + "</table></section>\n";
@@ -141,17 +173,23 @@ std::string format_html_report(const RunResults& run, const Summary& summary) {
 <style>{style}</style>
 <h1>{name} <span class="{verdict}">{verdict}</span></h1>
 <p>{description}</p>
-)", fmt::arg("name", escape_html(summary.scenario_name)), fmt::arg("style", kStyle), fmt::arg("verdict", summary.verdict),
-    fmt::arg("description", escape_html(summary.description)));
-  for (const std::string& error : summary.errors) html += fmt::format("<p class=\"error\">{}</p>\n", escape_html(error));
-  html += "<div class=\"charts\">\n";
-  for (const auto make_chart : {make_latency_chart, make_rate_chart, make_connection_chart, make_handoff_chart}) {
+)",
+                                 fmt::arg("name", escape_html(summary.scenario_name)),
+                                 fmt::arg("style", kStyle), fmt::arg("verdict", summary.verdict),
+                                 fmt::arg("description", escape_html(summary.description)));
+  for (const std::string& error : summary.errors)
+    html += fmt::format("<p class=\"error\">{}</p>\n", escape_html(error));
+  html += "<dl>\n";
+  for (const auto& [label, value] : summary.headlines)
+    html += fmt::format("<div><dt>{}</dt><dd>{}</dd></div>\n", escape_html(label), escape_html(value));
+  html += "</dl>\n<div class=\"charts\">\n";
+  for (const auto make_chart :
+       {make_latency_chart, make_rate_chart, make_connection_chart, make_handoff_chart}) {
     html += format_chart(make_chart(run)) + '\n';
   }
   html += "</div>\n<ol>\n";
-  for (const scenario::Event& event : run.scenario.events) {
-    html += fmt::format("<li>{:g} s: {}</li>\n", to_seconds(event.at), escape_html(event.label));
-  }
+  for (const Marker& marker : make_markers(run.scenario))
+    html += fmt::format("<li>{}</li>\n", escape_html(marker.label));
   html += "</ol>\n";
   for (const Table& table : summary.tables) html += format_table(table);
   return html + "</html>\n";

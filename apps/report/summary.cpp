@@ -44,7 +44,8 @@ Table make_table(const std::string& title, const Groups& groups) {
     Row& row = table.emplace_back(Row{heading});
     const bool has_samples = group->contains("count") && (*group)["count"] > 0;
     for (const ReportFields& value : *group) {
-      if (!value.is_object()) row.push_back(value.is_null() && has_samples ? "infinite" : format_value(value));
+      if (!value.is_object())
+        row.push_back(value.is_null() && has_samples ? "infinite" : format_value(value));
     }
   }
   return table;
@@ -78,12 +79,14 @@ Table make_expectation_table(const ReportFields& expectations) {
 std::string format_table(const Table& table) {
   std::vector<std::size_t> widths(table.front().size());
   for (const Row& row : table) {
-    for (std::size_t column = 0; column < row.size(); ++column) widths[column] = std::max(widths[column], row[column].size());
+    for (std::size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
   }
   std::string text;
   for (const Row& row : table) {
     text += fmt::format("{:<{}}", row.front(), widths.front());
-    for (std::size_t column = 1; column < row.size(); ++column) text += fmt::format("  {:>{}}", row[column], widths[column]);
+    for (std::size_t column = 1; column < row.size(); ++column)
+      text += fmt::format("  {:>{}}", row[column], widths[column]);
     text += '\n';
   }
   return text;
@@ -94,12 +97,24 @@ std::string format_table(const Table& table) {
 Summary make_summary(const scenario::Scenario& scenario, const ReportFields& fields) {
   // A violation is a failure whatever the load was.
   const bool is_invalid = !fields["valid"] && fields["violation_count"] == 0;
-  Summary summary{.verdict = fields["passed"] ? "PASSED" : is_invalid ? "INVALID" : "FAILED",
+  Summary summary{.verdict = fields["passed"] ? "PASSED"
+                             : is_invalid     ? "INVALID"
+                                              : "FAILED",
                   .scenario_name = fields["scenario"],
-                  .description = fmt::format("terminals: {}, admission nodes: {}, gateways: {}, duration: {}, seed: {}",
-                                             fmt::group_digits(scenario.get_terminal_count()), scenario.admission_count,
-                                             scenario.gateway_count, format_duration(scenario.duration), fields["seed"].dump()),
+                  .description = fmt::format(
+                      "terminals: {}, admission nodes: {}, gateways: {}, duration: {}, seed: {}",
+                      fmt::group_digits(scenario.get_terminal_count()), scenario.admission_count,
+                      scenario.gateway_count, format_duration(scenario.duration), fields["seed"].dump()),
                   .errors = fields["errors"]};
+  for (const auto& [label, path] : {std::pair{"orders answered", "/orders/answered"},
+                                    {"orders lost", "/orders/lost"},
+                                    {"orders duplicated", "/orders/duplicated"},
+                                    {"connections failed", "/connections/failed"},
+                                    {"handoffs committed", "/handoffs/committed"},
+                                    {"p99 handoff delay (ms)", "/handoffs/delay_ms/p99"},
+                                    {"p99 handoff duration (ms)", "/handoffs/duration_ms/p99"}}) {
+    summary.headlines.emplace_back(label, format_value(fields.at(ReportFields::json_pointer(path))));
+  }
   Groups handoffs = list_groups(fields, "between gateways", "/handoffs");
   handoffs.emplace_back("from admission", &fields["admission_handoffs"]);
   summary.tables = {make_latency_table(fields),
@@ -110,10 +125,12 @@ Summary make_summary(const scenario::Scenario& scenario, const ReportFields& fie
                     make_table("Servers", list_groups(fields, "total", "/servers")),
                     make_table("Wire", list_groups(fields, "total", "/wire")),
                     make_table("History", list_groups(fields, "total", "/history"))};
-  if (!fields["expectations"].empty()) summary.tables.push_back(make_expectation_table(fields["expectations"]));
+  if (!fields["expectations"].empty())
+    summary.tables.push_back(make_expectation_table(fields["expectations"]));
   for (const ReportFields& expectation : fields["expectations"]) {
     if (expectation["passed"]) continue;
-    summary.errors.push_back(fmt::format("{} is {}, outside the expected range", expectation["field"].get<std::string>(),
+    summary.errors.push_back(fmt::format("{} is {}, outside the expected range",
+                                         expectation["field"].get<std::string>(),
                                          expectation["value"].dump()));
   }
   return summary;

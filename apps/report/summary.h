@@ -16,6 +16,7 @@ struct Summary {
   std::string scenario_name;
   std::string description;
   std::vector<std::string> errors;
+  std::vector<std::pair<std::string, std::string>> headlines;  // Label and value.
   std::vector<Table> tables;
 };
 

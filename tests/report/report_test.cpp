@@ -198,8 +198,8 @@ TEST(ReportTest, HtmlIsSelfContainedAndEscapesText) {
   result.connection_counts["<script>node"] = {{0, 5}, {5, 0}};
   run.make_report();
   const std::string html = read_file(run.directory.get_path() / "report.html");
-  for (const char* text :
-       {"&lt;script&gt;name", "&lt;script&gt;error", "&lt;script&gt;node", "5 s: drain gateway-0"}) {
+  for (const char* text : {"&lt;script&gt;name", "&lt;script&gt;error", "&lt;script&gt;node",
+                           "5 s: drain gateway-0", "<dt>orders lost</dt><dd>0</dd>"}) {
     EXPECT_THAT(html, HasSubstr(text));
   }
   for (const char* text : {"<script", "src=", "href=", "nan,", ",nan"})
