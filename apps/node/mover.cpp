@@ -15,6 +15,12 @@ void run_callbacks(std::vector<Mover::Callback>& callbacks, Session& session, co
   for (const Mover::Callback& callback : std::exchange(callbacks, {})) callback(session, result);
 }
 
+// A target that answers this node may still be unreachable for the client.
+MovePlan make_retry_plan(MovePlan plan, const std::string& failed_target) {
+  plan.avoided_target = failed_target;
+  return plan;
+}
+
 }  // namespace
 
 Mover::Mover(const Context& context, Targets& targets, node_results::NodeResultsWriter* results)
@@ -135,7 +141,11 @@ void Mover::start_attempt(Session& session, Request& request) {
   request.stage = Stage::kWaiting;
   if (session.phase != SessionPhase::kActive) {
     request.failure_reason = "the connection is arriving or closing";
-  } else if (const ClusterNode* gateway = targets_.find_available(session.state.account, *request.plan)) {
+  } else if (const ClusterNode* gateway =
+                 request.attempt_count == 0
+                     ? targets_.find_available(session.state.account, *request.plan)
+                     : targets_.find_available(session.state.account,
+                                               make_retry_plan(*request.plan, request.target.name))) {
     request.target = gateway->to_handoff_target();
     if (const Status status = context_.endpoint.start_handoff(session.handle, request.target);
         status != Status::kOk) {
