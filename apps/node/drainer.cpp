@@ -6,6 +6,11 @@ namespace hst::node {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::seconds{1};
+constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
+// The free space at which a drain starts: this many log segments, or on a small disk this share of its
+// capacity.
+constexpr std::uintmax_t kReservedSegmentCount = 4;
+constexpr std::uintmax_t kReservedCapacityPercent = 5;
 
 }  // namespace
 
@@ -13,7 +18,10 @@ Drainer::Drainer(const Context& context, Mover& mover, const Targets& targets)
     : context_(context),
       mover_(mover),
       targets_(targets),
-      retry_timer_(context.loop, [this] { retry_drain(); }) {}
+      retry_timer_(context.loop, [this] { retry_drain(); }),
+      disk_timer_(context.loop, [this] { check_disk_space(); }) {
+  if (context.settings.is_log_enabled) disk_timer_.set_timeout({});
+}
 
 void Drainer::start_drain(const MovePolicy& policy) {
   log_info("drain started");
@@ -49,6 +57,18 @@ std::string_view Drainer::get_refusal_reason() const {
   if (is_draining()) return venue::kDrainingReason;
   if (context_.loop.get_time() < refusal_end_time_) return "the node is set to refuse handoffs";
   return {};
+}
+
+void Drainer::check_disk_space() {
+  disk_timer_.set_timeout(kDiskCheckInterval);
+  std::error_code error;
+  const std::filesystem::space_info disk = space(context_.self.log_directory, error);
+  const std::uintmax_t reserved_size = std::min(kReservedSegmentCount * context_.settings.log_segment_size,
+                                                disk.capacity / 100 * kReservedCapacityPercent);
+  if (error || disk.available >= reserved_size || is_draining()) return;
+  log_error("the disk of log_directory is nearly full; free space, then run hst ctl undrain",
+            {{"available_bytes", disk.available}, {"required_bytes", reserved_size}});
+  start_drain({});
 }
 
 void Drainer::retry_drain() {

@@ -27,6 +27,8 @@ class Drainer {
 
  private:
   void retry_drain();
+  // Starts a drain before a full disk makes a commit fail, which would end every connection.
+  void check_disk_space();
 
   Context context_;
   Mover& mover_;
@@ -37,6 +39,7 @@ class Drainer {
   bool is_shutting_down_ = false;
   TimePoint refusal_end_time_;
   Timer retry_timer_;
+  Timer disk_timer_;
 };
 
 }  // namespace hst::node

@@ -1,0 +1,31 @@
+# What a node does at its limits
+
+Each problem below came from comparing the manual with the code or from using the commands as the manual describes. None is a speed trade-off, so the options have no timings.
+
+## The log's size
+
+`log_retention_size` was documented as unlimited, but an unset value fell back to the library's 4 GiB. At an ordinary gateway's 3,333 orders/s of
+about 160 bytes that is an estimated two hours, not the documented 24. The log is the record of placed orders, so this lost data under defaults.
+
+| Option | Consequence |
+|---|---|
+| Document 4 GiB | Still deletes orders without the operator's decision |
+| No size limit | A full disk fails a commit, which ends every connection of the gateway |
+| No size limit, and the node drains itself below four free segments | Chosen: nothing is deleted and nobody is disconnected while another gateway has space |
+
+The drain does not end by itself, because the returning load would start the next one. The test fills a 20 MiB tmpfs under a running gateway.
+
+## `max_connections`
+
+The endpoint ignores handshakes at this limit, and the operator's connection is an ordinary one, so `hst ctl` could not have drained a full gateway. The endpoint
+cannot recognize the operator before the handshake. The node therefore gives the endpoint 64 more slots and applies the limit to terminals itself. A refused terminal now gets a reason instead of a timeout, at the cost of one handshake.
+
+## A gateway that only the client cannot reach
+
+The source judged a target by its peer link. With a one-way cut from one gateway to the clients, every retry chose that gateway again, and its accounts
+could not log on. A retry now prefers any other gateway. Marking the gateway unavailable for all connections was rejected: a silent client causes the same abort, and would divert everyone else.
+
+## A wrong guess in a test
+
+A test gave the gateway a 50 kB send buffer and waited until a terminal that did not read held 2 MiB. It timed out, correctly: only consumed bytes leave the sender's
+buffer, so unread bytes never exceed it. The same rule means that a reader of whole messages needs the sender's buffer to hold one message.
