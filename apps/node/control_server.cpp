@@ -87,12 +87,7 @@ void ControlServer::handle_line(ConnectionHandle handle, std::string_view line) 
     context_.endpoint.close(handle, error.what());
     return;
   }
-  if (!std::holds_alternative<StatusRequest>(request.body) &&
-      !std::holds_alternative<LocateRequest>(request.body)) {
-    const ConnectionInfo info = context_.endpoint.get_info(handle).value_or(ConnectionInfo{});
-    log_info("control request", {{"operator", to_string(info.peer_address)},
-                                 {"request", line.substr(0, kMaxLoggedRequestSize)}});
-  }
+  log_debug("control request", {{"request", line.substr(0, kMaxLoggedRequestSize)}});
   const Requester requester{handle, request.id};
   send_reply(requester,
              std::visit([&](const auto& body) { return handle_request(requester, body); }, request.body));

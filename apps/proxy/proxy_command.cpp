@@ -109,7 +109,8 @@ Command make_proxy_command() {
       .summary = "Relay a cluster's datagrams with loss, delay and other faults",
       .details =
           "Listens on each node's public and peer address and relays to its listen address on this machine.\n"
-          "Prints \"ready\" when listening, and \"wire DATAGRAMS DROPPED BYTES OVERLOAD_DROPS\" on exit.",
+          "Prints \"ready\" when listening, and \"wire DATAGRAMS DROPPED BYTES OVERLOAD_DROPS\" on exit.\n\n"
+          "Example:\n  hst proxy --cluster cluster.toml --loss 0.3 --rtt 30ms",
       .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
                   {"--scenario", &options->scenario_path, "Scenario file whose links and events apply"},
                   {"--nodes", &options->node_ranges, "Nodes to relay, such as gateway-[0-7] (default: all)"},

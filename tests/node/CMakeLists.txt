@@ -1,0 +1,2 @@
+hst_add_test(node_test hst_node hst_program_support)
+set_tests_properties(node_test PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})

@@ -1,0 +1,104 @@
+#include <csignal>
+
+#include "apps/node_results/node_results.h"
+#include "tests/node/node_fixture.h"
+
+namespace hst::node {
+namespace {
+
+class MoverTest : public NodeFixture {
+ protected:
+  void log_on_to_first_gateway(int terminal_count) {
+    for (int index = 0; index < terminal_count; ++index) log_on(choose_account("gateway-0"));
+  }
+};
+
+TEST_F(MoverTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
+  start_cluster(3);
+  log_on_to_first_gateway(10);
+  const auto store = open_directory_store(cluster_);
+  store->save_change({.drain_marks = {{"gateway-0", true}}});
+  EXPECT_TRUE(wait_until([&] { return get_status("gateway-0").state == NodeState::kDrained; }));
+  store->save_change({.drain_marks = {{"gateway-0", false}}});
+  EXPECT_TRUE(wait_until([&] { return get_status("gateway-0").state == NodeState::kServing; }));
+
+  for (const char* name : {"gateway-1", "gateway-2"}) {
+    const std::uint64_t count = get_status(name).connection_count;
+    EXPECT_TRUE(wait_until(
+        [&] { return run_move(name, RebalanceRequest{.is_dry_run = true}).selected_count == count; }));
+    EXPECT_EQ(run_move(name, RebalanceRequest{}).moved_count, count);
+  }
+  EXPECT_EQ(get_status("gateway-0").connection_count, 10);
+}
+
+TEST_F(MoverTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
+  start_cluster(2, "prepare_timeout = '1h'");
+  log_on_to_first_gateway(150);
+  for (Terminal& terminal : terminals_) terminal.close_socket();
+  log_on_to_first_gateway(20);
+
+  const MoveProgress progress = run_move("gateway-0", DrainRequest{{.timeout = 2s}});
+  EXPECT_EQ(progress.moved_count, 20);
+  ASSERT_EQ(progress.unmoved.size(), 150);
+  EXPECT_THAT(progress.unmoved[0].reason, HasSubstr("timeout"));
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDraining);
+}
+
+TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
+  start_cluster(2);
+  log_on_to_first_gateway(1);
+  send_request("gateway-1", RefuseHandoffsRequest{1h});
+  const MoveProgress progress = run_move("gateway-0", MoveRequest{.policy = {.timeout = 1500ms}});
+  ASSERT_EQ(progress.unmoved.size(), 1);
+  EXPECT_EQ(progress.unmoved[0].reason, "gateway-1: the node is set to refuse handoffs");
+
+  send_request("gateway-1", RefuseHandoffsRequest{700ms});
+  EXPECT_EQ(run_move("gateway-0", MoveRequest{}).moved_count, 1);
+  stop_node("gateway-0", SIGINT);
+  const auto handoffs = node_results::read_node_results(get_path("gateway-0.jsonl")).handoffs;
+  ASSERT_EQ(handoffs.size(), 2);
+  EXPECT_EQ(handoffs[0].outcome, node_results::RequestOutcome::kRefused);
+  EXPECT_TRUE(handoffs[1].is_confirmed);
+}
+
+TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
+  start_cluster(3);
+  log_on_to_first_gateway(1);
+  run_move("gateway-0", MoveRequest{.hop_count = 2, .policy = {.targets = {"gateway-1", "gateway-2"}}});
+  const auto read_handoffs = [&](const std::string& name) {
+    return node_results::read_node_results(get_path(name + ".jsonl")).handoffs;
+  };
+  run_loop_until([&] { return read_handoffs("gateway-1").size() + read_handoffs("gateway-2").size() == 1; });
+  const bool is_first_hop_to_1 = !read_handoffs("gateway-1").empty();
+  const std::string first_target = is_first_hop_to_1 ? "gateway-1" : "gateway-2";
+  stop_node(first_target, SIGKILL);
+  EXPECT_TRUE(read_handoffs(first_target).at(0).is_confirmed);
+  EXPECT_EQ(get_status(is_first_hop_to_1 ? "gateway-2" : "gateway-1").connection_count, 1);
+}
+
+TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
+  start_cluster(2);
+  log_on_to_first_gateway(40);
+  EXPECT_EQ(run_move("gateway-0", MoveRequest{.fraction = 0.25}).moved_count, 10);
+  EXPECT_EQ(run_move("gateway-0", MoveRequest{.policy = {.rate = 50, .duration = 200ms}}).moved_count, 10);
+  EXPECT_EQ(run_move("gateway-0", MoveRequest{.policy = {.targets = {"gateway-0"}}}).moved_count, 20);
+  const TimePoint start_time = read_clock();
+  EXPECT_EQ(run_move("gateway-0", DrainRequest{{.rate = 50}}).moved_count, 20);
+  EXPECT_GE(read_clock() - start_time, 380ms);
+}
+
+TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
+  start_cluster(3);
+  const Terminal& first_terminal = log_on(choose_account("gateway-0"));
+  const Terminal& second_terminal = log_on(choose_account("gateway-1"));
+  stop_node("gateway-2", SIGKILL);
+  const TimePoint start_time = read_clock();
+  for (auto& [name, program] : nodes_) program.get_process().send_signal(SIGTERM);
+  for (const char* name : {"admission-0", "gateway-0", "gateway-1"}) EXPECT_EQ(wait_for_exit(name), 0);
+  EXPECT_LT(read_clock() - start_time, MovePolicy{}.timeout / 2);
+  EXPECT_EQ(wait_for_close_reason(first_terminal), "the node is shutting down");
+  EXPECT_EQ(wait_for_close_reason(second_terminal), "the node is shutting down");
+}
+
+}  // namespace
+}  // namespace hst::node
