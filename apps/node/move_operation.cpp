@@ -5,6 +5,8 @@ namespace {
 
 // Bounds the work of one loop iteration at any rate.
 constexpr int kMaxStepsPerIteration = 256;
+// Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
+constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
 
 }  // namespace
 
@@ -61,14 +63,14 @@ void MoveOperation::request_due_moves() {
     results->add_result(session, *plan, result);
   };
   for (int step_count = 0; step_count < kMaxStepsPerIteration; ++step_count) {
-    const TimePoint step_time = schedule_->get_next_time();
-    if (step_time > loop_.get_time()) break;
+    if (schedule_->get_next_time() > loop_.get_time()) break;
+    const TimePoint request_time = schedule_->get_request_time();
     if (const Session* session = schedule_->take_step()) {
       ++results_->pending_count;
-      mover_.request_move(*session, plan_, step_time, record_result);
+      mover_.request_move(*session, plan_, request_time, record_result);
     }
   }
-  timer_.set_deadline(schedule_->get_next_time());
+  timer_.set_deadline(std::max(schedule_->get_next_time(), loop_.get_time() + kMinBatchInterval));
 }
 
 }  // namespace hst::node

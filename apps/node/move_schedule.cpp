@@ -7,6 +7,10 @@ namespace {
 
 // Keeps the schedule of a tiny rate within the range of Duration.
 constexpr double kMaxScheduleSeconds = 1e9;
+// A connection trades normally while it waits for its move, whereas a burst of handoffs delays the orders of
+// every connection on both nodes. See journal/handoff-pacing.md.
+constexpr double kBurstIntervalSeconds = 0.001;
+constexpr double kMaxBurstSeconds = 0.6;
 constexpr Duration kSelectionInterval = std::chrono::milliseconds{50};
 
 std::vector<ConnectionHandle> select_in_random_order(const Context& context, const SessionFilter& filter) {
@@ -29,17 +33,21 @@ class FixedSchedule final : public MoveSchedule {
                 double fraction)
       : sessions_(context.sessions),
         handles_(select_in_random_order(context, filter)),
-        start_time_(context.loop.get_time()) {
+        start_time_(context.loop.get_time()),
+        is_burst_(policy.rate == 0 && policy.duration == Duration{}) {
     const double count =
         std::floor(fraction * static_cast<double>(handles_.size()) + draw_rounding_offset(context));
     handles_.resize(std::min(handles_.size(), static_cast<std::size_t>(count)));
     interval_seconds_ =
         policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / std::max(1.0, count);
+    if (is_burst_)
+      interval_seconds_ = std::min(kBurstIntervalSeconds, kMaxBurstSeconds / std::max(1.0, count));
   }
 
   TimePoint get_next_time() const override {
     return next_index_ < handles_.size() ? get_step_time(next_index_) : kNever;
   }
+  TimePoint get_request_time() const override { return is_burst_ ? start_time_ : get_next_time(); }
   TimePoint get_end_time() const override {
     return handles_.empty() ? start_time_ : get_step_time(handles_.size() - 1);
   }
@@ -55,6 +63,7 @@ class FixedSchedule final : public MoveSchedule {
   SessionTable& sessions_;
   std::vector<ConnectionHandle> handles_;
   TimePoint start_time_;
+  bool is_burst_;
   double interval_seconds_ = 0;
   std::size_t next_index_ = 0;
 };

@@ -12,6 +12,8 @@ class MoveSchedule {
   virtual ~MoveSchedule() = default;
   // The time of the next step; kNever after the last.
   virtual TimePoint get_next_time() const = 0;
+  // When the move of the next step was asked for. Its duration is measured from this time.
+  virtual TimePoint get_request_time() const { return get_next_time(); }
   // No step is later.
   virtual TimePoint get_end_time() const = 0;
   virtual std::uint64_t get_selected_count() const = 0;
@@ -20,6 +22,7 @@ class MoveSchedule {
 };
 
 // Moves a random `fraction` of the sessions that pass `filter` now, once each, at the pace of `policy`.
+// Without a pace, the moves are spread over a fraction of a second.
 std::unique_ptr<MoveSchedule> make_fixed_schedule(const Context& context, const SessionFilter& filter,
                                                   const MovePolicy& policy, double fraction = 1);
 // Moves random sessions that pass `filter` and are not moving, for the duration and at the rate of `request`.

@@ -14,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProgressTimeout = 30s;
+// The peers get their paced redirects in the same batches in which `hst node` starts its handoffs.
+constexpr Duration kRedirectBatchInterval = 5ms;
 constexpr std::size_t kMaxThreadCount = 12;
 
 std::string get_gateway_name(std::size_t index) { return "gateway-" + std::to_string(index); }
@@ -87,7 +89,8 @@ void Testbed::request_handoffs(const std::vector<std::uint32_t>& terminals, std:
   const unsigned address_size =
       to_sockaddr(servers_.get_cluster().get_node(get_gateway_name(source)).control_address, address);
   TimePoint time = read_clock();
-  const std::size_t group_size = duration == Duration::zero() ? kMaxRedirectCount : 1;
+  const std::size_t group_size = std::clamp<std::size_t>(
+      std::ssize(terminals) * kRedirectBatchInterval / std::max(duration, Duration{1}), 1, kMaxRedirectCount);
   for (std::size_t begin = 0; begin < terminals.size(); begin += group_size) {
     std::vector<venue::AccountHash> accounts;
     for (std::size_t index = begin; index < std::min(begin + group_size, terminals.size()); ++index)
@@ -96,7 +99,7 @@ void Testbed::request_handoffs(const std::vector<std::uint32_t>& terminals, std:
       sendto(control_socket_.get(), accounts.data(), std::span{accounts}.size_bytes(), 0,
              reinterpret_cast<const sockaddr*>(&address), address_size);
     });
-    time += duration / std::ssize(terminals);
+    time += duration * std::ssize(accounts) / std::ssize(terminals);
   }
 }
 
