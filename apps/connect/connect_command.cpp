@@ -17,6 +17,7 @@ namespace hst {
 namespace {
 
 constexpr std::chrono::hours kTokenValidity{1};
+constexpr std::chrono::milliseconds kSignalPollInterval{50};
 constexpr const char* kDetails =
     R"(The end of stdin half-closes the connection. Exit status 0 means that both directions completed.
 After a failure, the last line of stderr has these offsets, counted in stdin bytes:
@@ -33,51 +34,77 @@ struct ConnectOptions {
   std::string account;
   std::filesystem::path token_path;
   std::optional<SocketAddress> listen_address;
+  bool allows_remote_peers = false;
   std::optional<Duration> final_offset_timeout;
 };
 
-// The first SIGINT or SIGTERM calls `abort_connections`. The second stops the wait for their final offsets.
-void run_with_signals(EventLoop& loop,
-                      const std::function<void(const std::string& reason)>& abort_connections) {
-  bool is_aborted = false;
-  const SignalWatcher watcher(loop, {SIGINT, SIGTERM}, [&](int signal) {
-    if (std::exchange(is_aborted, true)) {
-      loop.stop();
-    } else {
-      abort_connections(fmt::format("the client received SIG{}", sigabbrev_np(signal)));
-    }
-  });
-  loop.run();
+void set_termination_signal_mask(int operation) {
+  sigset_t signals{};
+  for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  pthread_sigmask(operation, &signals, nullptr);
 }
+
+// The first SIGINT or SIGTERM calls `abort_connections`. The second stops the loop, which ends the wait for
+// the final offsets. After destruction the signals are blocked, so that they cannot replace the exit status.
+class TerminationHandler {
+ public:
+  TerminationHandler(EventLoop& loop, const std::function<void(const std::string& reason)>& abort_connections)
+      : watcher_(loop, {SIGINT, SIGTERM}, [this, &loop, abort_connections](int signal) {
+          if (++signal_count_ > 1) return loop.stop();
+          abort_connections(fmt::format("the client received SIG{}", sigabbrev_np(signal)));
+        }) {
+    set_termination_signal_mask(SIG_UNBLOCK);
+  }
+  ~TerminationHandler() { set_termination_signal_mask(SIG_BLOCK); }
+
+  int get_signal_count() const { return signal_count_; }
+
+ private:
+  int signal_count_ = 0;
+  SignalWatcher watcher_;
+};
 
 int run_on_standard_streams(VenueClient& client) {
   EventLoop& loop = client.get_loop();
   std::function<void(const std::string&)> abort_bridge;
+  set_termination_signal_mask(SIG_BLOCK);  // The threads of `streams` inherit the mask.
   StandardStreams streams([&](const std::string& error) { loop.post([&, error] { abort_bridge(error); }); });
   Bridge bridge(client, streams.take_socket(), [&](const BridgeResult&) { loop.stop(); });
   abort_bridge = [&](const std::string& reason) { bridge.abort(reason); };
-  run_with_signals(loop, abort_bridge);
+  const TerminationHandler termination(loop, abort_bridge);
+  loop.run();
   client.flush_packets();
 
   BridgeResult result = bridge.get_result();
-  if (!result.failure) result.failure = streams.wait_for_output();
-  if (!result.failure) return kExitSuccess;
-  fmt::print(stderr, "hst connect: {}\n", format_failure(result));
-  return kExitFailure;
+  const auto report_first_failure = [&](const std::optional<std::string>& failure) {
+    if (result.failure || !failure) return;
+    result.failure = failure;
+    fmt::print(stderr, "hst connect: {}\n", format_failure(result));
+  };
+  report_first_failure(std::exchange(result.failure, std::nullopt));
+  const int earlier_signal_count = termination.get_signal_count();
+  while (!streams.wait_for_output(kSignalPollInterval)) {
+    loop.run_once(read_clock());
+    if (termination.get_signal_count() == earlier_signal_count) continue;
+    report_first_failure("the client received a signal before stdout took every byte");
+    std::_Exit(kExitFailure);  // The output thread cannot be joined while it is blocked.
+  }
+  report_first_failure(streams.take_output_error());
+  return result.failure ? kExitFailure : kExitSuccess;
+}
+
+bool is_loopback(const SocketAddress& address) {
+  const std::string text = to_string(address);
+  return text.starts_with("127.") || text.starts_with("[::1]");
 }
 
 int run_listener(VenueClient& client, const SocketAddress& address) {
   BridgeListener listener(client, address);
-  const std::string address_text = to_string(listener.get_local_address());
-  if (!address_text.starts_with("127.") && !address_text.starts_with("[::1]")) {
-    log_warning("every host that can reach this address can use the account, unencrypted",
-                {{"address", address_text}});
-  }
-  client.get_loop().post([&] {  // Runs once signals are handled.
-    fmt::print("listening on {}\n", address_text);
-    std::fflush(stdout);
-  });
-  run_with_signals(client.get_loop(), [&](const std::string& reason) { listener.shut_down(reason); });
+  const TerminationHandler termination(client.get_loop(),
+                                       [&](const std::string& reason) { listener.shut_down(reason); });
+  fmt::print("listening on {}\n", to_string(listener.get_local_address()));
+  std::fflush(stdout);
+  client.get_loop().run();
   client.flush_packets();
   return kExitSuccess;
 }
@@ -92,6 +119,12 @@ std::string read_token_file(const std::filesystem::path& path) {
 int run_connect(const ConnectOptions& options) {
   if (options.account.empty() == options.token_path.empty())
     throw_invalid_input("exactly one of --account and --token-file is required");
+  if (options.listen_address && !is_loopback(*options.listen_address) && !options.allows_remote_peers) {
+    throw_invalid_input(
+        "--listen {} would let every host that can reach it trade as this account, unencrypted; use a "
+        "loopback address, or add --allow-remote-peers",
+        to_string(*options.listen_address));
+  }
   ClusterConfig cluster = load_cluster_file(options.cluster_path);
   if (options.final_offset_timeout)
     cluster.settings.endpoint.final_offset_timeout = *options.final_offset_timeout;
@@ -120,6 +153,8 @@ Command make_connect_command() {
                   {"--token-file", &options->token_path, "Log on with this token from \"hst token\" instead"},
                   {"--listen", parse_listen_address,
                    "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
+                  {"--allow-remote-peers", &options->allows_remote_peers,
+                   "Let --listen use an address that is not loopback"},
                   {"--final-offset-timeout", &options->final_offset_timeout,
                    "How long to ask for the final offset after a failure (default: the cluster file's "
                    "setting, or 60s)"}},

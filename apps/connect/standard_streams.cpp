@@ -85,4 +85,8 @@ StandardStreams::StandardStreams(const std::function<void(const std::string&)>& 
   output_error_ = std::async(std::launch::async, run_copy, copy_standard_output);
 }
 
+bool StandardStreams::wait_for_output(std::chrono::milliseconds timeout) const {
+  return output_error_.wait_for(timeout) == std::future_status::ready;
+}
+
 }  // namespace hst

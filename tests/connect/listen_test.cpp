@@ -75,6 +75,13 @@ TEST_F(ListenTest, ConnectionsAreIndependentSurviveAMoveAndEndWithEof) {
   EXPECT_TRUE(cluster.read_log("gateway-1") == input);
 }
 
+TEST(ListenAddressTest, AddressThatIsNotLoopbackIsRefusedBeforeAnySocketIsOpened) {
+  const ProgramResult result =
+      run_program({"connect", "--cluster", "absent.toml", "--account", "alice", "--listen", "0.0.0.0:0"});
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.errors, HasSubstr("--allow-remote-peers"));
+}
+
 TEST_F(ListenTest, GatewayCrashBecomesAReset) {
   TcpClient client(address);
   EXPECT_EQ(client.exchange_text("order"), "order");

@@ -163,6 +163,21 @@ TEST(ConnectTest, InterruptReportsTheFinalOffset) {
   EXPECT_THAT(parse_offsets(client.wait_for_result()), testing::FieldsAre(5, 5, "5"));
 }
 
+TEST(ConnectTest, SignalsDuringTheExitDoNotReplaceTheExitStatus) {
+  const EchoCluster cluster;
+  PipedClient client(cluster);
+  client.write_input("order");
+  ASSERT_TRUE(client.wait_for_output(5));
+  client.finish_input();
+  for (int signal_count = 0; signal_count < 1000; ++signal_count) {
+    std::this_thread::sleep_for(50us);
+    client.send_signal(SIGINT);
+  }
+  if (const ProgramResult result = client.wait_for_result(); result.exit_status != 0) {
+    EXPECT_EQ(parse_offsets(result).saved, 5);
+  }
+}
+
 TEST(ConnectTest, SuspensionBeyondTheLivenessTimeoutFailsWithOffsets) {
   const EchoCluster cluster({"--liveness-timeout", "2s"});
   PipedClient client(cluster);
