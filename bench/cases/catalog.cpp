@@ -65,6 +65,10 @@ std::vector<BenchmarkCase> list_cases() {
        15'000,
        bind_implementations(measure_logon_rate, {kHst, kTcpTls})},
       {"wire_overhead", "Bytes per datagram above the payload", 15s, 1, {{"hst", measure_wire_overhead}}},
+      {"connect", "Time of hst connect to echo a file", {}, 1, {{"hst", measure_connect_command}}},
+      {"ctl", "Time of hst ctl commands", {}, 1000, {{"hst", measure_ctl_command}}},
+      {"log", "Time of hst log and of log recovery", {}, 667, {{"hst", measure_log_command}}},
+      {"history_check", "Time of the history check", 3s, 2000, {{"hst", measure_history_check}}},
   };
 }
 

@@ -60,6 +60,12 @@ Measurement measure_handoff_duration(const RunOptions& options);
 Measurement measure_drain(const RunOptions& options);
 Measurement measure_wire_overhead(const RunOptions& options);
 
+// command_cases.cpp
+Measurement measure_connect_command(const RunOptions& options);
+Measurement measure_ctl_command(const RunOptions& options);
+Measurement measure_log_command(const RunOptions& options);
+Measurement measure_history_check(const RunOptions& options);
+
 // tcp_repair.cpp
 Measurement measure_tcp_repair(const RunOptions& options);
 

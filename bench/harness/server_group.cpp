@@ -26,6 +26,7 @@ link.rtt = "{}"
 
 ServerGroup::ServerGroup(const ServerLayout& layout, const HstProgram& hst_program, int pinned_cpu) {
   write_cluster(layout, hst_program);
+  if (layout.prepare_cluster) layout.prepare_cluster(cluster_);
   const bool is_hst = layout.implementation == Implementation::kHst;
   const std::string rtt = format_duration(layout.client_rtt.value_or(Duration::zero()));
   const std::string scenario_path = directory_.write_file(
@@ -68,7 +69,7 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const HstProgram& hs
   }
   cluster_ = write_cluster_file(
       directory_.get_path() / "cluster.toml", nodes,
-      fmt::format("log = {}\n{}", layout.is_log_enabled,
+      fmt::format("application = {:?}\nlog = {}\n{}", layout.application, layout.is_log_enabled,
                   hst_program.verifies_order_bodies ? "verify_order_bodies = true\n" : ""));
   create_missing_credentials(cluster_);
 }

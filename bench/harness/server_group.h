@@ -19,6 +19,8 @@ struct ServerLayout {
   bool is_log_enabled = false;
   std::optional<Duration> client_rtt;  // Empty: no proxy.
   std::string pinned_node = "gateway-0";
+  std::string application = "orders";
+  std::function<void(const ClusterConfig&)> prepare_cluster;  // If set, it runs before any process starts.
 };
 
 struct HstProgram {

@@ -40,6 +40,7 @@ class Testbed {
 
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
+  const ClusterConfig& get_cluster() const { return servers_.get_cluster(); }
   int get_pid(const std::string& node_name) const { return servers_.get_pid(node_name); }
   Duration read_node_cpu_time(const std::string& node_name) const {
     return read_cpu_time(get_pid(node_name));
