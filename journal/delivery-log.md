@@ -34,6 +34,11 @@ failed sync after an idle second leaves a new change time and no data, exactly w
 told apart, so the answer is unknown, and the property exempts that one case. It then passed 10,000 histories of 12
 crashes each. Block-level snapshots leave no local evidence at all.
 
+An independent audit then killed a node and restored its directory within that second, and got a final offset that was
+too low. Lowering the tolerance alone would turn every interrupted write of a busy node into "unknown". A change after
+5 ms now counts as a restore if something that no write does came with it: the spare changed too, or the modification
+time differs from the change time.
+
 Each defence was removed in turn, to check the tests:
 
 | Removed | Failing tests |

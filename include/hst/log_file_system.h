@@ -23,7 +23,8 @@ struct FileIdentity {
 struct FileStatus {
   std::uint64_t size = 0;
   FileIdentity identity;
-  SystemTime change_time;  // ctime, which a program that restores the file cannot set.
+  SystemTime change_time;            // ctime, which a program that restores the file cannot set.
+  bool is_last_change_write = true;  // mtime equals ctime.
 };
 
 class LogFile {

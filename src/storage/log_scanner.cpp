@@ -5,8 +5,10 @@
 namespace hst::storage {
 namespace {
 
-// The longest accepted delay between a batch's timestamp and the change time that its write gives the file.
-constexpr Duration kChangeTimeTolerance = std::chrono::seconds(1);
+// How far a file's change time can follow the last batch's timestamp: through that batch's write, and through
+// a further write that a crash interrupted before its first sector.
+constexpr Duration kMaxWriteDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxInterruptedWriteDelay = std::chrono::seconds(1);
 
 // The incarnation whose segments are being read.
 struct IncarnationScan {
@@ -15,6 +17,7 @@ struct IncarnationScan {
   bool is_closed = false;
   SystemTime last_write_time;
   bool expects_next_segment = false;
+  bool is_last_segment_changed = false;  // By an interrupted write or by a restore.
   bool is_last_segment_restored = false;
 };
 
@@ -39,8 +42,7 @@ class LogScanner {
     const bool is_expected =
         is_current(segment) && current_->expects_next_segment && header.number == last_number_ + 1;
     if (segment.batches.empty() && !segment.is_tail_corrupt && !is_expected) {
-      // A spare is prepared only when its predecessor comes into use.
-      if (is_current(segment) && header.number != last_number_ + 1) report_missing_segment();
+      if (is_current(segment)) check_spare(segment);
       summary_.unused_segment_numbers.push_back(header.number);
       return;
     }
@@ -55,9 +57,10 @@ class LogScanner {
                                 get_segment_name(header.number)));
     }
     current_->last_write_time = segment.last_write_time.value_or(current_->last_write_time);
+    current_->is_last_segment_changed = has_late_change(segment, kMaxWriteDelay);
     current_->is_last_segment_restored =
-        segment.status.identity != header.identity ||
-        segment.status.change_time - kChangeTimeTolerance > current_->last_write_time;
+        segment.status.identity != header.identity || has_late_change(segment, kMaxInterruptedWriteDelay) ||
+        (current_->is_last_segment_changed && !segment.status.is_last_change_write);
     summary_.segments.push_back({header.number, segment.status.size, header.incarnation,
                                  current_->summary.end_position, current_->last_write_time});
   }
@@ -72,6 +75,18 @@ class LogScanner {
  private:
   bool is_current(const Segment& segment) const {
     return current_ && current_->summary.incarnation == segment.header.incarnation;
+  }
+
+  bool has_late_change(const Segment& segment, Duration tolerance) const {
+    return segment.status.change_time - tolerance > current_->last_write_time;
+  }
+
+  void check_spare(const Segment& spare) {
+    // A spare is prepared only when its predecessor comes into use.
+    if (spare.header.number != last_number_ + 1) report_missing_segment();
+    // An interrupted write changes only one file.
+    if (current_->is_last_segment_changed && has_late_change(spare, kMaxWriteDelay))
+      current_->is_last_segment_restored = true;
   }
 
   void start_incarnation(const Segment& segment) {

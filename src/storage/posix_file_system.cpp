@@ -40,7 +40,8 @@ class PosixFile final : public LogFile {
     const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
     return {.size = status.stx_size,
             .identity = {status.stx_ino, has_birth_time ? to_system_time(status.stx_btime) : SystemTime{}},
-            .change_time = to_system_time(status.stx_ctime)};
+            .change_time = to_system_time(status.stx_ctime),
+            .is_last_change_write = to_system_time(status.stx_mtime) == to_system_time(status.stx_ctime)};
   }
 
   std::size_t read_at(std::uint64_t offset, MutableByteView buffer) const override {

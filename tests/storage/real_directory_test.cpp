@@ -26,6 +26,13 @@ struct RealDirectoryTest : testing::Test {
     return make_ownership(1, log.get_incarnation());
   }
 
+  void restore_in_place(Duration delay) const {
+    std::this_thread::sleep_for(delay);
+    std::filesystem::copy(
+        other_directory, directory,
+        std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+  }
+
   TemporaryDirectory root;
   const std::string directory = root.get_path() / "node" / "log";
   const std::string other_directory = root.get_path() / "other";
@@ -93,12 +100,25 @@ TEST_F(RealDirectoryTest, RestoredCopyIsUnknown) {
 
 TEST_F(RealDirectoryTest, RestoreInPlaceIsUnknown) {
   const OwnershipId ownership = write_log_with_backup();
-  std::this_thread::sleep_for(1100ms);
-  std::filesystem::copy(
-      other_directory, directory,
-      std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+  restore_in_place(1100ms);
   EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
   EXPECT_EQ(replay_text(directory).text, "abc");
+}
+
+TEST_F(RealDirectoryTest, ImmediateRestoreOfAllSegmentsIsUnknown) {
+  const OwnershipId ownership = write_log_with_backup();
+  std::filesystem::copy(directory + "/000000000002.segment", other_directory);
+  restore_in_place(20ms);
+  EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
+}
+
+TEST_F(RealDirectoryTest, ImmediateRestoreWithModificationTimeIsUnknown) {
+  const OwnershipId ownership = write_log_with_backup();
+  restore_in_place(20ms);
+  const std::string name = "/000000000001.segment";
+  std::filesystem::last_write_time(directory + name,
+                                   std::filesystem::last_write_time(other_directory + name));
+  EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
 }
 
 TEST_F(RealDirectoryTest, ReplayOfLiveLogIsPrefixWithEveryCommittedRecord) {
