@@ -32,6 +32,10 @@ struct NodeSettings {
   Duration log_retention = std::chrono::hours{24};
   std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
   std::size_t log_segment_size = std::size_t{64} << 20;
+  // The shortest time from one commit to the next. 1 ms halves the CPU per order at 3,333 orders/s. It is
+  // zero because 1 ms also adds 0.5 ms to the median latency; set it where CPU matters more
+  // (journal/log-sync.md).
+  Duration log_commit_interval{};
 
   bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
 };

@@ -216,7 +216,10 @@ void Node::reload_credentials() {
 }
 
 void Node::run_loop(TimePoint deadline, const std::function<bool()>& is_done) {
-  while (!is_interrupted_ && !is_done() && loop_.get_time() < deadline) loop_.run_once(deadline);
+  while (!is_interrupted_ && !is_done() && loop_.get_time() < deadline) {
+    loop_.run_once(deadline);
+    recorder_.wait_for_commit_interval();
+  }
 }
 
 MetricsSample Node::sample_metrics() const {

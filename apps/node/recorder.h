@@ -21,6 +21,9 @@ class Recorder {
   void consume_bytes(const Session& session, ByteView bytes);
   // Throws Error.
   void commit_records();
+  // Sleeps for the rest of log_commit_interval, so that the orders that arrive meanwhile share a wake-up and
+  // a sync.
+  void wait_for_commit_interval() const;
 
  private:
   void consume_range(ConnectionHandle handle, std::size_t size, ByteView payload);
@@ -28,6 +31,7 @@ class Recorder {
   Context context_;
   DeliveryLog* log_;
   Bytes payload_;
+  TimePoint next_commit_time_;
 };
 
 }  // namespace hst::node
