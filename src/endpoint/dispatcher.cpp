@@ -24,6 +24,7 @@ void Dispatcher::advance_time(TimePoint now) {
   // for poll_transmit, because those packets may make them unnecessary.
   while (context_.scheduler.get_next_deadline() <= context_.now) {
     Connection& connection = *table_.find(context_.scheduler.pop_next_timer());
+    prefetch_connection(&connection);
     connection.apply_liveness_deadline();
     context_.schedule(connection.get_handle());
   }
