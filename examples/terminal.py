@@ -19,6 +19,8 @@ async def place_orders(cluster_file: str, token_file: str) -> None:
         while reply := await venue.read_message(reader):
             print(f"order {reply.sequence} is placed")
         await writer.wait_closed()
+    except venue.LogonRejectedError as error:
+        sys.exit(f"the logon was rejected: {error}")
     except hst.ConnectionFailedError as error:
         sys.exit(f"{error} final_offset={await error.resolve_final_offset()}")
 

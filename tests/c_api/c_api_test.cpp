@@ -69,18 +69,15 @@ struct Host {
   std::function<void(const hst_event&)> event_handler;
 };
 
-hst_status replay_log(const Host& host, std::vector<std::string>& records) {
+std::vector<std::string> read_log(const Host& host) {
   const auto append_record = [](const hst_log_record* record, void* context) {
     static_cast<std::vector<std::string>*>(context)->push_back(
         std::to_string(record->begin_offset) + "-" + std::to_string(record->end_offset) + " " +
         std::string(to_text({record->payload, record->payload_size})));
   };
-  return hst_replay_log(host.log_directory.c_str(), append_record, &records);
-}
-
-std::vector<std::string> read_log(const Host& host) {
   std::vector<std::string> records;
-  EXPECT_EQ(replay_log(host, records), HST_OK) << hst_get_error_message();
+  EXPECT_EQ(hst_replay_log(host.log_directory.c_str(), append_record, &records), HST_OK)
+      << hst_get_error_message();
   return records;
 }
 

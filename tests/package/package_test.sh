@@ -38,12 +38,13 @@ check_pkg_config() {
   [[ $(./static_client 2>&1) == *usage:* ]]
 }
 
+# check_python_example PREFIX PACKAGE_DIRECTORY
 check_python_example() {
   exec 3< <(exec hst up --directory venue)
   cluster_pid=$!
   read -r -u 3
   hst token --cluster venue/cluster.toml --account alice >alice.token
-  LD_LIBRARY_PATH=$library_directory PYTHONPATH=$1/lib/python3/dist-packages \
+  LD_LIBRARY_PATH=$library_directory PYTHONPATH=$2 \
     python3 "$1/share/doc/hst/examples/terminal.py" venue/cluster.toml alice.token >replies.txt
   printf 'order %d is placed\n' 1 2 3 | diff - replies.txt
 }
@@ -56,6 +57,9 @@ test_cmake_install() {
   check_project prefix/share/doc/hst/examples -DCMAKE_PREFIX_PATH="$PWD/prefix"
   check_project "$test_directory/consumer" -DCMAKE_PREFIX_PATH="$PWD/prefix"
   [[ ! $(ldd "$library_directory/libhst.so") =~ httplib|prometheus|spdlog|toml ]]
+  cp -r "$test_directory/../../python" .
+  /usr/bin/python3 -m pip install --no-index --no-build-isolation --target site-packages ./python
+  check_python_example prefix site-packages
   check_pkg_config "$PWD/prefix"
 }
 
@@ -64,7 +68,7 @@ test_debian_package() {
   [[ $(dpkg-deb --field hst_*.deb Depends) == *libssl3* ]]
   dpkg-deb --extract hst_*.deb root
   check_program "$PWD/root/usr"
-  check_python_example "$PWD/root/usr"
+  check_python_example root/usr root/usr/lib/python3/dist-packages
   plugin_directory=$(tshark -G folders | sed -n 's/^Global Lua Plugins:\s*//p')
   diff -r --exclude=CMakeLists.txt "$test_directory/../../wireshark" "root$plugin_directory/hst"
 

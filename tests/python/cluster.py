@@ -18,9 +18,9 @@ class ClusterTestCase(unittest.IsolatedAsyncioTestCase):
     async def start_cluster(self, *options: str) -> None:
         loop = asyncio.get_running_loop()
         loop.set_debug(False)
-        loop_errors: list[dict[str, Any]] = []
-        loop.set_exception_handler(lambda _, context: loop_errors.append(context))
-        self.addCleanup(self.assertEqual, loop_errors, [])
+        self.loop_errors: list[dict[str, Any]] = []
+        loop.set_exception_handler(lambda _, context: self.loop_errors.append(context))
+        self.addCleanup(self.assertEqual, self.loop_errors, [])
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.cluster_file = str(self.directory / "cluster.toml")
         await self.start_server("up", "--directory", str(self.directory), "--gateways", "2", *options)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import socket
+import unittest.mock
 
 import hst
 from cluster import ClusterTestCase
@@ -130,6 +131,17 @@ class StreamsTest(ClusterTestCase):
         with self.assertRaises(hst.ConnectionFailedError) as raised:
             await drain
         self.assertEqual(await raised.exception.resolve_final_offset(), len(await self.read_log("gateway-0")))
+
+    async def test_an_exception_inside_the_native_callback_fails_the_connection(self) -> None:
+        descriptor_count = count_descriptors()
+        reader, writer = await self.log_on()
+        with unittest.mock.patch.object(reader, "feed_data", side_effect=MemoryError):
+            writer.write(b"order")
+            with self.assertRaisesRegex(hst.ConnectionFailedError, "local_error.*MemoryError") as raised:
+                await reader.read()
+        self.assertIsNone(await raised.exception.resolve_final_offset())
+        self.assertIsInstance(self.loop_errors.pop()["exception"], MemoryError)
+        self.assertEqual(count_descriptors(), descriptor_count)
 
     async def test_the_handshake_verifies_the_server_name(self) -> None:
         with self.assertRaises(hst.ConnectionFailedError) as raised:
