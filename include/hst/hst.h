@@ -124,8 +124,8 @@ typedef struct hst_config {
   const char* log_directory;
   uint64_t log_retention_size;
   uint64_t log_retention_ms;
-  // Required with log_directory: 32 random bytes that stay the same across restarts, and that no other endpoint
-  // uses. They authenticate final-offset answers.
+  // Required with log_directory: 32 random bytes that stay the same across restarts, and that no other
+  // endpoint uses. They authenticate final-offset answers.
   const uint8_t* status_secret;
   // If true, the application calls hst_acknowledge() for every byte that it consumes.
   bool defer_acknowledgement;
