@@ -122,6 +122,7 @@ void Node::handle_event(const Event& event) {
 }
 
 void Node::handle_session_event(Session& session, const Event& event) {
+  if (session.phase == SessionPhase::kOffered) --offered_session_count_;  // HandoffActivated or Closed.
   std::visit(Overloaded{[&](const Readable&) { role_->serve_session(session); },
                         [&](const Writable&) { role_->serve_session(session); },
                         [&](const HandoffActivated& activated) {
@@ -158,6 +159,7 @@ void Node::handle_offer(ConnectionHandle handle) {
     endpoint_.refuse_handoff(handle, kFullReason);
   } else {
     add_session(handle, SessionPhase::kOffered);
+    ++offered_session_count_;
     endpoint_.accept_handoff(handle);
   }
 }
@@ -218,7 +220,8 @@ void Node::reload_credentials() {
 void Node::run_loop(TimePoint deadline, const std::function<bool()>& is_done) {
   while (!is_interrupted_ && !is_done() && loop_.get_time() < deadline) {
     loop_.run_once(deadline);
-    recorder_.wait_for_commit_interval();
+    // Each step of a handoff would pay the interval.
+    if (offered_session_count_ == 0 && !mover_.has_attempts()) recorder_.wait_for_commit_interval();
   }
 }
 

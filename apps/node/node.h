@@ -66,6 +66,7 @@ class Node {
   ControlServer control_server_{context_, *role_, targets_, mover_, drainer_};
   Timer results_timer_{loop_, [this] { flush_results(); }};
   std::optional<MetricsServer> metrics_server_;
+  std::size_t offered_session_count_ = 0;
   bool is_interrupted_ = false;
 };
 
