@@ -19,6 +19,8 @@ constexpr std::size_t kAdmissionBufferSize = std::size_t{64} << 10;
 constexpr std::size_t kReservedConnectionCount = 64;
 constexpr std::string_view kFullReason = "the node has reached max_connections";
 constexpr Duration kResultsInterval = std::chrono::milliseconds{250};
+// After SIGTERM, a node waits at least this long for a gateway that is restarting or briefly silent.
+constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
 // How long an exiting node waits for its peers to confirm that their connections are closed.
 constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 
@@ -88,20 +90,24 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
 void Node::run_until_stopped() {
   flush_results();
   run_loop(kNever, [this] { return drainer_.is_shutting_down(); });
-  run_loop(read_clock() + MovePolicy{}.timeout, [this] {
+  const TimePoint start_time = read_clock();
+  run_loop(start_time + kMinShutdownDrainTime, [this] { return sessions_.is_empty(); });
+  run_loop(start_time + MovePolicy{}.timeout, [this] {
     return sessions_.is_empty() || (!mover_.has_attempts() && targets_.find_available({}, {}) == nullptr);
   });
 
   constexpr std::string_view kReason = "the node is shutting down";
-  if (const std::uint64_t count = sample_metrics().connection_count; count > 0) {
-    log_warning("exiting with connections that were not moved", {{"connection_count", count}});
-  }
+  const std::uint64_t unmoved_count = sample_metrics().connection_count;
   for (const Session& session : sessions_.get_sessions()) endpoint_.close(session.handle, kReason);
   control_server_.close_connections(kReason);
   run_loop(read_clock() + kCloseTimeout, [this] { return endpoint_.is_quiescent(); });
   flush_results();
   if (log_) log_->close();
-  log_info("node stopped");
+  if (unmoved_count > 0 && drainer_.is_shutting_down()) {
+    throw Error(ErrorKind::kSystem,
+                fmt::format("{} closed connections that no gateway took: {}", self_.name, unmoved_count));
+  }
+  log_info("node stopped", {{"connection_count", unmoved_count}});
 }
 
 std::unique_ptr<Role> Node::create_role() {

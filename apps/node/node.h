@@ -22,7 +22,8 @@ class Node {
   // Recovers the log and binds the sockets. `cluster` must outlive the node. Throws Error.
   Node(const ClusterConfig& cluster, const NodeOptions& options);
 
-  // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails.
+  // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
+  // leaves a connection.
   void run_until_stopped();
 
  private:

@@ -32,8 +32,9 @@ Command make_node_command() {
       .name = "node",
       .summary = "Run one admission node or gateway",
       .details =
-          "Prints \"ready\" when it serves. SIGTERM moves the connections to other gateways and then exits.\n"
-          "SIGINT exits at once. SIGHUP reloads the certificates and token keys.\n\n"
+          "Prints \"ready\" when it serves. SIGTERM moves the connections to other gateways and then exits,\n"
+          "with status 1 if it had to close any. SIGINT exits at once.\n"
+          "SIGHUP reloads the certificates and token keys.\n\n"
           "Example:\n  hst node --cluster cluster.toml --name gateway-0",
       .options = {{"--cluster", &arguments->cluster_file, "Cluster file", Presence::kRequired},
                   {"--name", &options.name, "Name of this node in the cluster file", Presence::kRequired},

@@ -87,14 +87,23 @@ TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
   EXPECT_GE(read_clock() - start_time, 380ms);
 }
 
+TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
+  start_cluster(2);
+  log_on_to_first_gateway(1);
+  send_request("gateway-1", RefuseHandoffsRequest{700ms});
+  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  exchange_order(terminals_.front());
+}
+
 TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
   start_cluster(3);
   const Terminal& first_terminal = log_on(choose_account("gateway-0"));
   const Terminal& second_terminal = log_on(choose_account("gateway-1"));
   stop_node("gateway-2", SIGKILL);
   const TimePoint start_time = read_clock();
-  for (auto& [name, program] : nodes_) program.get_process().send_signal(SIGTERM);
-  for (const char* name : {"admission-0", "gateway-0", "gateway-1"}) EXPECT_EQ(wait_for_exit(name), 0);
+  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  EXPECT_EQ(stop_node("gateway-1", SIGTERM), 1);
+  EXPECT_THAT(nodes_.at("gateway-1").read_errors(), HasSubstr("connections that no gateway took: 2"));
   EXPECT_LT(read_clock() - start_time, MovePolicy{}.timeout / 2);
   EXPECT_EQ(wait_for_close_reason(first_terminal), "the node is shutting down");
   EXPECT_EQ(wait_for_close_reason(second_terminal), "the node is shutting down");
