@@ -114,8 +114,6 @@ def erase_log(disk: Disk) -> None:
 
 
 def restore_in_place(disk: Disk) -> None:
-    # Within 1 s of the backup's last commit, this is a documented limit of the log.
-    time.sleep(1.2)
     shutil.copytree(disk.backup_directory, disk.log_directory, dirs_exist_ok=True)
 
 
