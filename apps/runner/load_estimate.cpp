@@ -14,6 +14,7 @@ using scenario::Scenario;
 constexpr double kDatagramRatePerProcess = 25'000;
 constexpr double kTerminalsPerTerminalProcess = 2'500;  // Logons are limited by the TLS handshakes.
 constexpr double kTerminalsPerProxyProcess = 2'500;     // An unpaced drain is a burst of control packets.
+constexpr double kLogonRatePerProcess = 300;
 constexpr double kDatagramPayloadSize = 1200;
 // Redundant copies and retransmissions multiply the datagrams by about 4 at 30% loss.
 constexpr double kExtraDatagramsPerLoss = 10;
@@ -73,6 +74,15 @@ double get_peak_datagram_rate(const Scenario& scenario) {
   return rate;
 }
 
+double get_peak_logon_rate(const Scenario& scenario) {
+  double rate = 0;
+  for (const scenario::TerminalClass& terminals : scenario.classes) {
+    if (const auto& range = terminals.connect_at)
+      rate += terminals.count / std::max(to_seconds(range->max - range->min), 1.0);
+  }
+  return rate;
+}
+
 }  // namespace
 
 bool needs_terminal_proxy(const Scenario& scenario) {
@@ -87,8 +97,9 @@ bool needs_server_proxy(const Scenario& scenario) {
 }
 
 double estimate_terminal_process_count(const Scenario& scenario) {
-  return std::max(get_peak_datagram_rate(scenario) / kDatagramRatePerProcess,
-                  scenario.get_terminal_count() / kTerminalsPerTerminalProcess);
+  return std::max({get_peak_datagram_rate(scenario) / kDatagramRatePerProcess,
+                   get_peak_logon_rate(scenario) / kLogonRatePerProcess,
+                   scenario.get_terminal_count() / kTerminalsPerTerminalProcess});
 }
 
 double estimate_proxy_process_count(const Scenario& scenario) {

@@ -15,8 +15,10 @@ constexpr Duration kPacingInterval = std::chrono::milliseconds{2};
 // venue gets a lower rate and not a growing queue.
 constexpr Duration kLogonServiceTime = std::chrono::milliseconds{100};
 constexpr int kLogonRoundTrips = 8;
-// A close costs a server far less than a handshake.
-constexpr double kCloseRateFactor = 10;
+// Limits the closes in progress, so that they do not delay the last orders and handoffs. A terminal that
+// takes longer than the lease, for example to wait for a paused node, no longer counts.
+constexpr std::size_t kMaxClosingCount = 128;
+constexpr Duration kCloseLease = std::chrono::milliseconds{250};
 // Added to the longest time that a failed connection can take to learn its final offset.
 constexpr Duration kSettleMargin = std::chrono::seconds{10};
 
@@ -130,12 +132,14 @@ void Shard::start_setup_logons(double credit) {
 
 void Shard::stop_terminals(std::size_t first_index) {
   std::size_t index = first_index;
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(close_leases_,
+                [&](const auto& lease) { return lease.first->is_finished() || lease.second <= now; });
   if (get_next_order_time() == kNever) {
-    const auto batch_size =
-        1 + static_cast<std::size_t>(kCloseRateFactor * logon_rate_ * Seconds{kPacingInterval}.count());
-    for (; index < std::min(first_index + batch_size, terminals_.size()); ++index) {
+    for (; index < terminals_.size() && close_leases_.size() < kMaxClosingCount; ++index) {
       terminals_[index].stop();
       stopping_.push_back(&terminals_[index]);
+      close_leases_.emplace_back(&terminals_[index], now + kCloseLease);
     }
   }
   while (!stopping_.empty() && stopping_.back()->is_finished()) stopping_.pop_back();

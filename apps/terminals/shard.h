@@ -44,6 +44,7 @@ class Shard {
   std::deque<Terminal*> waiting_for_logon_;
   std::vector<Terminal*> logging_on_;
   std::vector<Terminal*> stopping_;
+  std::vector<std::pair<const Terminal*, TimePoint>> close_leases_;  // With their expiry times.
   bool is_finished_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include "apps/history/history.h"
 #include "apps/report/terminal_result.h"
 #include "apps/terminals/arrival_process.h"
+#include "apps/terminals/handshake_pacer.h"
 #include "apps/terminals/injected_faults.h"
 #include "hst/event_loop.h"
 
@@ -23,8 +24,8 @@ struct ShardContext {
   InjectedFaults faults;
   RandomEngine random;
   std::optional<TimePoint> start_time;
-  TimePoint last_reconnect_time;  // It may be in the future.
-  Bytes message_buffer;           // Reused for each message that is written.
+  HandshakePacer handshake_pacer{loop};
+  Bytes message_buffer;  // Reused for each message that is written.
 
   report::TerminalResult result;
   history::History history;

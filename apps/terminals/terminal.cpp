@@ -9,9 +9,6 @@ namespace {
 constexpr Duration kHandshakeTimeout = std::chrono::seconds{2};
 // A reconnect waits at most this long for the final offset, so that resent orders can precede newer ones.
 constexpr Duration kReconnectDelay = std::chrono::seconds{1};
-// A crash ends thousands of connections at once. Unpaced, their TLS handshakes would stall the load
-// generator.
-constexpr Duration kReconnectInterval = std::chrono::milliseconds{2};
 // The second part of a split order follows with the next order, or after this time.
 constexpr Duration kSplitDelay = std::chrono::milliseconds{1};
 // For each class, at 32 bytes per order. Further orders are counted as lost.
@@ -108,7 +105,14 @@ void Terminal::handle_event(const Event& event) {
 // --- Connecting ---
 
 void Terminal::start_logon() {
-  if (std::holds_alternative<NotStarted>(state_)) start_handshake(read_clock(), 0);
+  if (std::holds_alternative<NotStarted>(state_))
+    class_.connect_at ? queue_handshake() : start_handshake(read_clock(), 0);
+}
+
+void Terminal::queue_handshake() {
+  state_ = HandshakeQueued{};
+  context_.handshake_pacer.schedule_start(
+      [this, begin_time = read_clock()] { start_handshake(begin_time, 0); });
 }
 
 // Nothing is written before Connected, so a cancelled handshake leaves no order in doubt.
@@ -232,9 +236,7 @@ void Terminal::schedule_reconnect(bool was_logged_on) {
 void Terminal::reconnect() {
   if (const auto* waiting = std::get_if<Reconnecting>(&state_)) context_.loop.cancel_timer(waiting->timer);
   if (is_stopping_ && queue_.empty()) return end_trading();
-  state_ = ReconnectQueued{};
-  context_.last_reconnect_time = std::max(read_clock(), context_.last_reconnect_time + kReconnectInterval);
-  context_.loop.add_timer(context_.last_reconnect_time, [this] { start_handshake(read_clock(), 0); });
+  queue_handshake();
 }
 
 void Terminal::end_trading() {

@@ -50,10 +50,11 @@ class Terminal final : public EventReceiver {
   struct Reconnecting {
     TimerId timer;
   };
-  struct ReconnectQueued {};
+  struct HandshakeQueued {};
   struct Ended {};
 
   Connection* find_connection() const;
+  void queue_handshake();
   void start_handshake(TimePoint logon_begin_time, unsigned attempt);
   Handshaking cancel_handshake();
   void select_next_admission_node();
@@ -76,7 +77,7 @@ class Terminal final : public EventReceiver {
   const scenario::TerminalClass& class_;
   report::ClassResult& result_;
   TerminalSocket& socket_;
-  std::variant<NotStarted, Handshaking, Online, Reconnecting, ReconnectQueued, Ended> state_;
+  std::variant<NotStarted, Handshaking, Online, Reconnecting, HandshakeQueued, Ended> state_;
   OrderQueue queue_;  // Orders that wait for a connection or for send capacity. Their bytes do not exist yet.
   std::uint64_t next_sequence_ = 0;
   std::vector<std::unique_ptr<Connection>> closed_connections_;  // Waiting for their final offset.
