@@ -135,8 +135,9 @@ void SourceHandoff::enter_state() {
 void SourceHandoff::announce(Verdict verdict) {
   port_->send_verdict(verdict);
   if (!is_client_involved_) return;
+  // The offset excludes FIN, which may have arrived after STATE left and is then unknown to the target.
   host_.get_verdicts().exit.announce(machine_.get_epoch(), verdict,
-                                     host_.get_stream().get_receive_buffer().get_saved_offset());
+                                     host_.get_stream().get_receive_buffer().get_acknowledged_offset());
 }
 
 void SourceHandoff::finish(HandoffOutcome outcome) {

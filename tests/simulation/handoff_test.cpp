@@ -172,6 +172,22 @@ TEST(HandoffTest, SourceSettlesAfterALostConfirmationAndARebinding) {
   bed.expect_exact_streams(history);
 }
 
+TEST(HandoffTest, DeliversAFinThatOnlyTheFrozenSourceReceived) {
+  for (Duration fin_time = 200ms; fin_time < 1s; fin_time += 20ms) {
+    SCOPED_TRACE(fin_time / 1ms);
+    Testbed bed({.server_link = {.delay = 50ms}});
+    const TimePoint now = bed.get_time();
+    ConnectionHistory& history =
+        bed.establish_connection({.client = {.end_time = now + fin_time},
+                                  .server = {.ending = Ending::kFinishAfterPeer, .end_time = now + 5s}});
+    bed.freeze_connection(history);
+    // The forwarded FIN is lost, and the client learns the commit from the source.
+    bed.get_network().cut_link(bed.source.get_index(), bed.target.get_index(), 1s);
+    bed.get_network().cut_link(bed.target.get_index(), bed.client.get_index(), 1s);
+    bed.expect_exact_streams(history);
+  }
+}
+
 TEST(HandoffTest, FollowsARebindingAtEveryStep) {
   test_each_handoff_step([](Testbed& bed, ConnectionHistory& history) {
     bed.get_network().rebind_port(bed.client.get_index());
