@@ -3,9 +3,11 @@
 namespace hst::node {
 
 void AttemptLimiter::add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt) {
-  // PREPARE, PROBE and the commit take one client round trip each.
-  const TimePoint due_time = now + kNewPeriod + 3 * client_rtt + client_rtt / 4;
-  attempts_[handle] = {now + kNewPeriod, due_time, due_time + kOverduePeriod};
+  if (now - std::exchange(last_start_time_, now) > kOverduePeriod) window_ = kInitialWindow;
+  // PREPARE, PROBE and the commit take one client round trip each. The rest allows for 30% random loss.
+  const TimePoint due_time = now + 4 * client_rtt + std::chrono::milliseconds{50};
+  attempts_[handle] = {now + kNewPeriod, std::min(now + kYoungPeriod, due_time), due_time,
+                       due_time + kOverduePeriod};
   phases_[kNew].emplace(now + kNewPeriod, handle);
 }
 
@@ -14,6 +16,16 @@ void AttemptLimiter::remove_attempt(ConnectionHandle handle) {
   if (attempt.empty()) return;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase)
     phases_[phase].erase({attempt.mapped()[phase], handle});
+}
+
+void AttemptLimiter::complete_attempt(ConnectionHandle handle, TimePoint now) {
+  const auto attempt = attempts_.find(handle);
+  if (attempt == attempts_.end() || now > attempt->second[kOnTime]) {
+    window_ = std::max(window_ - 1, kMinWindow);
+  } else if (2 * count_attempts_in_window() >= window_) {
+    ++window_;
+  }
+  remove_attempt(handle);
 }
 
 void AttemptLimiter::advance_time(TimePoint now) {
@@ -31,7 +43,7 @@ void AttemptLimiter::advance_time(TimePoint now) {
 }
 
 bool AttemptLimiter::allows_attempt() const {
-  return phases_[kNew].size() < kMaxNewCount && phases_[kOverdue].size() < kMaxOverdueCount;
+  return phases_[kNew].size() < kMaxNewCount && count_attempts_in_window() < window_;
 }
 
 TimePoint AttemptLimiter::get_deadline() const {

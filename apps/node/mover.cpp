@@ -201,7 +201,8 @@ void Mover::check_attempt(Session& session, Request& request) {
 
 void Mover::finish_request(Session& session, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(session.handle).mapped());
-  limiter_.remove_attempt(session.handle);
+  is_confirmed ? limiter_.complete_attempt(session.handle, context_.loop.get_time())
+               : limiter_.remove_attempt(session.handle);
   const Duration duration = context_.loop.get_time() - request.scheduled_time;
   ++context_.metrics.requests_by_outcome[to_string(request.outcome)];
   if (is_confirmed) context_.metrics.handoff_duration.Observe(to_seconds(duration));
