@@ -72,6 +72,9 @@ class Endpoint {
   std::optional<Event> poll_event();
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
+  // Optional: like poll_transmit, but only for handoff votes to other servers. They do not depend on what the
+  // application has consumed or written, so they may leave before its group commit.
+  std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
   // `callback` runs inside any call that gives an endpoint without waiting events or datagrams some, so a

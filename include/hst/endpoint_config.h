@@ -44,7 +44,7 @@ struct EndpointConfig {
 
   // Silence after which a connection ends. Clients send a keepalive after a sixth of it.
   Duration liveness_timeout = std::chrono::seconds{30};
-  // Source: how long the target and the client may take to become ready, not counting the copying of buffers.
+  // Source: how long the target, and then the client, may take to become ready.
   Duration prepare_timeout = std::chrono::seconds{5};
   // Source: how long the application may take from FreezeRequested to freeze().
   Duration freeze_timeout = std::chrono::seconds{1};

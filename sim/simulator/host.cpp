@@ -143,7 +143,8 @@ void Host::run_step() {
   const std::size_t event_count = run_application();
   application_->verify_sessions();
   const bool is_due = endpoint_->get_next_deadline() <= now;
-  const std::size_t datagram_count = flush_datagrams();
+  std::size_t datagram_count = flush_datagrams(&Endpoint::poll_vote_transmit);
+  datagram_count += flush_datagrams(&Endpoint::poll_transmit);
   SIM_REQUIRE(is_due || datagram_count == 0, "driver: {} had a datagram waiting, but a future deadline",
               name_);
   SIM_REQUIRE(has_woken_ || event_count + datagram_count == 0,
@@ -173,12 +174,12 @@ std::size_t Host::run_application() {
   }
 }
 
-std::size_t Host::flush_datagrams() {
+std::size_t Host::flush_datagrams(decltype(&Endpoint::poll_transmit) poll) {
   std::array<std::uint8_t, kMaxDatagramSize> buffer;
   for (std::size_t datagram_count = 0;; ++datagram_count) {
     SIM_REQUIRE(datagram_count < kMaxOutputCountPerStep, "busy loop: poll_transmit() of {} is never empty",
                 name_);
-    const std::optional<Transmit> transmit = endpoint_->poll_transmit(buffer);
+    const std::optional<Transmit> transmit = ((*endpoint_).*poll)(buffer);
     if (!transmit) return datagram_count;
     environment_.network.send_datagram(index_, transmit->destination, ByteView(buffer).first(transmit->size));
   }

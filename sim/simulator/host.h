@@ -47,7 +47,7 @@ class Host {
   void run_due_tasks();
   // Each returns the number of events or datagrams.
   std::size_t run_application();
-  std::size_t flush_datagrams();
+  std::size_t flush_datagrams(decltype(&Endpoint::poll_transmit) poll);
 
   Environment& environment_;
   std::string name_;

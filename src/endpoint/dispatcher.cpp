@@ -118,12 +118,17 @@ std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
     const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)
                                                                : poll_cleartext_datagram(buffer);
     // A target has no destination until it has validated the client's address. Its packets count as lost.
-    if (!transmit || transmit->destination.port == 0) continue;
-    ++context_.statistics.datagrams_sent;
-    context_.statistics.bytes_sent += transmit->size;
-    return transmit;
+    if (transmit && transmit->destination.port != 0) return count_transmit(transmit);
   }
   return std::nullopt;
+}
+
+std::optional<Transmit> Dispatcher::count_transmit(const std::optional<Transmit>& transmit) {
+  if (transmit) {
+    ++context_.statistics.datagrams_sent;
+    context_.statistics.bytes_sent += transmit->size;
+  }
+  return transmit;
 }
 
 std::optional<Transmit> Dispatcher::poll_cleartext_datagram(MutableByteView buffer) {

@@ -15,6 +15,9 @@ class Dispatcher {
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
+  std::optional<Transmit> poll_vote_transmit(MutableByteView buffer) {
+    return count_transmit(peer_links_.poll_vote_transmit(buffer));
+  }
   TimePoint get_next_deadline() const;
 
   // The application's connection, or null if `handle` is not valid.
@@ -39,6 +42,7 @@ class Dispatcher {
   void answer_status_query(const SocketAddress& source, const StatusQueryPacket& query);
   std::optional<Transmit> poll_cleartext_datagram(MutableByteView buffer);
   std::optional<Transmit> poll_first_connection(MutableByteView buffer);
+  std::optional<Transmit> count_transmit(const std::optional<Transmit>& transmit);
 
   EndpointContext context_;
   ConnectionTable table_{context_};

@@ -42,6 +42,10 @@ std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
   return implementation_->poll_transmit(buffer);
 }
 
+std::optional<Transmit> Endpoint::poll_vote_transmit(MutableByteView buffer) {
+  return implementation_->poll_vote_transmit(buffer);
+}
+
 TimePoint Endpoint::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 void Endpoint::set_wakeup_callback(std::function<void()> callback) {

@@ -1,7 +1,6 @@
 #include "endpoint/peer_links.h"
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 namespace hst::core {
 
@@ -39,6 +38,7 @@ class PeerLinks::Port final : public PeerPort {
     Connection* link = links_.use_connection(peer_->control_link);
     if (link == nullptr) return;
     link->send_datagram(encode_peer_message({attempt_, body}, links_.message_buffer_));
+    if (std::holds_alternative<VerdictMessage>(body)) links_.links_with_votes_.insert(peer_->control_link);
     if (std::holds_alternative<ChunkMessage>(body)) ++links_.context_.statistics.frames_forwarded;
   }
 
@@ -96,6 +96,14 @@ Connection* PeerLinks::use_connection(ConnectionHandle handle) {
   return connection;
 }
 
+// STATE enters a link only in its connection's poll_transmit, so it cannot leave ahead of the group commit.
+std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
+  for (; !links_with_votes_.empty(); links_with_votes_.erase(links_with_votes_.begin())) {
+    if (auto transmit = use_connection(*links_with_votes_.begin())->poll_transmit(buffer)) return transmit;
+  }
+  return std::nullopt;
+}
+
 void PeerLinks::dispatch_all() {
   for (; !context_.link_events.empty(); context_.link_events.pop_front())
     handle_event(context_.link_events.front());
@@ -122,6 +130,7 @@ void PeerLinks::handle_event(const Event& event) {
     for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
   } else if (std::holds_alternative<Closed>(event.details)) {
     peers_by_link_.erase(event.handle);
+    links_with_votes_.erase(event.handle);
     handle_link_failure(*peer);
   }
 }

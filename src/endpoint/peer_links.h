@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "endpoint/connection_table.h"
@@ -17,6 +19,8 @@ class PeerLinks {
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerPort> open_port(const HandoffTarget& target, const ConnectionEpoch& attempt,
                                       ConnectionHandle source);
+  // See Endpoint.
+  std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
   // Handles the context's link events and link datagrams.
   void dispatch_pending() {
     if (!context_.link_events.empty() || !context_.link_datagrams.empty()) dispatch_all();
@@ -44,6 +48,7 @@ class PeerLinks {
   ConnectionTable& table_;
   std::map<TargetKey, std::shared_ptr<Peer>> target_peers_;
   absl::flat_hash_map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
+  absl::btree_set<ConnectionHandle> links_with_votes_;
   Bytes message_buffer_;
 };
 

@@ -10,7 +10,8 @@ class Task {
  public:
   // Runs the handler for one event, which may destroy the task. Returns false if there was none.
   virtual bool dispatch_event() = 0;
-  // Runs no application handler.
+  // These run no application handler.
+  virtual void send_votes() = 0;
   virtual void send_datagrams() = 0;
 
  protected:
@@ -30,6 +31,7 @@ class TaskList {
   bool is_empty() const { return tasks_.empty(); }
 
   void dispatch_events();
+  void send_votes();
   // Empties the list.
   void send_datagrams();
 

@@ -65,26 +65,36 @@ class UdpDriver::Implementation final : public io::Task {
     return true;
   }
 
+  void send_votes() override {
+    if (!sender_.is_blocked()) send_batch(&Endpoint::poll_vote_transmit);
+  }
+
   void send_datagrams() override {
-    const bool was_blocked = sender_.is_blocked();
     sender_.send_backlog(socket_.get_descriptor());
     for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       endpoint_.advance_time(read_clock());
-      const io::DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
-          [this](MutableByteView buffer) { return endpoint_.poll_transmit(buffer); });
-      sender_.send_datagrams(socket_.get_descriptor(), datagrams);
-      if (datagrams.transmits.size() < io::SendBatch::kMaxDatagramCount) break;
-      count += datagrams.transmits.size();
+      const std::size_t batch_size = send_batch(&Endpoint::poll_transmit);
+      if (batch_size < io::SendBatch::kMaxDatagramCount) break;
+      count += batch_size;
     }
-    if (sender_.is_blocked() != was_blocked) watch_socket(socket_);
+    if (sender_.is_blocked() != is_watching_writable_) watch_socket(socket_);
     // If events or datagrams remain, the deadline is due and the next iteration does not wait.
     set_deadline(sender_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
   }
 
  private:
+  // Returns the number of datagrams.
+  std::size_t send_batch(decltype(&Endpoint::poll_transmit) poll) {
+    const io::DatagramSequence datagrams =
+        loop_.send_batch.collect_datagrams([&](MutableByteView buffer) { return (endpoint_.*poll)(buffer); });
+    sender_.send_datagrams(socket_.get_descriptor(), datagrams);
+    return datagrams.transmits.size();
+  }
+
   void watch_socket(const io::UdpSocket& socket) {
-    const Readiness interest{.is_readable = true, .is_writable = sender_.is_blocked()};
+    is_watching_writable_ = sender_.is_blocked();
+    const Readiness interest{.is_readable = true, .is_writable = is_watching_writable_};
     loop_.poller.watch_descriptor(socket.get_descriptor(), interest, [this](Readiness readiness) {
       loop_.tasks.add_task(*this);
       if (readiness.is_readable) receive_datagrams();
@@ -119,6 +129,7 @@ class UdpDriver::Implementation final : public io::Task {
   std::size_t buffer_size_;
   io::UdpSocket socket_;
   io::DatagramSender sender_;
+  bool is_watching_writable_ = false;
   std::uint64_t replaced_socket_drops_ = 0;
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.
