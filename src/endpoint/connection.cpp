@@ -195,8 +195,14 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     last_ping_time_ = now;
     silence_start_time_ = std::min(silence_start_time_, now);
   }
-  if (closure_)
-    closure_->write_frames(stream_.get_rtt(), stream_.get_receive_buffer().get_saved_offset(), packet.frames);
+  if (closure_) {
+    // A frozen source does not own FIN, so it must not acknowledge it.
+    const ReceiveBuffer& received = stream_.get_receive_buffer();
+    closure_->write_frames(
+        stream_.get_rtt(),
+        access_ == Access::kFrozen ? received.get_acknowledged_offset() : received.get_saved_offset(),
+        packet.frames);
+  }
 
   const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
   const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||

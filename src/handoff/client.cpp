@@ -38,7 +38,7 @@ void ClientHandoff::handle_verdict(const VerdictFrame& frame) {
 void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
   const Stream& stream = host_.get_stream();
   // The probe has measured any current queue, which an idle stream has not.
-  const Duration rtt = std::max(stream.get_rtt(), consent_.target_rtt);
+  const Duration rtt = std::max(stream.get_current_rtt(), consent_.target_rtt);
   if (ready_timer_.poll_due(now, rtt, stream.get_answer_timeout())) frames.write_tagged(consent_);
 }
 

@@ -79,7 +79,7 @@ void SourceHandoff::transfer_bytes() {
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   const Stream& stream = host_.get_stream();
   // The client probes the target before it answers.
-  if (prepare_timer_.poll_due(now, stream.get_rtt(), stream.get_answer_timeout(2)))
+  if (prepare_timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout(2)))
     frames.write_tagged(prepare_);
 }
 

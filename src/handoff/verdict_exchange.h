@@ -33,7 +33,7 @@ class VerdictExchange {
   // Every packet carries an unconfirmed verdict, so no stream data or CLOSE can arrive ahead of it.
   void write(TimePoint now, const Stream& stream, Writer& frames) {
     if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
-    timer_.poll_due(now, stream.get_rtt(), stream.get_answer_timeout());
+    timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout());
     frames.write_tagged(frame_);
   }
 

@@ -129,7 +129,9 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
   OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
   const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
   copies_.handle_sent(range, due_time);
-  if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty())
+  // Random loss rarely defeats two rounds of copies, so the peer is more likely overloaded.
+  const bool is_peer_unresponsive = probe_count_ > 1 && role_ != StreamRole::kPeerLink;
+  if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty() && !is_peer_unresponsive)
     copies_.add(required, count, due_time);
   // The copy of a full packet loses its tail if this packet has more frames.
   range.end = std::min(range.end, range.begin + max_size);
@@ -143,14 +145,15 @@ Duration SegmentSender::get_probe_timeout() const {
   // On a clean path a late answer is more likely a busy server, which probes from all its clients would
   // overload.
   const Duration min_margin = role_ == StreamRole::kPeerLink || is_path_lossy() ? 1ms : 10ms;
-  const Duration base = rtt.get_smoothed() + std::max(4 * rtt.get_deviation(), min_margin) +
+  const Duration base = rtt.get_current() + std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
-  // A peer link must outlast a loss burst within vote_timeout, and few links probe one server.
-  const int backoff_divisor = role_ == StreamRole::kPeerLink ? 16 : is_path_lossy() ? 4 : 2;
+  // A peer link must outlast a loss burst within vote_timeout.
+  const int backoff_divisor = role_ == StreamRole::kPeerLink ? 16 : 2;
   Duration timeout = base;
   for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)
     timeout += timeout / backoff_divisor;
-  return std::min(timeout, std::max(base, kMaxProbeInterval));
+  // After an overload the smoothed RTT can be many seconds, and only new packets correct it.
+  return std::min(timeout, kMaxProbeInterval);
 }
 
 }  // namespace hst::core

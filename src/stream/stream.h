@@ -21,6 +21,7 @@ class Stream {
   ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
+  Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
   // How long a handoff message waits for its answer, which takes `round_trip_count`, before it is repeated.
   Duration get_answer_timeout(int round_trip_count = 1) const;
   PathEstimate estimate_path(Duration rtt) const { return sender_.get_recovery().estimate_path(rtt); }

@@ -115,6 +115,21 @@ TEST(PerformanceTest, QueueOverflowReducesTheSendRate) {
   }
 }
 
+TEST(PerformanceTest, RecoversALossPromptlyAfterSecondsOfQueueingDelay) {
+  Testbed bed;
+  const ConnectionHistory& history = bed.establish_connection(make_order_workload(20, 19s));
+  LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+  link.delay = 3s;
+  bed.wait_until([&] { return history.get_stream(Side::kServer).consumed_offset >= 10 * kOrderSize; });
+  link.delay = kRtt / 2;
+  bed.run_for(TimePoint{10 * 19s - 1ms} - bed.get_time());
+  link.loss_probability = 1;
+  bed.run_for(100ms);
+  link.loss_probability = 0;
+  bed.run_for(1100ms);
+  EXPECT_EQ(history.get_stream(Side::kServer).consumed_offset, 11 * kOrderSize);
+}
+
 TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
   Testbed bed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   Workload workload = make_order_workload(24h / 1s, 1s);
