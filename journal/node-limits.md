@@ -25,6 +25,17 @@ cannot recognize the operator before the handshake. The node therefore gives the
 The source judged a target by its peer link. With a one-way cut from one gateway to the clients, every retry chose that gateway again, and its accounts
 could not log on. A retry now prefers any other gateway. Marking the gateway unavailable for all connections was rejected: a silent client causes the same abort, and would divert everyone else.
 
+## A stalled log reader
+
+A full stderr pipe blocked the event loop, and every connection timed out. An asynchronous logger would add a thread and could write after the last
+line of `hst connect`, which must hold the offsets. `O_NONBLOCK` would change the descriptor for every process that shares it. The logger instead polls
+stderr before each line and counts the line as suppressed if it is not writable. Processes that share one pipe can still race for its last page.
+
+## Whether the tests can fail
+
+One build had seven planted defects: no reserved slots, any certificate accepted as the operator's, each of the two drain periods after SIGTERM removed, and raised
+buffer, handshake and application-state limits. Each of the seven tests aimed at them failed.
+
 ## A wrong guess in a test
 
 A test gave the gateway a 50 kB send buffer and waited until a terminal that did not read held 2 MiB. It timed out, correctly: only consumed bytes leave the sender's

@@ -1,7 +1,9 @@
 #include "apps/common/logging.h"
 
+#include <poll.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <mutex>
@@ -15,6 +17,12 @@ namespace {
 
 constexpr std::uint64_t kMaxLinesPerSecond = 10;
 
+// A write to a full pipe or a stopped terminal would block the event loop until its connections time out.
+bool is_stderr_writable() {
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  return poll(&request, 1, 0) == 1;
+}
+
 struct RateWindow {
   TimePoint end;
   std::uint64_t line_count = 0;
@@ -25,7 +33,7 @@ struct RateWindow {
       end = now + std::chrono::seconds{1};
       line_count = 0;
     }
-    if (++line_count <= kMaxLinesPerSecond) return true;
+    if (++line_count <= kMaxLinesPerSecond && is_stderr_writable()) return true;
     ++suppressed_count;
     return false;
   }

@@ -1,5 +1,7 @@
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -67,6 +69,21 @@ TEST_F(MonitoringTest, LogsNameTheConnectionAndQuoteTheAccount) {
   EXPECT_THAT(log, testing::ContainsRegex(R"("control request" request=[^ ]*drain)"));
   EXPECT_THAT(log, Not(HasSubstr(token.substr(0, 16))));
   EXPECT_THAT(split_lines(log), Each(testing::StartsWith("time=")));
+}
+
+TEST_F(MonitoringTest, FullStderrPipeDoesNotStopTheNode) {
+  create_cluster(1);
+  ASSERT_EQ(mkfifo(get_path("errors").c_str(), kSecretFileMode), 0);
+  const OwnedDescriptor pipe = open_descriptor(get_path("errors"), O_RDWR | O_NONBLOCK);
+  const Bytes filler(fcntl(pipe.get(), F_GETPIPE_SZ));
+  ASSERT_EQ(write(pipe.get(), filler.data(), filler.size()), std::ssize(filler));
+  const ChildProcess gateway(
+      {.arguments = {HST_PROGRAM_PATH, "node", "--cluster", cluster_.path, "--name", "gateway-0"},
+       .output_path = get_path("output"),
+       .error_path = get_path("errors")});
+  run_loop_until([&] { return read_file(get_path("output")) == "ready\n"; });
+  start_node("admission-0");
+  exchange_order(log_on("alice"));
 }
 
 TEST_F(MonitoringTest, SortedTracesFollowAConnectionAcrossNodes) {
