@@ -11,6 +11,7 @@ definition, and can the generator or the proxy set the result?
 | With the log off, no server read an order's body, so only the cipher protected it, and nothing in `raw_udp` | Nobody | Every server compares each body with the generated one. `hst node` has the setting `verify_order_bodies` for it. The `baseline` program lacks the setting and saves that comparison |
 | `handoff_delay` had 144 samples, so its p99 was the second largest. `handoff_floor` had 32 for each RTT, so its p99 was the maximum | Chance | 408 and 104 samples in each repetition. Four RTTs instead of six pay for the longer runs |
 | A rate trial lasted 0.5 s, so one 5 ms stall of the machine failed it | Chance | 1 s |
+| A failed trial was repeated only if the server was under 95% busy, but a batching server is that busy far below its limit | Chance | Every failed trial is repeated once |
 | `raw_udp` committed its log after at most 64 orders, TCP after 256 and HST after 512 | HST | `raw_udp` reads up to four batches before a commit |
 | The idle period that `handoff_cpu` subtracts came directly after the logons, and included each connection's first order | Both, unequally | A pause and one order on each connection come first |
 | `handoff_cpu` only had handoffs 0.5 ms apart, where wake-ups are most of the cost | The peer, which has fewer wake-ups | The result stays paced. `unpaced` is reported beside it for both |

@@ -35,8 +35,8 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
   const double highest_rate = find_highest_rate(kInitialRate, [&](double rate) {
     const Load load{options.duration, compute_rates(options.connection_count, rate)};
     Trial trial = run_trial(testbed, load);
-    // A failure below saturation may be one stall of the machine, which would misdirect the whole search.
-    if (trial.p99_ms >= kMaxP99Ms && trial.cpu_us_per_order * rate < 0.95e6) trial = run_trial(testbed, load);
+    // A failure may be one stall of the machine, which would misdirect the whole search.
+    if (trial.p99_ms >= kMaxP99Ms) trial = run_trial(testbed, load);
     (trial.p99_ms < kMaxP99Ms ? passed_trial : failed_trial) = trial;
     return trial.p99_ms < kMaxP99Ms;
   });
