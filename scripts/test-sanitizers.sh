@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Usage: test-sanitizers.sh [--all]
+# Runs the library's tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and its
+# threaded code under ThreadSanitizer. --all adds the hst program and its tests, which takes four times as long.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+asan_tests=(core crypto io storage simulation)
+tsan_tests=(crypto io storage)
+if [[ $* == --all ]]; then
+  asan_tests+=(c_api cli cluster common connect control directory history node proxy report runner scenario terminals venue)
+  tsan_tests+=(common connect directory node runner)
+elif (($# > 0)); then
+  echo "usage: $0 [--all]" >&2
+  exit 2
+fi
+
+# run_tests PRESET DIRECTORY...: builds and runs the tests in each tests/DIRECTORY.
+run_tests() {
+  local preset=$1
+  shift
+  local targets=("${@/%/_test}")
+  cmake --preset "$preset" >/dev/null
+  cmake --build "build/$preset" --target "${targets[@]}"
+  ctest --test-dir "build/$preset" --output-on-failure --parallel "$((($(nproc) + 1) / 2))" \
+    --tests-regex "^($(IFS='|' && echo "${targets[*]}"))"
+}
+
+scripts/install-packages.sh build test
+
+# A test may ignore the exit status of a node that it stops, so every report goes to a file and fails the script.
+report_directory=$PWD/build/sanitizer-reports
+rm -rf "$report_directory"
+mkdir -p "$report_directory"
+trap 'find "$report_directory" -type f -exec cat {} +' EXIT
+export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
+
+run_tests asan "${asan_tests[@]}"
+cmake --build build/asan --target hst_sim
+build/asan/hst_sim --seeds 1-500 --jobs "$(nproc)"
+run_tests tsan "${tsan_tests[@]}"
+[[ -z $(ls "$report_directory") ]]
