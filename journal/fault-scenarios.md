@@ -1,0 +1,42 @@
+# Fault scenarios
+
+## Showing that a fault meets every phase
+
+A passing run proves little if its kill lands between handoffs, and at 0.3 ms server RTT the cutover lasts under 1 ms.
+
+| Option | Result |
+|---|---|
+| Gauges in the node's counters | Not built: counters are flushed every 250 ms, and a killed node takes its last state with it. |
+| Faults triggered by a transition inside the node | Not built: it puts test hooks into the product. The simulator already does it. |
+| Replaying the nodes' trace files at each named event's time | Chosen. Each line is one `write`, so it survives SIGKILL. |
+
+The scenarios then stretch the phases with RTTs of 100 or 300 ms. In its first run `paused_source` met 179 handoffs
+offering, 108 preparing, 2 copying, 116 awaiting the vote, 100 after an abort vote and 141 released.
+
+A counter of repeated control messages was the first idea for "retries raced". It would never be zero, because each
+verdict travels twice even on a clean link. `traces.overtaken_votes` counts a real race instead: 2,172 of 20,672 handoffs.
+
+## What they found
+
+The runs shared 8 cores with compilers, so the times are only indications.
+
+| Scenario | Symptom | Cause | Change and result |
+|---|---|---|---|
+| `lossy_drain` | 1 of 41,000 connections never closed | The source's commit acknowledged a FIN that arrived after STATE had left, and the forwarded copy was lost. The target never saw the end of the stream. 10,000 simulator seeds had missed it. | The source's cutover offset excludes FIN. A scripted case stalls without the change. |
+| `mobile` | A drain took 21 s | A source that lacks the client's confirmation keeps asking at the client's old address until the liveness timeout. | A path challenge makes the client confirm once more. The drain took 5.2 s. That single packet can still be lost, and the run's `move` still took 34 s. |
+| `peak_failure` | Invalid run, 251 ms of generator lag | 690 terminals started their TLS handshakes at once. | Paced reconnects: 30 ms. |
+| A rolling restart | 23 failed connections | The terminals counted a draining admission node's refusal as a failure when it preceded WELCOME. | They try the next node. |
+| `lossy_drain` | The last handoffs took 4 s and the last orders 10 s | The terminals closed 40,000 connections per second at the end of the run, on a saturated machine. | A window of 128 closes per process. Not measured by itself. |
+| `paused_source` | No stale packet was reported | A replaced owner's packets are rejected by terminals, whose counters were not in the report. | They are included. |
+
+`lossy_drain` first gathered all connections on four gateways with a loss-free move of 5,000 handoffs/s, to need only
+20,000 terminals. That move achieved 2,000/s and overlapped the drain: CPU queueing caused repeats, which caused more
+queueing. The file now logs on 41,000 terminals, so its percentiles cover the drain alone. Nodes, proxies and terminals
+each use about a third of the 8 cores during the drain, 50 to 80% of it in the kernel, so the number of datagrams decides the result.
+
+## Review of the log's crash property
+
+The property exempts a failed sync after an idle second from "every crash resolves". That is as strict as P2 needs: the
+answer is "unknown", never a wrong offset, and replay must still return every acknowledged byte. But the exemption applied
+once the failure was armed, also when a crash or a full disk ended the process first. It now requires that the sync
+really failed, and 2,000 histories of 12 crashes pass.
