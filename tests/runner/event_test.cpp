@@ -1,6 +1,7 @@
 // Runs each event and key with real processes, and checks its effect on the report.
 #include <gmock/gmock.h>
 
+#include "apps/node_results/node_results.h"
 #include "tests/runner/run_fixture.h"
 
 namespace hst::runner {
@@ -79,6 +80,21 @@ events = [{ at = "0s", action = "pause", nodes = "gateway-2", duration = "2s", n
 traces.events.before.source.preparing = 0
 traces.events.during.source.preparing = { min = 1 }
 )");
+}
+
+TEST_F(EventTest, DrainCompletesWithAnOverflowingSocketBuffer) {
+  expect_pass(R"(duration = "4s"
+node = { socket_buffer_size = "16KiB" }
+terminals = [{ name = "a", count = 300, order_rate = 1000 }]
+events = [{ at = "0s", action = "pause", nodes = "gateway-0", duration = "300ms" },
+          { at = "200ms", action = "drain", nodes = "gateway-0" }]
+[expect]
+connections.failed = 0
+drains.connection_count = { min = 120 }
+drains.max_duration_s = { max = 10 }
+)");
+  const auto results = node_results::read_node_results(get_path("output/node-results/gateway-0.jsonl"));
+  EXPECT_GT(results.counters.socket_receive_drops, 0U);
 }
 
 TEST_F(EventTest, RefusedHandoffsLeaveConnectionsAtTheSource) {

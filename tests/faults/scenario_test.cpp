@@ -1,0 +1,73 @@
+// The fault scenarios in scenarios/ with less load. Their events and timing are unchanged.
+#include <absl/strings/str_replace.h>
+
+#include "apps/common/files.h"
+#include "tests/runner/run_fixture.h"
+
+namespace hst {
+namespace {
+
+using Replacements = std::vector<std::pair<std::string, std::string>>;
+
+class FaultScenarioTest : public runner::RunFixture {
+ protected:
+  void expect_reduced_pass(const std::string& name, const Replacements& replacements) const {
+    std::string scenario = read_file(std::filesystem::path{HST_SCENARIO_DIRECTORY} / (name + ".toml"));
+    for (const auto& [text, replacement] : replacements)
+      ASSERT_GT(absl::StrReplaceAll({{text, replacement}}, &scenario), 0) << name << " lacks " << text;
+    expect_pass(scenario);
+  }
+
+  // An eighth of the bytes.
+  void expect_chained_pass(const std::string& name) const {
+    expect_reduced_pass(name, {{"16KiB", "2KiB"}, {"3_750_000", "468_750"}});
+  }
+
+  void expect_chained_pass_with_paused_reader(const std::string& name) const {
+    expect_reduced_pass(name, {{"16KiB", "2KiB"},
+                               {"128MiB", "16MiB"},
+                               {"125_000_000", "15_625_000"},
+                               {"400_000_000", "100_000_000"}});
+  }
+};
+
+TEST_F(FaultScenarioTest, LossyDrain) {
+  expect_reduced_pass("lossy_drain", {{"count = 2000", "count = 100"},
+                                      {"count = 39000", "count = 2100"},
+                                      {"order_rate = 5000", "order_rate = 500"},
+                                      {"min = 20000", "min = 1000"}});
+}
+
+TEST_F(FaultScenarioTest, LossyDrainAtLongRttAndWithBurstLoss) {
+  expect_reduced_pass("lossy_drain_distant", {{"count = 2000", "count = 500"},
+                                              {"order_rate = 2000", "order_rate = 250"},
+                                              {"min = 2800", "min = 700"}});
+}
+
+TEST_F(FaultScenarioTest, PausedSource) {
+  expect_reduced_pass("paused_source", {{"count = 4000, order_rate = 10000", "count = 200, order_rate = 500"},
+                                        {"count = 100, order_rate = 500", "count = 10, order_rate = 100"},
+                                        {" rate = 500", " rate = 25"},
+                                        {"min = 100 ", "min = 10 "}});
+}
+
+TEST_F(FaultScenarioTest, CrashMatrix) {
+  expect_reduced_pass("crash_matrix",
+                      {{"count = 3000, order_rate = 10000", "count = 1200, order_rate = 1000"},
+                       {"\"trading\", rate = 1000", "\"trading\", rate = 600"}});
+}
+
+TEST_F(FaultScenarioTest, ChainedUpload) { expect_chained_pass("chained_bulk"); }
+
+TEST_F(FaultScenarioTest, ChainedDownload) { expect_chained_pass("chained_bulk_download"); }
+
+TEST_F(FaultScenarioTest, ChainedUploadWithPausedReader) {
+  expect_chained_pass_with_paused_reader("chained_bulk_paused");
+}
+
+TEST_F(FaultScenarioTest, ChainedDownloadWithPausedReader) {
+  expect_chained_pass_with_paused_reader("chained_bulk_download_paused");
+}
+
+}  // namespace
+}  // namespace hst
