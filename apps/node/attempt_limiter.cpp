@@ -4,10 +4,9 @@ namespace hst::node {
 
 void AttemptLimiter::add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt) {
   if (now - std::exchange(last_start_time_, now) > kOverduePeriod) window_ = kInitialWindow;
-  // PREPARE, PROBE and the commit take one client round trip each. The rest allows for 30% random loss.
-  const TimePoint due_time = now + 4 * client_rtt + std::chrono::milliseconds{50};
-  attempts_[handle] = {now + kNewPeriod, std::min(now + kYoungPeriod, due_time), due_time,
-                       due_time + kOverduePeriod};
+  // PREPARE, PROBE and the commit take one client round trip each. The rest allows for loss and short queues.
+  const TimePoint due_time = now + 5 * client_rtt + std::chrono::milliseconds{300};
+  attempts_[handle] = {now + kNewPeriod, now + kYoungPeriod, due_time, due_time + kOverduePeriod};
   phases_[kNew].emplace(now + kNewPeriod, handle);
 }
 

@@ -47,8 +47,10 @@ TEST_F(AttemptLimiterTest, WindowGrowsWhileHandoffsAreOnTime) {
 }
 
 TEST_F(AttemptLimiterTest, WindowShrinksWhileHandoffsAreLate) {
-  // Two windows start in each round, because the first leaves the window before it becomes overdue.
-  EXPECT_EQ(count_completions(300ms), 2 * AttemptLimiter::kInitialWindow + 2 * AttemptLimiter::kMinWindow);
+  count_completions(500ms);
+  for (std::uint64_t handle = 1; handle <= handle_count_; ++handle)
+    limiter_.remove_attempt(ConnectionHandle{handle});
+  EXPECT_EQ(start_attempts().size(), AttemptLimiter::kMinWindow);
 }
 
 TEST_F(AttemptLimiterTest, DistantClientsLeaveTheWindowBeforeTheyComplete) {
