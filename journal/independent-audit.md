@@ -28,7 +28,7 @@ inside a documented limit. With 0.5 s of lost acknowledgements before the crash 
 | 2 | A signal during the exit of `hst connect` killed it without offsets, after its orders were placed | Seeds 2 to 7; 47 of 150 aimed signals | Fixed: 0 of 150 |
 | 3 | A gateway that clients could not hear locked its accounts out: the logon tried no other | Reading the failures of seed 1, which the check excused as a long outage | Fixed: the logon takes 5.5 s |
 | 4 | SIGTERM with no other gateway closed live connections and exited with status 0 | A gap in the docs | Fixed: status 1 |
-| 5 | A full stderr pipe blocked the event loop, so a healthy node's connections timed out | By accident: a probe did not read the bridge's stderr | Open |
+| 5 | A full stderr pipe blocked the event loop, so a healthy node's connections timed out | By accident: a probe did not read the bridge's stderr | Fixed for log lines. The bridge's lines with offsets still block |
 | 6 | Memory grew by 2.3 and 2.9 MiB in two of the soak's four long-lived nodes | Soak, seed 3 | Open |
 | 7 | A logon that waits for its gateway when its admission node starts to drain fails instead of trying another. No byte is in doubt | Reading the failures of seed 7 | Open |
 
@@ -55,9 +55,13 @@ Each row is both applications together, on 8 cores that other work kept at a loa
 | 7 | 150 | 5 s | 2,606 | 343 | 12,664 | 13 of finding 1, 1 of finding 2 |
 | 7, after the fixes | 150 | 5 s | 2,314 | 354 | 7,845 | None |
 | 8 | 60 | 8 s | 513 | 46 | 1,854 | None |
+| 9 | 200 | 5 s | 3,162 | 537 | 9,568 | None |
 
 No run had a lost, duplicated or reordered byte, or two owners. In the soak, descriptors stayed at 11, no log exceeded 20 MiB
 (16 MiB of retention and the spare segment), and p99 of `ctl move` among connected parties was 0.88 s and 1.21 s.
+
+A miss: no run met the FIN that a frozen source could lose, which 7e1cbb0 fixes. `check_termination` would report the hang, but a
+client's half-close seldom meets a freeze at this load.
 
 Single experiments that passed: four kinds of invalid order behind 3 and 2,000 valid ones at 30% loss (every earlier order logged and
 answered, exact final offset); 70 MiB through a blocked stdout with six moves.
