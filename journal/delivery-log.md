@@ -62,5 +62,9 @@ Three runs of a throwaway program with 100-byte payloads, on ext4 in an 8-core v
 | Replay of 2,000,000 cached records | 15 to 18 million/s |
 | Recovery of that log (280 MB, mostly cached) | 0.27 to 0.44 s |
 
+At that speed, a gateway's default retention of 24 h (over 100 GB at 3,333 orders/s) would take longer to recover than
+clients wait for a final offset. Checkpoint records would change the format. Clients already advance their first store
+position with each keepalive, so recovery reads only the newest 2 GiB and treats the rest like an expired prefix.
+
 Starting with full-size segments would prewrite 20 GiB for 640 nodes; starting at 64 KiB prewrites 200 MiB. A
 background task prepares the next segment. A commit waits for it only if it outruns the task or exceeds the spare.

@@ -23,6 +23,9 @@ struct DeliveryLogConfig {
   // If set, retention moves segments into this directory, which replay_delivery_log() can read. It must be on
   // the log's file system and belong to this log alone. A custom LogFileSystem decides this itself.
   std::string archive_directory;
+  // Recovery reads only the newest segments that add up to this size, which bounds the restart time. For
+  // find_delivery() the older ones count as expired; replay still returns them.
+  std::uint64_t recovery_size = std::uint64_t{2} << 30;
 };
 
 // The owner of `epoch` consumed the stream bytes [begin_offset, end_offset).

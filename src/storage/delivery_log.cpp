@@ -21,6 +21,8 @@ using storage::SegmentSummary;
 
 constexpr std::uint64_t kMinSegmentSize = 4 << 10;
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
+// The active segment and at most one spare.
+constexpr std::size_t kWritableSegmentCount = 2;
 
 const DeliveryLogConfig& validate_config(const DeliveryLogConfig& config) {
   if (config.segment_size < kMinSegmentSize || config.segment_size > kMaxSegmentSize) {
@@ -55,7 +57,7 @@ class DeliveryLog::Implementation {
         directory_lock_(file_system.lock_directory()),
         incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)) {
     const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(file_system_.list_files());
-    const LogSummary log = recover_segments(numbers);
+    const LogSummary log = recover_segments(skip_old_segments(numbers));
 
     // Before anything is written, so that lowering the retention settings lets a node start on a full disk.
     expire_segments(take_expired_segments());
@@ -111,10 +113,31 @@ class DeliveryLog::Implementation {
   std::uint64_t get_position() const { return writer_->get_position(); }
 
  private:
+  // Returns the segments within recovery_size, and leaves the older ones to retention.
+  std::span<const std::uint64_t> skip_old_segments(std::span<const std::uint64_t> numbers) {
+    std::vector<FileStatus> statuses;
+    std::uint64_t remaining_size = 0;
+    for (const std::uint64_t number : numbers) {
+      const auto file = file_system_.open_file(storage::get_segment_name(number));
+      remaining_size += statuses.emplace_back(file ? file->get_status() : FileStatus{}).size;
+    }
+    const std::uint64_t unwritten_size = kWritableSegmentCount * config_.segment_size;  // At most.
+    for (const FileStatus& status : statuses) {
+      remaining_size -= status.size;
+      if (remaining_size - std::min(remaining_size, unwritten_size) < config_.recovery_size ||
+          numbers.size() <= kWritableSegmentCount)
+        break;
+      add_finished_segment(
+          {.number = numbers.front(), .size = status.size, .last_write_time = status.change_time});
+      numbers = numbers.subspan(1);
+    }
+    return numbers;
+  }
+
   LogSummary recover_segments(std::span<const std::uint64_t> numbers) {
-    // A killed process leaves unsynced sectors in its active segment, which precedes at most one spare. An
-    // answer may rest only on what the device holds.
-    for (const std::uint64_t number : numbers.last(std::min<std::size_t>(numbers.size(), 2))) {
+    // A killed process leaves unsynced sectors in its active segment. An answer may rest only on what the
+    // device holds.
+    for (const std::uint64_t number : numbers.last(std::min(numbers.size(), kWritableSegmentCount))) {
       if (const auto file = file_system_.open_file(storage::get_segment_name(number))) {
         file->sync_data();
         file->drop_cache();

@@ -107,5 +107,26 @@ TEST_F(DeliveryLogTest, RejectsInvalidUse) {
   EXPECT_THAT([&] { append_text(1, "a"); }, match_error("close()"));
 }
 
+TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
+  LogHarness harness;
+  harness.config.recovery_size = harness.config.segment_size;
+  const Incarnation incarnation = harness.restart_log();
+  harness.commit_text(1, "old");
+  const std::string text(30, 'x');
+  harness.commit_each_byte(2, text);
+  const std::uint64_t position = harness.log->get_position();
+
+  harness.restart_log();
+  EXPECT_THAT(harness.log->get_recovery_warnings(), testing::IsEmpty());
+  EXPECT_EQ(harness.find_delivery(1, incarnation), kUnknownAnswer);
+  EXPECT_EQ(harness.find_delivery(1, incarnation, {position, position}).state, DeliveryState::kNothing);
+  EXPECT_EQ(harness.find_delivery(2, incarnation), make_delivered_answer(text.size()));
+  EXPECT_EQ(replay_text(harness.disk).text, "old" + text);
+
+  harness.now += 2 * harness.config.retention_age;
+  harness.restart_log();
+  EXPECT_EQ(replay_text(harness.disk).text, "");
+}
+
 }  // namespace
 }  // namespace hst
