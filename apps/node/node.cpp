@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "apps/cluster/cluster_credentials.h"
 #include "apps/common/logging.h"
@@ -226,8 +227,10 @@ void Node::reload_credentials() {
 void Node::run_loop(TimePoint deadline, const std::function<bool()>& is_done) {
   while (!is_interrupted_ && !is_done() && loop_.get_time() < deadline) {
     loop_.run_once(deadline);
-    // Each step of a handoff would pay the interval.
-    if (offered_session_count_ == 0 && !mover_.has_attempts()) recorder_.wait_for_commit_interval();
+    // The orders that arrive during the sleep share a wake-up and a sync. A handoff would wait at each step.
+    const Duration delay = recorder_.get_next_commit_time() - read_clock();
+    if (delay > Duration::zero() && offered_session_count_ == 0 && !mover_.has_attempts())
+      std::this_thread::sleep_for(delay);
   }
 }
 

@@ -1,7 +1,5 @@
 #include "apps/node/recorder.h"
 
-#include <thread>
-
 #include "apps/venue/log_payload.h"
 
 namespace hst::node {
@@ -23,10 +21,6 @@ void Recorder::commit_records() {
   next_commit_time_ = start_time + context_.settings.log_commit_interval;
   log_->commit();
   context_.metrics.log_sync_duration.Observe(to_seconds(read_clock() - start_time));
-}
-
-void Recorder::wait_for_commit_interval() const {
-  std::this_thread::sleep_for(next_commit_time_ - read_clock());
 }
 
 void Recorder::consume_range(ConnectionHandle handle, std::size_t size, ByteView payload) {

@@ -21,9 +21,8 @@ class Recorder {
   void consume_bytes(const Session& session, ByteView bytes);
   // Throws Error.
   void commit_records();
-  // Sleeps for the rest of log_commit_interval, so that the orders that arrive meanwhile share a wake-up and
-  // a sync.
-  void wait_for_commit_interval() const;
+  // The end of the last commit's log_commit_interval.
+  TimePoint get_next_commit_time() const { return next_commit_time_; }
 
  private:
   void consume_range(ConnectionHandle handle, std::size_t size, ByteView payload);

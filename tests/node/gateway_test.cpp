@@ -9,6 +9,15 @@ namespace {
 
 using GatewayTest = NodeFixture;
 
+TEST_F(GatewayTest, CommitIntervalSeparatesSyncs) {
+  start_cluster(1, "log_commit_interval = '4ms'");
+  Terminal& terminal = log_on("alice");
+  constexpr int kIntervalCount = 50;
+  const TimePoint start_time = read_clock();
+  for (int count = 0; count <= kIntervalCount; ++count) exchange_order(terminal);
+  EXPECT_GE(read_clock() - start_time, kIntervalCount * 4ms);
+}
+
 TEST_F(GatewayTest, InvalidOrderClosesOnlyItsConnection) {
   start_cluster(1, "receive_buffer_size = '256KiB'");
   Terminal& other_terminal = log_on("other");
