@@ -1,0 +1,32 @@
+# CPU per order with 10,000 connections
+
+**Problem.** `order_rate` was 40,000/s beside 86,000/s for `raw_udp` and 32,000/s for `tcp_tls`, on a 32-core AMD EPYC virtual machine.
+
+**Roofline.** `raw_udp` takes 11 us per order at saturation: 5.3 us in socket calls ([socket-calls.md](socket-calls.md)), and most of the rest to
+wake the client's thread, which a server on loopback pays for. HST must add two cipher operations (0.3 us), and receive an acknowledgement for each
+reply that no order follows within 250 ms: 0.37 per order at 40,000/s, and 0.14 at 80,000/s.
+
+**Profile.** The top functions in user space do almost nothing: `apply_liveness_deadline`, `poll_first_connection`, `get_loss_deadline`. Each is the
+first to read one cache line of a connection. A connection sends four orders per second, so all of its lines miss, one after another. They missed
+twice per order: a reply armed a probe timer, the scheduler kept that timer after the acknowledgement, and its expiry serviced the connection again.
+
+Each row adds one change to the row above. The range is of three alternating runs at a fixed 40,000 orders/s, where batches are small.
+
+| Change | CPU per order | Gain in each run |
+|---|---|---|
+| None | 23.3-24.1 us | |
+| ipsec-mb ([packet-cipher.md](packet-cipher.md)) | 22.4-24.1 us | -0.7, 0.3, 0.9 us |
+| The scheduler corrects a postponed timer without servicing its connection; four children per heap node | 20.1-21.6 us | 3.1, 2.3, 2.4 us |
+| Prefetch the whole connection when its packet arrives | 19.2-21.2 us | 0.6, 0.3, 0.9 us |
+| Recycle small buffers | 18.7-20.3 us | 0.1, 0.9, 0.5 us |
+| Huge pages for malloc (not kept) | 19.3-20.4 us | 1.0, 0.0, -0.7 us |
+| `raw_udp` | 16.6-17.8 us | |
+
+Prefetching also at a timer's expiry was added from a later profile and was not measured by itself.
+
+**Smaller iterations** were expected to keep a batch in the cache. A receive limit of 64 datagrams instead of 512 gave 38,000, 56,000 and 64,000
+orders/s against 63,000, 49,000 and 84,000, and it would lower the number of orders per sync, so the limit stays. The host was taking CPU time from
+the machine in the first two pairs; one stall of 5 ms fails a trial.
+
+**What remains** is 2-3.5 us above `raw_udp`: the first miss on each connection, the extra acknowledgements and the timer heap. Prefetching for a
+whole batch would hide that miss, but needs a batch call in the public API.
