@@ -68,6 +68,8 @@ check_mutation "storing the wrong part of an overlapping segment" stream/receive
   'data.last(' 'data.first('
 check_mutation "omitting FIN from STATE" stream/send_buffer.cpp \
   'state.has_written_fin = is_finished_;' ''
+check_mutation "acknowledging FIN while frozen" handoff/source.cpp \
+  'get_acknowledged_offset()' 'get_saved_offset()'
 check_mutation "omitting Readable after an abort" endpoint/connection.cpp \
   'notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();' ''
 check_mutation "delivering after a fence" endpoint/server_connection.cpp \

@@ -67,6 +67,14 @@ void Application::abort_connection(ConnectionHistory& history) {
   }
 }
 
+void Application::end_stream_early(ConnectionHistory& history) {
+  for (auto& [handle, session] : sessions_) {
+    if (session.history != &history) continue;
+    history.clear_end_time(session.side);
+    write_stream(session);
+  }
+}
+
 void Application::handle_event(const Event& event) {
   const EventContract unannounced(EventContract::Phase::kUnannounced);
   Session& session =

@@ -32,6 +32,8 @@ class Application {
   void start_handoff(ConnectionHandle handle, HostIndex target_host, const HandoffTarget& target);
   void cancel_handoff(const ConnectionHistory& history);
   void abort_connection(ConnectionHistory& history);
+  // Makes the ending of this side due as soon as it has written everything.
+  void end_stream_early(ConnectionHistory& history);
   // Tells the servers' applications which history belongs to each newly established connection.
   void publish_connection_ids();
   void handle_event(const Event& event);

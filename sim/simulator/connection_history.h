@@ -58,6 +58,9 @@ class ConnectionHistory {
   HostIndex get_client() const { return client_; }
   HostIndex get_first_server() const { return first_server_; }
   TimePoint get_start_time() const { return start_time_; }
+  void clear_end_time(Side side) {
+    (side == Side::kClient ? workload_.client : workload_.server).end_time = {};
+  }
   const SideWorkload& get_workload(Side side) const {
     return side == Side::kClient ? workload_.client : workload_.server;
   }

@@ -113,6 +113,13 @@ class RandomRun {
   // Most handoff states last microseconds, so a fault at a uniformly random time would rarely hit them.
   void handle_transition(const TraceRecord& record) {
     count_transition(record, coverage_);
+    if (record.to_state == "consented" && random_.draw_bool(0.5)) {
+      // A FIN that closely follows READY reaches the source between STATE and the outcome.
+      scheduler_.schedule_after(random_.draw_log_uniform(10us, 2ms), [this, id = record.connection] {
+        ConnectionHistory& history = *simulation_.find_history(id);
+        simulation_.end_stream_early(history, simulation_.get_host(history.get_client()));
+      });
+    }
     ConnectionHistory* history = simulation_.find_history(record.connection);
     if (!history ||
         !random_.draw_bool(record.to_state == focused_state_ ? 0.5 : transition_fault_probability_))

@@ -57,6 +57,10 @@ void Simulation::abort_connection(ConnectionHistory& history, Host& host) {
   host.schedule_task(get_time(), [&] { host.get_application().abort_connection(history); });
 }
 
+void Simulation::end_stream_early(ConnectionHistory& history, Host& host) {
+  host.schedule_task(get_time(), [&] { host.get_application().end_stream_early(history); });
+}
+
 void Simulation::run_for(Duration duration) {
   const TimePoint deadline = get_time() + duration;
   while (environment_.scheduler.run_step(deadline)) {

@@ -27,6 +27,7 @@ class Simulation {
   void start_handoff(ConnectionHistory& history, const Host& target);
   void cancel_handoff(ConnectionHistory& history);
   void abort_connection(ConnectionHistory& history, Host& host);
+  void end_stream_early(ConnectionHistory& history, Host& host);
 
   void run_for(Duration duration);
   // Evaluates `condition` after each step. Returns false if `timeout` expires first.

@@ -1,0 +1,25 @@
+# Overload during a lossy drain
+
+**Problem.** An unpaced drain of 20,000 connections from 30 gateways, at 30% loss and 26,667 orders/s, took 9.4 s on 32 cores. On a
+busy 8-core machine it collapsed: 988 handoffs in 16 s, and later 14,000 aborts. The profile was flat, with 63% in the
+kernel. The machine carries about 200,000 datagrams/s through the proxy; a lossy handoff needs about 85 with the peer link and the
+terminal's probe order, and an order 10. Once queues exceed the RTT, every timer repeats, which sustains the queues.
+
+| Change | Result (one run each) |
+|---|---|
+| At most 128 attempts overdue for up to 40 ms, per source | The collapse above: 30 sources may still start 96,000 attempts/s. 4.9 s on 32 cores |
+| A congestion window on attempts, and no copies from the second probe on | 10,444 handoffs in the same 16 s on 8 cores. On 32 cores with heavy steal time, 6.0 s and no overload drop |
+| Timers follow the latest RTT sample; 6,000 orders/s | 3,957 handoffs in 9 s instead of 3,393, on 8 cores |
+| An attempt is late after 4 RTT + 50 ms, or 5 RTT + 125 ms | Too cautious: the window stayed near its minimum because of delay that orders caused, and the paced `lossy_drain` fell 7 s behind |
+| Late after 5 RTT + 300 ms | Chosen |
+
+A plain concurrency limit would make a drain of 230 ms clients take many round trips, and would let silent clients block it. So an
+attempt counts only during its first 100 ms and during its first second of being late.
+
+**Limit.** The drain is bound by kernel time per datagram in terminals, proxies and servers, which all share one machine. 20,000
+handoffs in 2 s need about a million datagrams/s, each sent and received twice.
+
+**Wrong guess.** Overloaded runs hung for 90 s at the end. We blamed a probe timeout that followed a smoothed RTT of many seconds.
+That was a real defect and is capped at 1 s now, but the hang remained. The cause was a FIN that reached the frozen source after
+STATE had left: the source's commit acknowledged it, and if the forwarded copy was lost, the target never saw it. 13,000 simulator seeds
+had missed that window of a millisecond, so the simulator now often ends the stream just after the client consents.
