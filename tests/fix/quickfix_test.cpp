@@ -32,10 +32,9 @@ class QuickFixTest : public testing::Test {
     create_missing_credentials(cluster);
   }
 
-  void start_server(const std::string& name, std::vector<std::string> arguments,
+  void start_server(const std::string& name, const std::vector<std::string>& arguments,
                     const std::string& executable = HST_PROGRAM_PATH) {
-    const RunningProgram& server =
-        servers.try_emplace(name, std::move(arguments), "", executable).first->second;
+    const RunningProgram& server = servers.try_emplace(name, arguments, "", executable).first->second;
     ASSERT_TRUE(wait_until([&] { return !server.read_output().empty(); })) << server.read_errors();
   }
 
