@@ -31,6 +31,12 @@ A full stderr pipe blocked the event loop, and every connection timed out. An as
 line of `hst connect`, which must hold the offsets. `O_NONBLOCK` would change the descriptor for every process that shares it. The logger instead polls
 stderr before each line and counts the line as suppressed if it is not writable. Processes that share one pipe can still race for its last page.
 
+## Memory after a burst
+
+glibc kept freed heap, so a node's resident memory rose in steps. The node now calls `malloc_trim` once a minute. After 200 logons and a 4 MiB echo, one call took the
+admission node from 9,652 to 2,720 KiB and the gateway from 6,496 to 5,996 KiB; both start at about 2,000 (one run). The first interval was 10 s. A separate program with a 60 MB heap in
+4,000 free fragments then showed 20 ms of CPU for the first call and 5 ms for each later one, during which a node would answer no order.
+
 ## Whether the tests can fail
 
 One build had seven planted defects: no reserved slots, any certificate accepted as the operator's, each of the two drain periods after SIGTERM removed, and raised

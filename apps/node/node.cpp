@@ -1,5 +1,6 @@
 #include "apps/node/node.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -20,6 +21,8 @@ constexpr std::size_t kAdmissionBufferSize = std::size_t{64} << 10;
 constexpr std::size_t kReservedConnectionCount = 64;
 constexpr std::string_view kFullReason = "the node has reached max_connections";
 constexpr Duration kResultsInterval = std::chrono::milliseconds{250};
+// Trimming a large, fragmented heap stalls the loop for milliseconds.
+constexpr Duration kHeapTrimInterval = std::chrono::minutes{1};
 // After SIGTERM, a node waits at least this long for a gateway that is restarting or briefly silent.
 constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
 // How long an exiting node waits for its peers to confirm that their connections are closed.
@@ -89,6 +92,13 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
 }
 
 void Node::run_until_stopped() {
+  // free() returns only the top of the heap to the kernel, so a node would keep the memory of its largest
+  // burst.
+  Timer trim_timer{loop_, [&trim_timer] {
+                     malloc_trim(0);
+                     trim_timer.set_timeout(kHeapTrimInterval);
+                   }};
+  trim_timer.set_timeout(kHeapTrimInterval);
   flush_results();
   run_loop(kNever, [this] { return drainer_.is_shutting_down(); });
   const TimePoint start_time = read_clock();
