@@ -16,6 +16,12 @@ constexpr double kMaxBurstSize = 60'000;
 constexpr Duration kPacingCredit = 4ms;
 constexpr double kMaxPacingCreditSize = 256 << 10;
 
+// Delay without loss does not reduce the window below this, because other traffic or a busy host may cause
+// it. After kMaxDelayedRoundCount rounds it does, to measure the path's RTT again
+// (journal/delay-tolerance.md).
+constexpr double kDelayTolerantWindow = 64 << 10;
+constexpr unsigned kMaxDelayedRoundCount = 32;
+
 constexpr double kGrowthGain = 1.25;
 constexpr double kNegligibleLossRate = 0.02;
 constexpr double kMaxRandomLossRate = 0.5;
@@ -60,6 +66,7 @@ struct CongestionController::Model {
   Extremes previous_cycle;
   double plateau_size = 0;
   unsigned plateau_round_count = 0;
+  unsigned delayed_round_count = 0;  // Consecutive window-limited rounds above the queue threshold.
 };
 
 CongestionController::CongestionController(std::uint32_t measured_window)
@@ -114,6 +121,8 @@ void CongestionController::handle_delivered(TimePoint now, std::size_t size, Tim
     window_ = clamp_window(static_cast<double>(window_ + size));
   }
   if (sent_time <= round.start_time) return;
+  const bool is_delayed = round.is_window_limited && round.min_rtt > rtt.get_queue_threshold();
+  model_->delayed_round_count = is_delayed ? model_->delayed_round_count + 1 : 0;
   // A round in which the application had too little to send says nothing about the path.
   if (round.is_window_limited) finish_round(rtt);
   round = {.start_time = now};
@@ -137,11 +146,8 @@ void CongestionController::finish_round(RttEstimator& rtt) {
     model.is_starting = false;
   }
 
-  if (round.min_rtt > rtt.get_queue_threshold()) {
-    // A delay that persists at the smallest window is not this connection's queue: the path has changed.
-    model.is_starting = false;
-    if (window_ == kMinWindow) return rtt.reset_minimum();
-    window_ = clamp_window(window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / round.min_rtt));
+  if (model.delayed_round_count > 0) {
+    handle_delayed_round(loss_rate, rtt);
   } else if (model.is_starting) {
     return;
   } else if (loss_rate < kNegligibleLossRate) {
@@ -154,6 +160,24 @@ void CongestionController::finish_round(RttEstimator& rtt) {
             : kPlateauGains[(model.plateau_round_count - kPlateauRoundCount) % kPlateauGains.size()];
     window_ = clamp_window(gain * best.max_delivered_size / (1 - best.min_loss_rate));
   }
+}
+
+void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& rtt) {
+  Model& model = *model_;
+  model.is_starting = false;
+  const bool is_lossless = loss_rate < kNegligibleLossRate;
+  if (window_ == kMinWindow) {
+    // A delay that persists at the smallest window is not this connection's queue: the path has changed.
+    rtt.reset_minimum();
+    const bool was_measuring = std::exchange(model.delayed_round_count, 0) > kMaxDelayedRoundCount;
+    if (was_measuring && is_lossless) window_ = clamp_window(kDelayTolerantWindow);
+    return;
+  }
+  double window = window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / model.round.min_rtt);
+  if (is_lossless && model.delayed_round_count <= kMaxDelayedRoundCount) {
+    window = std::max(window, std::min(window_ * kGrowthGain, kDelayTolerantWindow));
+  }
+  window_ = clamp_window(window);
 }
 
 }  // namespace hst::core

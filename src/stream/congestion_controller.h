@@ -33,6 +33,7 @@ class CongestionController {
   struct Model;
 
   void finish_round(RttEstimator& rtt);
+  void handle_delayed_round(double loss_rate, RttEstimator& rtt);
 
   std::uint32_t window_;
   std::uint32_t burst_size_ = 0;  // Bytes sent since burst_time_.

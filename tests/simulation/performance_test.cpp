@@ -130,6 +130,33 @@ TEST(PerformanceTest, RecoversALossPromptlyAfterSecondsOfQueueingDelay) {
   EXPECT_EQ(history.get_stream(Side::kServer).consumed_offset, 11 * kOrderSize);
 }
 
+TEST(PerformanceTest, DelayFromOtherTrafficDoesNotStarveABusyConnection) {
+  constexpr Duration kOrderInterval = 100us;
+  Testbed bed({.access_link = {.delay = 1ms}});
+  const ConnectionHistory& history = bed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+  LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+  Duration next_delay{};
+  Duration max_lag{};
+  for (int step = 0; step < 10'000; ++step) {
+    if (step % 40 == 0) next_delay = 1ms + bed.get_scheduler().get_random().draw_duration(25ms);
+    link.delay = std::max(next_delay, link.delay - 500us);
+    bed.run_for(1ms);
+    const auto answered_count =
+        static_cast<std::int64_t>(history.get_stream(Side::kServer).consumed_offset / kOrderSize);
+    max_lag = std::max(max_lag, bed.get_time() - history.get_start_time() - answered_count * kOrderInterval);
+  }
+  fmt::print("the largest lag is {:.3f} s\n", to_seconds(max_lag));
+  EXPECT_LT(to_seconds(max_lag), 0.15);
+}
+
+TEST(PerformanceTest, BulkTransferRecoversAfterThePathDelayGrows) {
+  Testbed bed({.access_link = {.delay = 2ms, .bits_per_second = kBitsPerSecond, .queue_size = 200'000}});
+  const ConnectionHistory& history = bed.establish_connection(make_endless_workload(Side::kClient));
+  bed.run_for(1s);
+  bed.get_network().get_access_link(bed.client.get_index()).delay = kRtt / 2;
+  EXPECT_GE(measure_rates(bed, history, Side::kClient).delivered, 0.85);
+}
+
 TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
   Testbed bed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   Workload workload = make_order_workload(24h / 1s, 1s);
