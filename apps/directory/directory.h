@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <thread>
 
@@ -15,7 +16,9 @@ namespace hst {
 class Directory {
  public:
   // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
-  Directory(EventLoop& loop, const ClusterConfig& cluster, std::function<void()> change_callback);
+  // `view_file` keeps the result of apply_change across restarts, as the directory file may not be shared.
+  Directory(EventLoop& loop, const ClusterConfig& cluster, const std::filesystem::path& view_file,
+            std::function<void()> change_callback);
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Placement& get_placement() const { return view_->placement; }
@@ -28,11 +31,16 @@ class Directory {
     DirectoryState stored_state;
     Placement placement;
     std::function<void()> change_callback;
+    bool is_restored = false;  // From the view file, which then overrules the first stored state.
 
     void handle_stored_state(const DirectoryState& state);
     void set_state(DirectoryState state);
   };
 
+  void restore_view(const ClusterConfig& cluster);
+
+  std::filesystem::path view_file_;  // Empty with etcd, which every node shares.
+  std::future<void> last_save_;
   std::unique_ptr<DirectoryStore> store_;
   std::shared_ptr<View> view_;  // Posted updates hold weak references, as they may outlive this object.
   std::jthread watcher_;

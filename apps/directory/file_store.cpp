@@ -40,10 +40,6 @@ DirectoryState read_directory(const TomlValue& root) {
   return state;
 }
 
-DirectoryState load_directory_file(const std::filesystem::path& path) {
-  return exists(path) ? read_directory(TomlValue::load_file(path)) : DirectoryState{};
-}
-
 std::string format_directory(const DirectoryState& state) {
   std::string text = "# \"hst ctl\" rewrites this file and does not keep comments.\ndrained = [\n";
   for (const std::string& name : state.drain_marks) text += fmt::format("  {},\n", quote_toml(name));
@@ -55,6 +51,16 @@ std::string format_directory(const DirectoryState& state) {
 }
 
 }  // namespace
+
+DirectoryState load_directory_file(const std::filesystem::path& path) {
+  return exists(path) ? read_directory(TomlValue::load_file(path)) : DirectoryState{};
+}
+
+void write_directory_file(const std::filesystem::path& path, const DirectoryState& state) {
+  const std::string text = format_directory(state);
+  read_directory(TomlValue::parse_text(text, path));  // Never write what the nodes would reject.
+  write_file_atomically(path, text);
+}
 
 DirectoryState FileStore::load_state() {
   DirectoryState state = load_directory_file(directory_file_);
@@ -69,9 +75,7 @@ void FileStore::save_change(const DirectoryChange& change) {
   if (flock(lock.get(), LOCK_EX) != 0) throw_from_errno("cannot lock " + directory_file_.string());
   DirectoryState state = load_directory_file(directory_file_);
   state.apply_change(change);
-  const std::string text = format_directory(state);
-  read_directory(TomlValue::parse_text(text, directory_file_));  // Never write what the nodes would reject.
-  write_file_atomically(directory_file_, text);
+  write_directory_file(directory_file_, state);
 }
 
 void FileStore::watch_state(const std::stop_token& stop, const StateCallback& callback) {

@@ -4,6 +4,10 @@
 
 namespace hst {
 
+// The drain marks and overrides of a directory file. An absent file has none. Both throw Error.
+DirectoryState load_directory_file(const std::filesystem::path& path);
+void write_directory_file(const std::filesystem::path& path, const DirectoryState& state);
+
 // Membership from the cluster file; drain marks and overrides from the directory file, which may be absent.
 class FileStore final : public DirectoryStore {
  public:

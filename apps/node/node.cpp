@@ -76,7 +76,8 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
       endpoint_(make_endpoint_config(cluster, self_, options, log_.get()), read_clock()),
       driver_(loop_, endpoint_, make_socket_config(cluster.settings, self_),
               [this](Event& event) { handle_event(event); }),
-      directory_(loop_, cluster, [this] { drainer_.follow_drain_mark(); }),
+      directory_(loop_, cluster, self_.log_directory / "directory-view.toml",
+                 [this] { drainer_.follow_drain_mark(); }),
       results_(options.results_file.empty() ? nullptr
                                             : std::make_unique<node_results::NodeResultsWriter>(
                                                   options.results_file, Incarnation{random_generator_()})) {

@@ -93,7 +93,7 @@ class EtcdStoreTest : public testing::Test {
 };
 
 TEST_F(EtcdStoreTest, ViewFollowsMembersMarksAndOverrides) {
-  const Directory view{loop, cluster, {}};
+  const Directory view{loop, cluster, directory.get_path() / "view.toml", {}};
   DirectoryState expected{.members = make_gateways(1000)};
   store.save_members(expected.members);
   DirectoryChange additions{.drain_marks = {{"gateway-1", true}}};
@@ -110,7 +110,7 @@ TEST_F(EtcdStoreTest, ViewFollowsMembersMarksAndOverrides) {
 
 TEST_F(EtcdStoreTest, ViewRecoversAfterOutageAndAfterDataLoss) {
   etcd.reset();
-  const Directory view{loop, cluster, {}};
+  const Directory view{loop, cluster, directory.get_path() / "view.toml", {}};
   EXPECT_NE(view.get_placement().find_gateway("alice"), nullptr);
   for (const auto& [data_name, node] :
        {std::pair{"data", "a"}, std::pair{"data", "b"}, std::pair{"empty", "c"}}) {

@@ -20,7 +20,7 @@ class FileStoreTest : public testing::Test {
   std::unique_ptr<DirectoryStore> store = open_directory_store(cluster);
   EventLoop loop;
   int change_count = 0;
-  Directory view{loop, cluster, [this] { ++change_count; }};
+  Directory view{loop, cluster, directory.get_path() / "view.toml", [this] { ++change_count; }};
 };
 
 TEST_F(FileStoreTest, SavedChangeReachesTheView) {

@@ -1,0 +1,58 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "apps/common/files.h"
+#include "tests/node/node_fixture.h"
+
+namespace hst::node {
+namespace {
+
+using DirectoryTest = NodeFixture;
+
+TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
+  start_cluster(2);
+  send_request("gateway-0", UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}}}});
+  ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  start_node("gateway-0");
+  exchange_order(log_on(choose_account("gateway-0")));
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  EXPECT_EQ(get_status("gateway-1").connection_count, 1);
+
+  ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  write_file_atomically(cluster_.directory_file, "drained = []");
+  start_node("gateway-0");
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kServing);
+}
+
+TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
+  const std::string url = "http://" + to_string(ports_.reserve_address());
+  const std::string peer_url = "http://" + to_string(ports_.reserve_address());
+  std::optional<ChildProcess> etcd{
+      std::in_place,
+      ProcessOptions{
+          .arguments = {"etcd", "--data-dir=" + get_path("etcd").string(), "--listen-client-urls=" + url,
+                        "--advertise-client-urls=" + url, "--listen-peer-urls=" + peer_url,
+                        "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=default=" + peer_url},
+          .error_path = get_path("etcd.log")}};
+  create_cluster(3);
+  write_file_atomically(cluster_.path,
+                        fmt::format("{}\n[etcd]\nendpoints = ['{}']\n", read_file(cluster_.path), url));
+  ASSERT_TRUE(wait_until([&] { return run_command({"ctl", "publish"}).exit_status == 0; }));
+  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  ASSERT_EQ(run_command({"ctl", "drain", "gateway-2"}).exit_status, 0);
+  Terminal& early_terminal = log_on(choose_account("gateway-0"));
+
+  etcd.reset();
+  Terminal& late_terminal = log_on(choose_account("gateway-2"));
+  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
+  EXPECT_EQ(drain.exit_status, 1);
+  EXPECT_THAT(drain.errors, HasSubstr("cannot save the directory change"));
+  exchange_order(early_terminal);
+  exchange_order(late_terminal);
+  EXPECT_EQ(get_status("gateway-1").connection_count, 2);
+  EXPECT_EQ(get_status("gateway-2").state, NodeState::kDrained);
+}
+
+}  // namespace
+}  // namespace hst::node
