@@ -72,6 +72,22 @@ TEST(ApplicationsTest, OutputIsExactWhenTheStateMovesAfterEveryTurn) {
   EXPECT_EQ(report_count, expected_report_count);
 }
 
+TEST(ApplicationsTest, ChangedOrderBodyIsMalformedOnlyIfBodiesAreVerified) {
+  Session session = make_session();
+  Bytes orders;
+  for (const std::uint64_t sequence : {0, 1})
+    append_message(orders, session.account_hash, venue::Order{100, sequence});
+  orders.back() ^= 1;
+  for (const bool should_verify : {false, true}) {
+    const TurnLimits limits{
+        .order_count = 9, .input_size = 999, .output_size = 999, .should_verify_bodies = should_verify};
+    Bytes output;
+    const TurnResult turn = run_orders_turn(session, orders, limits, output);
+    EXPECT_EQ(turn.end == TurnResult::End::kMalformed, should_verify);
+    EXPECT_EQ(turn.consumed_size, should_verify ? 100 : 200);
+  }
+}
+
 TEST(SessionStateTest, TruncatedStateIsRejected) {
   const Bytes bytes = encode_state({{.account = "alice"}, {.hop_count = 2, .source_name = "gateway-0"}});
   for (std::size_t size = 0; size < bytes.size(); ++size)
