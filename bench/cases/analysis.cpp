@@ -27,8 +27,9 @@ std::vector<double> compute_equal_rates(std::size_t connection_count, double tot
 double find_highest_rate(double initial_rate, const std::function<bool(double)>& is_sustained) {
   double passed_rate = 0;
   double failed_rate = initial_rate;
-  for (; is_sustained(failed_rate); failed_rate *= 2) passed_rate = failed_rate;
-  for (int step = 0; step < 5; ++step) {
+  // Small steps, because heavy overload changes loss and RTT estimates for the trials after it.
+  for (; is_sustained(failed_rate); failed_rate *= 1.25) passed_rate = failed_rate;
+  while (failed_rate - passed_rate > std::max(passed_rate, initial_rate) / 30) {
     const double rate = (passed_rate + failed_rate) / 2;
     (is_sustained(rate) ? passed_rate : failed_rate) = rate;
   }

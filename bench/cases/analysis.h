@@ -10,7 +10,7 @@ namespace hst::bench {
 std::vector<double> compute_skewed_rates(std::size_t connection_count, double total_rate);
 std::vector<double> compute_equal_rates(std::size_t connection_count, double total_rate);
 
-// Doubles `initial_rate` until `is_sustained` fails, and then bisects five times. Returns the highest rate
+// Raises `initial_rate` until `is_sustained` fails, and then bisects to about 3%. Returns the highest rate
 // that passed, or 0.
 double find_highest_rate(double initial_rate, const std::function<bool(double)>& is_sustained);
 
