@@ -173,6 +173,9 @@ void Mover::check_requests() {
 }
 
 void Mover::check_request(Session& session, Request& request) {
+  // A paused or dead target is not congestion, and must not delay the handoffs to other targets.
+  if (request.attempt_count > 0 && targets_.is_silent(request.target))
+    limiter_.remove_attempt(session.handle);
   switch (request.stage) {
     case Stage::kQueued:
       return;
