@@ -30,3 +30,6 @@ the machine in the first two pairs; one stall of 5 ms fails a trial.
 
 **What remains** is 2-3.5 us above `raw_udp`: the first miss on each connection, the extra acknowledgements and the timer heap. Prefetching for a
 whole batch would hide that miss, but needs a batch call in the public API.
+
+**Result.** One side-by-side run afterwards, on a machine that ran a second benchmark, gave 64,000 orders/s: 1.5 times the baseline, 1.9 times
+`tcp_tls`, 2.0 times `enet` and 70% of `raw_udp`. That misses the targets for `tcp_tls` and `raw_udp`.
