@@ -27,12 +27,26 @@ The runs shared 8 cores with compilers, so the times are only indications.
 | `peak_failure` | Invalid run, 251 ms of generator lag | 690 terminals started their TLS handshakes at once. | Paced reconnects: 30 ms. |
 | A rolling restart | 23 failed connections | The terminals counted a draining admission node's refusal as a failure when it preceded WELCOME. | They try the next node. |
 | `lossy_drain` | The last handoffs took 4 s and the last orders 10 s | The terminals closed 40,000 connections per second at the end of the run, on a saturated machine. | A window of 128 closes per process. Not measured by itself. |
+| `crash_matrix` | With the attempt window, p99 handoff duration rose from 4.2 to 10.5 s | Attempts that waited for one paused or cut-off target filled the window for all targets. | They leave the window once the target is silent: 3.4 s. |
 | `paused_source` | No stale packet was reported | A replaced owner's packets are rejected by terminals, whose counters were not in the report. | They are included. |
 
 `lossy_drain` first gathered all connections on four gateways with a loss-free move of 5,000 handoffs/s, to need only
 20,000 terminals. That move achieved 2,000/s and overlapped the drain: CPU queueing caused repeats, which caused more
 queueing. The file now logs on 41,000 terminals, so its percentiles cover the drain alone. Nodes, proxies and terminals
 each use about a third of the 8 cores during the drain, 50 to 80% of it in the kernel, so the number of datagrams decides the result.
+
+## Changes to the scenarios
+
+The phase counts failed twice after the [attempt window](drain-overload.md) arrived, while every promise still held. Both
+files changed their schedule and kept every expectation.
+
+- `paused_source` raises the server RTT from 0.3 to 300 ms. The background moves then looked congested, and the window
+  delayed the staged handoffs past the pause. The background moves now start after the staged ones.
+- In `crash_matrix`, handoffs restart in waves after all terminals were cut off, and the next cut, 1.5 s later, met none
+  that awaited a vote. The cuts are now 2.5 s apart.
+
+One earlier `paused_source` run had an order 2.1 s late, against a limit of 2 s, with 53,000 datagrams dropped by
+overloaded proxies. The likely cause is the 300 MB backlog of the `copying` class at the end of the pause; that is not confirmed.
 
 ## Review of the log's crash property
 
