@@ -34,6 +34,8 @@ The runs shared 8 cores with compilers, so the times are only indications.
 20,000 terminals. That move achieved 2,000/s and overlapped the drain: CPU queueing caused repeats, which caused more
 queueing. The file now logs on 41,000 terminals, so its percentiles cover the drain alone. Nodes, proxies and terminals
 each use about a third of the 8 cores during the drain, 50 to 80% of it in the kernel, so the number of datagrams decides the result.
+The four runs of this file took 12.4 s, 23.5 s (a collapse), 18.3 s (throttled by the new attempt window) and 9.5 s. Only the last
+passed, with a p99 of 1.5 s. Both the code and the competing load changed between them.
 
 ## Changes to the scenarios
 

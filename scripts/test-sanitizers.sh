@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: test-sanitizers.sh [--all]
 # Runs the library's tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and its
-# threaded code under ThreadSanitizer. --all adds the hst program and its tests, which takes four times as long.
+# threaded code under ThreadSanitizer. --all adds the hst program and its tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,6 +13,8 @@ if [[ $* == --all ]]; then
 elif (($# > 0)); then
   echo "usage: $0 [--all]" >&2
   exit 2
+else
+  export GTEST_FILTER='-PerformanceTest.*' # They take minutes under a sanitizer.
 fi
 
 # run_tests PRESET DIRECTORY...: builds and runs the tests in each tests/DIRECTORY.
