@@ -59,7 +59,8 @@ class RangeSet {
     if (first == end()) return;
     if (first->begin < removed.begin) {
       const Range<Value> remainder{removed.end, first->end};
-      (first++)->end = removed.begin;
+      first->end = removed.begin;
+      ++first;
       if (!remainder.is_empty()) {
         ranges_.insert(first, remainder);
         return;

@@ -14,7 +14,10 @@ namespace {
 class KeyCache {
  public:
   AesGcm& get_cipher(const AesGcm::Key& key) {
-    if (CRYPTO_memcmp(key.data(), key_.data(), key_.size()) != 0) cipher_.set_key(key_ = key);
+    if (CRYPTO_memcmp(key.data(), key_.data(), key_.size()) != 0) {
+      key_ = key;
+      cipher_.set_key(key);
+    }
     return cipher_;
   }
 

@@ -21,7 +21,11 @@ class TlsHandshake final : public Handshake {
     HST_CHECK(ssl_ && input && output && SSL_set_app_data(ssl_.get(), this),
               "cannot allocate a handshake: {}", take_openssl_error());
     SSL_set_bio(ssl_.get(), input, output);
-    server_name_ ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+    if (server_name_) {
+      SSL_set_connect_state(ssl_.get());
+    } else {
+      SSL_set_accept_state(ssl_.get());
+    }
   }
 
   Progress advance(ByteView input, Bytes& output) override {

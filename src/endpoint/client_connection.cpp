@@ -63,7 +63,11 @@ void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView
   // A verdict may change the role of the packet's channel, so it goes first.
   const Epoch epoch = channel->get_epoch();
   if (packet->header.has_frames) apply_handoff_frames(epoch, *packet);
-  epoch == channel_->get_epoch() ? handle_owner_packet(*packet) : handle_other_packet(epoch, *packet);
+  if (epoch == channel_->get_epoch()) {
+    handle_owner_packet(*packet);
+  } else {
+    handle_other_packet(epoch, *packet);
+  }
 }
 
 void ClientConnection::apply_handoff_frames(Epoch epoch, const Packet& packet) {
@@ -266,7 +270,11 @@ void ClientConnection::update_timers() {
   if (handshake_) {
     silence_start_time_ = std::min(silence_start_time_, context_.now);
     const std::optional<std::string> failure = handshake_->get_failure();
-    failure ? end_connection(CloseCause::kHandshakeFailed, *failure) : handshake_->update();
+    if (failure) {
+      end_connection(CloseCause::kHandshakeFailed, *failure);
+    } else {
+      handshake_->update();
+    }
   }
   update_closure();
   if (resolver_ && is_closed()) {

@@ -30,9 +30,9 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
 }
 
 void ClientHandshake::handle_packet(const RetryPacket& packet) {
-  if (packet.id.token == stream_.get_identity().id.token &&
-      std::exchange(cookie_, packet.cookie) != packet.cookie)
-    timer_.start();
+  if (packet.id.token != stream_.get_identity().id.token || packet.cookie == cookie_) return;
+  cookie_ = packet.cookie;
+  timer_.start();
 }
 
 void ClientHandshake::update() {

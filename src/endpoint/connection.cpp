@@ -15,6 +15,10 @@ Stream make_stream(EndpointContext& context, Side side, bool is_peer_link) {
           {context.config.send_buffer_size, context.config.receive_buffer_size, context.buffer_budget}};
 }
 
+std::uint64_t& get_handle_count(EndpointStatistics& statistics, bool is_peer_link) {
+  return is_peer_link ? statistics.peer_link_count : statistics.connection_count;
+}
+
 }  // namespace
 
 Connection::Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link)
@@ -23,7 +27,7 @@ Connection::Connection(EndpointContext& context, ConnectionHandle handle, Side s
       stream_(make_stream(context, side, is_peer_link)),
       side_(side),
       datagrams_(is_peer_link ? std::make_unique<DatagramQueue>() : nullptr) {
-  ++(is_peer_link ? context_.statistics.peer_link_count : context_.statistics.connection_count);
+  ++get_handle_count(context_.statistics, is_peer_link);
 }
 
 // --- The application's calls ---
@@ -35,9 +39,8 @@ Status Connection::check_owner() const {
 }
 
 Status Connection::check_writable() const {
-  const Status status = check_owner();
-  return status == Status::kOk && (closure_ || stream_.get_send_buffer().is_finished()) ? Status::kClosed
-                                                                                        : status;
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  return closure_ || stream_.get_send_buffer().is_finished() ? Status::kClosed : Status::kOk;
 }
 
 WriteResult Connection::write(ByteView data) {
@@ -54,8 +57,10 @@ Status Connection::request_writable() {
 }
 
 Status Connection::consume(std::size_t size) {
-  if (size > peek().size())
-    return closure_ ? Status::kClosed : is_delivering() ? Status::kInvalidArgument : Status::kFrozen;
+  if (size > peek().size()) {
+    if (closure_) return Status::kClosed;
+    return is_delivering() ? Status::kInvalidArgument : Status::kFrozen;
+  }
   ReceiveBuffer& buffer = stream_.get_receive_buffer();
   buffer.consume(size);
   if (!context_.config.defer_acknowledgement || is_peer_link())
@@ -118,7 +123,8 @@ bool Connection::changes_ownership(const Event::Details& details) const {
 
 void Connection::emit_event(Event::Details details) {
   if (changes_ownership(details)) ++queued_ownership_event_count_;
-  (is_peer_link() ? context_.link_events : context_.events).push_back({handle_, std::move(details)});
+  std::deque<Event>& events = is_peer_link() ? context_.link_events : context_.events;
+  events.push_back({handle_, std::move(details)});
 }
 
 void Connection::trace_transition(TraceRecord record) {
@@ -150,7 +156,7 @@ void Connection::handle_polled_event(const Event& event) {
   if (std::holds_alternative<Readable>(event.details)) is_readable_queued_ = false;
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;
-  --(is_peer_link() ? context_.statistics.peer_link_count : context_.statistics.connection_count);
+  --get_handle_count(context_.statistics, is_peer_link());
   stream_.get_send_buffer().discard();
   stream_.get_receive_buffer().discard();
 }

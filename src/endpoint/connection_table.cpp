@@ -12,7 +12,9 @@ ConnectionHandle ConnectionTable::allocate_handle() {
     connections_.emplace_back();
     context_.scheduler.add_route();
   }
-  const ConnectionHandle handle{++handle_count_ << 24 | free_routes_.front()};
+  // The low 24 bits are get_index(handle). The count above them makes the handle unique.
+  ++handle_count_;
+  const ConnectionHandle handle{(handle_count_ << 24) | free_routes_.front()};
   free_routes_.pop_front();
   ++context_.statistics.record_count;
   return handle;

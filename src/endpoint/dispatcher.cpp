@@ -37,8 +37,11 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
   ++context_.statistics.datagrams_received;
   context_.statistics.bytes_received += datagram.size();
   if (datagram.size() > kMaxDatagramSize) return context_.count_drop(DropReason::kMalformed);
-  is_protected_packet(datagram) ? handle_protected_datagram(source, datagram)
-                                : handle_cleartext_datagram(source, datagram);
+  if (is_protected_packet(datagram)) {
+    handle_protected_datagram(source, datagram);
+  } else {
+    handle_cleartext_datagram(source, datagram);
+  }
   peer_links_.dispatch_pending();
 }
 
@@ -69,15 +72,16 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
           [&](const HandshakePacket& packet) {
             if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
             if (!packet.is_from_client) return pass_to_client(packet.id.client_route, packet);
-            is_server ? listener_.handle_packet(source, packet, datagram.size())
-                      : context_.count_drop(DropReason::kUnknownRoute);
+            if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
+            listener_.handle_packet(source, packet, datagram.size());
           },
           [&](const RetryPacket& packet) {
             if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
             pass_to_client(packet.id.client_route, packet);
           },
           [&](const StatusQueryPacket& packet) {
-            is_server ? answer_status_query(source, packet) : context_.count_drop(DropReason::kUnknownRoute);
+            if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
+            answer_status_query(source, packet);
           },
           [&](const StatusReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
       },

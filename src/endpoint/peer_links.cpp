@@ -7,7 +7,7 @@ namespace hst::core {
 // At a source, both lanes to one target. At a target, one link from a source.
 struct PeerLinks::Peer {
   bool is_target = false;
-  TargetKey key;
+  PeerKey key;
   ConnectionHandle control_link;
   ConnectionHandle bulk_link;
   absl::btree_map<ConnectionEpoch, ConnectionHandle> attempts;
@@ -85,7 +85,7 @@ Duration PeerLinks::get_silence(const HandoffTarget& target) const {
 }
 
 ConnectionHandle PeerLinks::connect_lane(const std::shared_ptr<Peer>& peer) {
-  const ConnectionHandle link = table_.add_client(peer->key.first, peer->key.second, /*is_peer_link=*/true);
+  const ConnectionHandle link = table_.add_client(peer->key.address, peer->key.name, /*is_peer_link=*/true);
   peers_by_link_[link] = peer;
   return link;
 }
@@ -98,15 +98,19 @@ Connection* PeerLinks::use_connection(ConnectionHandle handle) {
 
 // STATE enters a link only in its connection's poll_transmit, so it cannot leave ahead of the group commit.
 std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
-  for (; !links_with_votes_.empty(); links_with_votes_.erase(links_with_votes_.begin())) {
-    if (auto transmit = use_connection(*links_with_votes_.begin())->poll_transmit(buffer)) return transmit;
+  while (!links_with_votes_.empty()) {
+    const ConnectionHandle link = *links_with_votes_.begin();
+    if (auto transmit = use_connection(link)->poll_transmit(buffer)) return transmit;
+    links_with_votes_.erase(link);
   }
   return std::nullopt;
 }
 
 void PeerLinks::dispatch_all() {
-  for (; !context_.link_events.empty(); context_.link_events.pop_front())
+  while (!context_.link_events.empty()) {
     handle_event(context_.link_events.front());
+    context_.link_events.pop_front();
+  }
   for (const auto& [link, bytes] : context_.link_datagrams) {
     const auto peer = peers_by_link_.find(link);
     const std::optional<PeerMessage> message = decode_peer_message(bytes);
@@ -163,8 +167,11 @@ void PeerLinks::dispatch_message(const std::shared_ptr<Peer>& peer, const PeerMe
   }
   context_.schedule(target->get_handle());
   const auto* chunk = std::get_if<ChunkMessage>(&message.body);
-  is_datagram&& chunk != nullptr ? target->handle_forwarded_chunk(*chunk)
-                                 : target->handle_source_message(message.body);
+  if (is_datagram && chunk != nullptr) {
+    target->handle_forwarded_chunk(*chunk);
+  } else {
+    target->handle_source_message(message.body);
+  }
 }
 
 void PeerLinks::handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
@@ -177,7 +184,7 @@ void PeerLinks::handle_offer(const std::shared_ptr<Peer>& peer, const Connection
     return refuse("the target would exceed max_buffered_bytes");
   const ConnectionHandle handle = table_.allocate_handle();
   table_.add_server(handle, attempt, offer, std::make_unique<Port>(*this, peer, attempt, handle))
-      .emit_event(HandoffOffered{peer->key.second});
+      .emit_event(HandoffOffered{peer->key.name});
 }
 
 void PeerLinks::handle_link_failure(Peer& peer) {

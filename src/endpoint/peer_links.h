@@ -29,7 +29,11 @@ class PeerLinks {
  private:
   struct Peer;
   class Port;
-  using TargetKey = std::pair<SocketAddress, std::string>;
+  struct PeerKey {
+    SocketAddress address;
+    std::string name;
+    auto operator<=>(const PeerKey&) const = default;
+  };
 
   const std::shared_ptr<Peer>& get_target_peer(const HandoffTarget& target);
   ConnectionHandle connect_lane(const std::shared_ptr<Peer>& peer);
@@ -46,7 +50,7 @@ class PeerLinks {
 
   EndpointContext& context_;
   ConnectionTable& table_;
-  std::map<TargetKey, std::shared_ptr<Peer>> target_peers_;
+  std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   absl::flat_hash_map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
   absl::btree_set<ConnectionHandle> links_with_votes_;
   Bytes message_buffer_;

@@ -12,7 +12,9 @@ constexpr std::size_t kChildCount = 4;
 
 void Scheduler::set_deadline(Route route, TimePoint deadline) {
   Entry& entry = entries_[route];
-  if (deadline >= std::exchange(entry.deadline, deadline)) {
+  const bool is_postponed = deadline >= entry.deadline;
+  entry.deadline = deadline;
+  if (is_postponed) {
     if (entry.heap_index == 0) update_root();
   } else if (entry.heap_index == kNotInHeap) {
     heap_.emplace_back();
@@ -32,7 +34,8 @@ void Scheduler::update_root() {
   while (!heap_.empty()) {
     Timer timer = heap_.front();
     Entry& entry = entries_[timer.route];
-    if (std::exchange(timer.deadline, entry.deadline) == entry.deadline) return;
+    if (timer.deadline == entry.deadline) return;
+    timer.deadline = entry.deadline;
     if (entry.deadline == kNever) {
       entry.heap_index = kNotInHeap;
       timer = heap_.back();
@@ -46,7 +49,8 @@ void Scheduler::sift_up(std::size_t index, Timer timer) {
   while (index > 0) {
     const std::size_t parent = (index - 1) / kChildCount;
     if (heap_[parent].deadline <= timer.deadline) break;
-    store_timer(std::exchange(index, parent), heap_[parent]);
+    store_timer(index, heap_[parent]);
+    index = parent;
   }
   store_timer(index, timer);
 }
@@ -57,7 +61,8 @@ void Scheduler::replace_root(Timer timer) {
     const std::span children{&heap_[first], std::min(kChildCount, heap_.size() - first)};
     const Timer& child = *std::ranges::min_element(children, {}, &Timer::deadline);
     if (timer.deadline <= child.deadline) break;
-    store_timer(std::exchange(index, &child - heap_.data()), child);
+    store_timer(index, child);
+    index = &child - heap_.data();
   }
   store_timer(index, timer);
 }

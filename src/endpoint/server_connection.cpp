@@ -161,9 +161,11 @@ void ServerConnection::reconcile_handoffs() {
     target_.reset();
     access_ = Access::kFull;
   } else if (source_) {
-    access_ = source_->is_frozen()        ? Access::kFrozen
-              : source_->stops_delivery() ? Access::kSendOnly
-                                          : Access::kFull;
+    if (source_->is_frozen()) {
+      access_ = Access::kFrozen;
+    } else {
+      access_ = source_->stops_delivery() ? Access::kSendOnly : Access::kFull;
+    }
     if (const auto cause = source_->get_settled_cause()) return end_connection(*cause, {});
     if (source_->has_aborted()) source_.reset();
   }
@@ -223,7 +225,11 @@ void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
 }
 
 void ServerConnection::handle_link_failure() {
-  source_ ? source_->handle_link_failure() : target_->handle_link_failure();
+  if (source_) {
+    source_->handle_link_failure();
+  } else {
+    target_->handle_link_failure();
+  }
   reconcile_handoffs();
 }
 

@@ -53,7 +53,11 @@ bool PossibleOwner::is_own_reply(const StatusReplyPacket& reply) const {
 FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay)
     : context_(context), final_offset_(in_doubt.begin), sent_offset_(in_doubt.end) {
   timeout_.start(context.config.final_offset_timeout);
-  delay > 0s ? delay_.start(delay) : query_timer_.start();
+  if (delay > 0s) {
+    delay_.start(delay);
+  } else {
+    query_timer_.start();
+  }
 }
 
 void FinalOffsetResolver::add_owner(const PossibleOwner& owner, StreamOffset acknowledged_offset) {

@@ -82,7 +82,11 @@ bool StateSender::send_chunks(Direction direction, const Buffer& buffer, StreamO
                              .base_offset = base_offset,
                              .offset = range.begin,
                              .data = buffer.get_view(range)};
-    has_sent_state_ ? port_.send_datagram(chunk) : port_.send_message(*lane_, chunk);
+    if (has_sent_state_) {
+      port_.send_datagram(chunk);
+    } else {
+      port_.send_message(*lane_, chunk);
+    }
     ranges.erase(range);
   }
   return true;

@@ -191,7 +191,8 @@ LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> n
     const auto file = file_system.open_file(get_segment_name(number));
     if (!file) continue;                                               // A live writer has removed it.
     const bool is_writable = is_live && numbers.back() - number <= 1;  // The active segment or its spare.
-    const auto segment = (is_writable ? read_live_segment : read_segment)(*file, number, buffer);
+    const auto segment =
+        is_writable ? read_live_segment(*file, number, buffer) : read_segment(*file, number, buffer);
     if (!segment) {
       scanner.add_unreadable_segment(number, file->get_status());
     } else if (is_live && number == numbers.back() && scanner.follows_open_segment(*segment)) {

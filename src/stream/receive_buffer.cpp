@@ -20,7 +20,11 @@ bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
     if (!is_in_order && out_of_order_.size() >= kMaxOutOfOrderRanges) return false;
     const StreamOffset begin = std::max(offset, contiguous_offset_);
     buffer_.write(begin, data.last(end - begin));
-    is_in_order ? advance_contiguous_offset(end) : out_of_order_.insert({begin, end});
+    if (is_in_order) {
+      advance_contiguous_offset(end);
+    } else {
+      out_of_order_.insert({begin, end});
+    }
   }
   if (has_fin) fin_offset_ = end;
   return true;

@@ -20,7 +20,8 @@ int get_copy_count(const LossRecovery& recovery) {
   // Loss that comes with delay, or that exceeds 50%, is more likely queue overflow, which copies would
   // worsen.
   if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
-  return loss_rate > 0.2 ? 3 : loss_rate > 0.1 ? 2 : 1;
+  if (loss_rate > 0.2) return 3;
+  return loss_rate > 0.1 ? 2 : 1;
 }
 
 }  // namespace

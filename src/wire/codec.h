@@ -159,10 +159,16 @@ class Reader {
   // Reads the alternative whose kType is `type`.
   template <typename... Messages>
   void read_alternative(std::uint64_t type, std::variant<Messages...>& message) {
-    require(((type == Messages::kType && (read(message.template emplace<Messages>()), true)) || ...));
+    require((read_if_type_matches<Messages>(type, message) || ...));
   }
 
  private:
+  template <typename Message>
+  bool read_if_type_matches(std::uint64_t type, auto& variant) {
+    if (type != Message::kType) return false;
+    read(variant.template emplace<Message>());
+    return true;
+  }
   bool require(bool condition) {
     if (!condition) [[unlikely]] {
       is_valid_ = false;

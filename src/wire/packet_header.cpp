@@ -34,7 +34,11 @@ std::uint64_t encode_delay(Duration delay) {
 
 template <typename Tag>
 void write_truncated(Writer& writer, bool is_wide, StrongInteger<Tag> value) {
-  is_wide ? writer.write_fixed<4>(value.get_value()) : writer.write_fixed<2>(value.get_value());
+  if (is_wide) {
+    writer.write_fixed<4>(value.get_value());
+  } else {
+    writer.write_fixed<2>(value.get_value());
+  }
 }
 
 // Returns the value nearest to `base` that has the encoded low bits and is not negative.

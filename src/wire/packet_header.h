@@ -68,8 +68,10 @@ struct PacketHeader {
 
   std::size_t get_size() const {
     const std::size_t field_size = is_wide ? 4 : 2;
-    const std::size_t acknowledgement_size = !acknowledgement ? 0 : acknowledgement->is_wide ? 11 : 7;
-    return 4 + field_size + acknowledgement_size + (segment ? field_size : 0);
+    std::size_t size = 4 + field_size;  // The flags, the destination and the number.
+    if (acknowledgement) size += acknowledgement->is_wide ? 11 : 7;
+    if (segment) size += field_size;
+    return size;
   }
   bool operator==(const PacketHeader&) const = default;
 };
