@@ -71,7 +71,7 @@ check_mutation "omitting FIN from STATE" stream/send_buffer.cpp \
 check_mutation "acknowledging FIN while frozen" handoff/source.cpp \
   'get_acknowledged_offset()' 'get_saved_offset()'
 check_mutation "omitting Readable after an abort" endpoint/connection.cpp \
-  'notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();' ''
+  'readiness_.rearm_readable(stream_.get_receive_buffer().get_consumed_offset());' ''
 check_mutation "delivering after a fence" endpoint/server_connection.cpp \
   'handle_fence() {' \
   'handle_fence() { if (!has_ended()) return {DeliveryState::kDelivered, get_info().consumed_offset};'

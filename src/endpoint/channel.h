@@ -31,6 +31,9 @@ class Channel {
   void add_acknowledgement(TimePoint now, OutgoingPacket& packet);
   // Returns the size of the datagram.
   std::size_t seal_packet(EndpointContext& context, OutgoingPacket& packet, MutableByteView buffer);
+  // Adds the verdicts to a packet without stream data, and seals it. Returns nothing if no frame is due.
+  std::optional<Transmit> send_control_packet(EndpointContext& context, const Stream& stream,
+                                              OutgoingPacket& packet, MutableByteView buffer);
 
   Epoch get_epoch() const { return epoch_; }
   // The secret that OFFER carries. The target and the client bind it to the target's incarnation.

@@ -5,7 +5,6 @@
 namespace hst::core {
 namespace {
 
-constexpr std::size_t kMaxRetiredChannels = 16;
 // After this much silence, the owner may have restarted.
 constexpr Duration kStatusQuerySilence = 100ms;
 // After a deliberate close, CLOSE gets this long to deliver its reason before a fence ends the epoch without
@@ -25,7 +24,7 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
 
 void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
   if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
-  silence_start_time_ = kNever;
+  keepalive_.reset_silence();
   handshake_->handle_packet(packet);
   if (channel_ || !handshake_->is_complete()) return;
   const KeyLogRecord keys = handshake_->derive_keys();
@@ -47,26 +46,32 @@ void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) 
 }
 
 void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {
-  std::optional<Packet> packet;
-  const auto open_with = [&](const Channel& channel) {
-    packet = channel.open_packet(context_, datagram, stream_);
-    return packet ? &channel : nullptr;
-  };
-  const Channel* channel = channel_ ? open_with(*channel_) : nullptr;
-  if (!packet && candidate_) channel = open_with(candidate_->channel);
-  for (auto retired = retired_channels_.rbegin(); !packet && retired != retired_channels_.rend(); ++retired) {
-    channel = open_with(retired->channel);
+  if (channel_ && try_handle_datagram(*channel_, datagram)) return;
+  if (candidate_ && try_handle_datagram(candidate_->channel, datagram)) return;
+  for (const Channel& channel : retired_channels_.get_channels()) {
+    if (try_handle_datagram(channel, datagram)) return;
   }
-  if (!packet) return context_.count_drop(DropReason::kAuthenticationFailed);
-  if (channel->is_duplicate(*packet)) return context_.count_drop(DropReason::kDuplicate);
+  context_.count_drop(DropReason::kAuthenticationFailed);
+}
 
-  // A verdict may change the role of the packet's channel, so it goes first.
-  const Epoch epoch = channel->get_epoch();
-  if (packet->header.has_frames) apply_handoff_frames(epoch, *packet);
-  if (epoch == channel_->get_epoch()) {
-    handle_owner_packet(*packet);
+bool ClientConnection::try_handle_datagram(const Channel& channel, ByteView datagram) {
+  const std::optional<Packet> packet = channel.open_packet(context_, datagram, stream_);
+  if (!packet) return false;
+  if (channel.is_duplicate(*packet)) {
+    context_.count_drop(DropReason::kDuplicate);
   } else {
-    handle_other_packet(epoch, *packet);
+    handle_packet(channel.get_epoch(), *packet);
+  }
+  return true;
+}
+
+void ClientConnection::handle_packet(Epoch epoch, const Packet& packet) {
+  // A verdict may change the role of the packet's channel, so it goes first.
+  if (packet.header.has_frames) apply_handoff_frames(epoch, packet);
+  if (epoch == channel_->get_epoch()) {
+    handle_owner_packet(packet);
+  } else {
+    handle_other_packet(epoch, packet);
   }
 }
 
@@ -95,9 +100,7 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
     if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
     if (const auto* close = packet.find_frame<CloseFrame>()) handle_owner_close(*close);
     // The address has changed, so an earlier owner that lacks its confirmation can no longer ask for it.
-    if (packet.find_frame<PathChallengeFrame>() != nullptr) {
-      for (RetiredChannel& retired : retired_channels_) retired.channel.get_verdicts().exit.repeat_once();
-    }
+    if (packet.find_frame<PathChallengeFrame>() != nullptr) retired_channels_.repeat_verdicts();
   }
   finish_packet(packet);
 }
@@ -117,9 +120,7 @@ void ClientConnection::handle_other_packet(Epoch epoch, const Packet& packet) {
 
 Channel& ClientConnection::get_channel(Epoch epoch) {
   if (candidate_ && epoch == candidate_->channel.get_epoch()) return candidate_->channel;
-  for (RetiredChannel& retired : retired_channels_) {
-    if (epoch == retired.channel.get_epoch()) return retired.channel;
-  }
+  if (Channel* retired = retired_channels_.find_channel(epoch)) return *retired;
   HST_CHECK(epoch == channel_->get_epoch(), "no channel has epoch={}", epoch.get_value());
   return *channel_;
 }
@@ -193,14 +194,13 @@ void ClientConnection::reconcile_candidate() {
     std::swap(*channel_, candidate->channel);
     owner_ = candidate->owner;
     owner_end_.reset();
-    silence_start_time_ = kNever;
+    keepalive_.reset_silence();
     checkpoint_offset_ = get_info().saved_offset;
     start_epoch(stream_.estimate_path(candidate->handoff.get_target_rtt()));
     notify_application();
   }
-  if (retired_channels_.size() == kMaxRetiredChannels) retired_channels_.erase(retired_channels_.begin());
-  retired_channels_.push_back(
-      {std::move(candidate->channel), context_.now + context_.config.liveness_timeout});
+  retired_channels_.add_channel(std::move(candidate->channel),
+                                context_.now + context_.config.liveness_timeout);
   end_if_no_owner_is_left();
 }
 
@@ -244,10 +244,7 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
 }
 
 bool ClientConnection::is_finished() const {
-  return Connection::is_finished() && !resolver_ &&
-         std::all_of(retired_channels_.begin(), retired_channels_.end(), [](const RetiredChannel& retired) {
-           return retired.channel.get_verdicts().exit.is_confirmed();
-         });
+  return Connection::is_finished() && !resolver_ && retired_channels_.is_confirmed();
 }
 
 // --- Outgoing packets ---
@@ -257,10 +254,11 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (!channel_) return std::nullopt;
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
-  const TimePoint earlier_ping_time = last_ping_time_;
+  const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
   if (!transmit) return poll_other_channels(buffer);
-  if (last_ping_time_ != earlier_ping_time && owner_ && get_silence() >= kStatusQuerySilence) {
+  if (keepalive_.get_last_ping_time() != earlier_ping_time && owner_ &&
+      get_silence() >= kStatusQuerySilence) {
     owner_->send_query(context_, /*is_fence=*/false);
   }
   return transmit;
@@ -268,7 +266,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
 
 void ClientConnection::update_timers() {
   if (handshake_) {
-    silence_start_time_ = std::min(silence_start_time_, context_.now);
+    keepalive_.record_request(context_.now);
     const std::optional<std::string> failure = handshake_->get_failure();
     if (failure) {
       end_connection(CloseCause::kHandshakeFailed, *failure);
@@ -283,39 +281,23 @@ void ClientConnection::update_timers() {
       resolver_.reset();
     }
   }
-  if (!retired_channels_.empty() && context_.now >= retired_channels_.front().expiry_time) {
-    std::erase_if(retired_channels_,
-                  [&](const RetiredChannel& retired) { return context_.now >= retired.expiry_time; });
-    retired_channels_.shrink_to_fit();
-  }
+  retired_channels_.remove_expired(context_.now);
 }
 
 std::optional<Transmit> ClientConnection::poll_other_channels(MutableByteView buffer) {
-  const auto send_if_due = [&](Channel& channel, OutgoingPacket& packet) -> std::optional<Transmit> {
-    if (packet.frames.get_size() == 0 && context_.now < channel.get_verdicts().get_deadline())
-      return std::nullopt;
-    channel.get_verdicts().write(context_.now, stream_, packet.frames);
-    return Transmit{channel.get_peer_address(), channel.seal_packet(context_, packet, buffer)};
-  };
-  for (RetiredChannel& retired : retired_channels_) {
-    OutgoingPacket packet = retired.channel.start_packet(context_, stream_);
-    if (const auto transmit = send_if_due(retired.channel, packet)) return transmit;
-  }
+  if (const auto transmit = retired_channels_.poll_transmit(context_, stream_, buffer)) return transmit;
   if (!candidate_) return std::nullopt;
   OutgoingPacket packet = candidate_->channel.start_packet(context_, stream_);
   candidate_->handoff.write_target_frames(context_.now, /*is_source_lost=*/owner_end_ != nullptr,
                                           packet.frames);
-  return send_if_due(candidate_->channel, packet);
+  return candidate_->channel.send_control_packet(context_, stream_, packet, buffer);
 }
 
 TimePoint ClientConnection::get_deadline() const {
-  TimePoint deadline = Connection::get_deadline();
+  TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
-  for (const RetiredChannel& retired : retired_channels_) {
-    deadline = std::min({deadline, retired.expiry_time, retired.channel.get_verdicts().get_deadline()});
-  }
   return deadline;
 }
 

@@ -2,6 +2,7 @@
 
 #include "endpoint/client_handshake.h"
 #include "endpoint/connection.h"
+#include "endpoint/retired_channels.h"
 #include "endpoint/status_query.h"
 #include "handoff/client.h"
 
@@ -29,15 +30,13 @@ class ClientConnection final : public Connection {
     PossibleOwner owner;
     bool has_ended = false;  // At the target. This is not a vote.
   };
-  // A former owner or an aborted target, which may still need to hear the outcome.
-  struct RetiredChannel {
-    Channel channel;
-    TimePoint expiry_time;
-  };
 
   CloseCause handle_end(CloseCause cause) override;
   bool defers_close() const override { return has_consented(); }
 
+  // Returns whether `datagram` belongs to `channel`.
+  bool try_handle_datagram(const Channel& channel, ByteView datagram);
+  void handle_packet(Epoch epoch, const Packet& packet);
   void apply_handoff_frames(Epoch epoch, const Packet& packet);
   void handle_owner_packet(const Packet& packet);
   void handle_other_packet(Epoch epoch, const Packet& packet);
@@ -65,8 +64,8 @@ class ClientConnection final : public Connection {
   std::unique_ptr<ClientHandshake> handshake_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<FinalOffsetResolver> resolver_;
-  std::vector<RetiredChannel> retired_channels_;  // Oldest first.
-  std::unique_ptr<Closed> owner_end_;             // Why the current epoch has ended at its owner, if it has.
+  RetiredChannels retired_channels_;
+  std::unique_ptr<Closed> owner_end_;  // Why the current epoch has ended at its owner, if it has.
   std::optional<PossibleOwner> owner_;
   StreamOffset checkpoint_offset_;  // The owner's store need not hold the bytes before it.
 };

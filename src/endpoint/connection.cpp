@@ -52,7 +52,7 @@ WriteResult Connection::write(ByteView data) {
 }
 
 Status Connection::request_writable() {
-  blocked_saved_offset_ = stream_.get_send_buffer().get_saved_offset();
+  readiness_.request_writable(stream_.get_send_buffer().get_saved_offset());
   return Status::kOk;
 }
 
@@ -136,24 +136,19 @@ void Connection::trace_transition(TraceRecord record) {
 
 void Connection::notify_application() {
   const StreamOffset readable_end = stream_.get_receive_buffer().get_readable_end();
-  if (readable_end > notified_readable_end_ && is_delivering()) {
-    notified_readable_end_ = readable_end;
-    if (!std::exchange(is_readable_queued_, true)) emit_event(Readable{});
-  }
-  if (blocked_saved_offset_ && stream_.get_send_buffer().get_saved_offset() > *blocked_saved_offset_ &&
-      is_sending() && queued_ownership_event_count_ == 0) {
-    blocked_saved_offset_.reset();
+  if (is_delivering() && readiness_.poll_readable(readable_end)) emit_event(Readable{});
+  const StreamOffset saved_offset = stream_.get_send_buffer().get_saved_offset();
+  if (is_sending() && queued_ownership_event_count_ == 0 && readiness_.poll_writable(saved_offset))
     emit_event(Writable{});
-  }
 }
 
 void Connection::handle_polled_event(const Event& event) {
   if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) {
     // Delivery was stopped, so an earlier Readable may have found nothing to read.
-    notified_readable_end_ = stream_.get_receive_buffer().get_consumed_offset();
+    readiness_.rearm_readable(stream_.get_receive_buffer().get_consumed_offset());
     notify_application();
   }
-  if (std::holds_alternative<Readable>(event.details)) is_readable_queued_ = false;
+  if (std::holds_alternative<Readable>(event.details)) readiness_.handle_polled_readable();
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;
   --get_handle_count(context_.statistics, is_peer_link());
@@ -170,7 +165,7 @@ void Connection::start_epoch(const PathEstimate& estimate) {
 }
 
 bool Connection::finish_packet(const Packet& packet) {
-  silence_start_time_ = kNever;
+  keepalive_.reset_silence();
   if (packet.header.has_frames) {
     is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
     for (const Frame& frame : packet.frames) {
@@ -198,8 +193,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   stream_deadline_ = is_sending() ? stream_.update(now) : kNever;
   if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
     packet.frames.write_tagged(PingFrame{});
-    last_ping_time_ = now;
-    silence_start_time_ = std::min(silence_start_time_, now);
+    keepalive_.record_ping(now);
   }
   if (closure_) {
     // A frozen source does not own FIN, so it must not acknowledge it.
@@ -246,10 +240,7 @@ TimePoint Connection::get_liveness_deadline() const {
 
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
-  const Duration timeout = context_.config.liveness_timeout;
-  const Duration silence = side_ == Side::kClient ? timeout / 6 : timeout / 3;
-  return std::max(channel_->get_last_receive_time() + silence, last_ping_time_ + timeout / 64);
+  return keepalive_.get_deadline(side_, channel_->get_last_receive_time(), context_.config.liveness_timeout);
 }
 
 TimePoint Connection::get_deadline() const {

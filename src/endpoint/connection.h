@@ -3,6 +3,8 @@
 #include "endpoint/channel.h"
 #include "endpoint/closure.h"
 #include "endpoint/datagram_queue.h"
+#include "endpoint/keepalive_timer.h"
+#include "endpoint/readiness_tracker.h"
 #include "handoff/handoff_host.h"
 
 namespace hst::core {
@@ -26,7 +28,7 @@ class Connection : public HandoffHost {
   ConnectionHandle get_handle() const { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
   // The time since the oldest unanswered ping or handshake packet.
-  Duration get_silence() const { return context_.now - std::min(context_.now, silence_start_time_); }
+  Duration get_silence() const { return keepalive_.get_silence(context_.now); }
   Side get_side() const { return side_; }
   bool is_peer_link() const { return datagrams_ != nullptr; }
 
@@ -95,8 +97,7 @@ class Connection : public HandoffHost {
   ConnectionId id_;
   std::unique_ptr<Closure> closure_;
   Access access_ = Access::kNone;
-  TimePoint silence_start_time_ = kNever;
-  TimePoint last_ping_time_ = kImmediately;
+  KeepaliveTimer keepalive_;
   std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
   Stream stream_;
 
@@ -116,10 +117,8 @@ class Connection : public HandoffHost {
   const Side side_;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
-  bool is_readable_queued_ = false;
   std::uint32_t queued_ownership_event_count_ = 0;
-  StreamOffset notified_readable_end_;
-  std::optional<StreamOffset> blocked_saved_offset_;  // Writable is owed once the saved offset passes it.
+  ReadinessTracker readiness_;
   TimePoint stream_deadline_ = kNever;
   const std::unique_ptr<DatagramQueue> datagrams_;
 };

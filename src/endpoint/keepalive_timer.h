@@ -1,0 +1,33 @@
+#pragma once
+
+#include "endpoint/channel.h"
+
+namespace hst::core {
+
+// Schedules keepalives and measures the peer's silence (protocol.md, "Liveness and addresses").
+class KeepaliveTimer {
+ public:
+  // A request is a ping or a handshake packet.
+  void record_request(TimePoint now) { silence_start_time_ = std::min(silence_start_time_, now); }
+  void record_ping(TimePoint now) {
+    last_ping_time_ = now;
+    record_request(now);
+  }
+  void reset_silence() { silence_start_time_ = kNever; }
+
+  // The time since the oldest unanswered request.
+  Duration get_silence(TimePoint now) const { return now - std::min(now, silence_start_time_); }
+  TimePoint get_last_ping_time() const { return last_ping_time_; }
+  // The time of the next keepalive.
+  TimePoint get_deadline(Side side, TimePoint last_receive_time, Duration liveness_timeout) const {
+    // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
+    const Duration idle_time = side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
+    return std::max(last_receive_time + idle_time, last_ping_time_ + liveness_timeout / 64);
+  }
+
+ private:
+  TimePoint silence_start_time_ = kNever;
+  TimePoint last_ping_time_ = kImmediately;
+};
+
+}  // namespace hst::core
