@@ -79,7 +79,7 @@ check_mutation "answering a fence before the application settles" endpoint/serve
   'if (!is_closed()) return DeliveryAnswer' 'if (false) return DeliveryAnswer'
 check_mutation "not asking a target that has the client's consent" endpoint/client_connection.cpp \
   'if (has_consented()) resolver_' 'if (false) resolver_'
-check_mutation "treating an unknown answer as no delivery" endpoint/status_query.cpp \
+check_mutation "treating an unknown answer as no delivery" endpoint/final_offset_resolver.cpp \
   'answer.state == DeliveryState::kUnknown' 'false'
 check_mutation "not following a rebinding" endpoint/server_connection.cpp \
   'source != channel_->get_peer_address()' 'channel_->get_peer_address().port == 0'

@@ -2,8 +2,8 @@
 
 #include "endpoint/client_handshake.h"
 #include "endpoint/connection.h"
+#include "endpoint/final_offset_resolver.h"
 #include "endpoint/retired_channels.h"
-#include "endpoint/status_query.h"
 #include "handoff/client.h"
 
 namespace hst::core {

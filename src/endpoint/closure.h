@@ -2,6 +2,7 @@
 
 #include "base/timers.h"
 #include "endpoint/endpoint_context.h"
+#include "wire/packet.h"
 
 namespace hst::core {
 

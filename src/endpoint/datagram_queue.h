@@ -1,5 +1,6 @@
 #pragma once
 
+#include "wire/packet.h"
 #include "wire/peer_messages.h"
 
 namespace hst::core {

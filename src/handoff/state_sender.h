@@ -1,6 +1,7 @@
 #pragma once
 
-#include "handoff/handoff_host.h"
+#include "handoff/peer_port.h"
+#include "stream/stream.h"
 
 namespace hst::core {
 

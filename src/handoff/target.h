@@ -1,5 +1,6 @@
 #pragma once
 
+#include "handoff/peer_port.h"
 #include "handoff/state_machine.h"
 
 namespace hst::core {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/timers.h"
-#include "wire/frames.h"
+#include "wire/packet.h"
 
 namespace hst::core {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/range_set.h"
-#include "wire/frames.h"
+#include "wire/packet.h"
 
 namespace hst::core {
 
