@@ -59,7 +59,7 @@ check_mutation "a source that votes twice" handoff/source.cpp \
   'to_trigger(message->verdict)' \
   'message->verdict == Verdict::kCommitVote ? Trigger::kCommitOutcome : to_trigger(message->verdict)'
 check_mutation "activating on one vote" handoff/target.cpp \
-  'fire(Trigger::kState);' 'fire(Trigger::kState); fire(Trigger::kCommitOutcome);'
+  'apply_trigger(Trigger::kState);' 'apply_trigger(Trigger::kState); apply_trigger(Trigger::kCommitOutcome);'
 check_mutation "counting expiry as a vote" handoff/target.cpp \
   'ForgottenMessage{}' 'VerdictMessage{Verdict::kAborted}'
 check_mutation "trusting the SACKs of an earlier epoch" stream/segment_sender.cpp \

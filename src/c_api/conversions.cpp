@@ -9,8 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Whether the arguments are 0, 1, 2 and so on up to `last`, so that a cast converts them to the C
-// enumeration.
+// Whether `enumerators` are 0 to `last` in order, so that a cast converts them to the C enumeration.
 template <typename... Enumerators>
 constexpr bool is_sequence(int last, Enumerators... enumerators) {
   int index = 0;

@@ -111,8 +111,7 @@ OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group
                       SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // Automatic chain building would verify the local certificate, and send the authority's, in every
-  // handshake.
+  // With automatic chain building, each handshake would verify the local certificate and send the root.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateChainSize);
   // A server requests a certificate but accepts a client that has none.

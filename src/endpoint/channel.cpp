@@ -126,7 +126,7 @@ std::size_t Channel::seal_packet(EndpointContext& context, OutgoingPacket& packe
 std::optional<Transmit> Channel::send_control_packet(EndpointContext& context, const Stream& stream,
                                                      OutgoingPacket& packet, MutableByteView buffer) {
   if (packet.frames.get_size() == 0 && context.now < verdicts_.get_deadline()) return std::nullopt;
-  verdicts_.write(context.now, stream, packet.frames);
+  verdicts_.write_frames(context.now, stream, packet.frames);
   return Transmit{peer_address_, seal_packet(context, packet, buffer)};
 }
 

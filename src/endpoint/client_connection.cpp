@@ -7,8 +7,7 @@ namespace {
 
 // After this much silence, the owner may have restarted.
 constexpr Duration kStatusQuerySilence = 100ms;
-// After a deliberate close, CLOSE gets this long to deliver its reason before a fence ends the epoch without
-// one.
+// After a deliberate close, delays the fence so that CLOSE, which carries the reason, arrives first.
 constexpr Duration kFenceDelay = 1s;
 
 }  // namespace
@@ -71,7 +70,7 @@ void ClientConnection::handle_packet(Epoch epoch, const Packet& packet) {
   if (epoch == channel_->get_epoch()) {
     handle_owner_packet(packet);
   } else {
-    handle_other_packet(epoch, packet);
+    handle_non_owner_packet(epoch, packet);
   }
 }
 
@@ -102,10 +101,10 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
     // The address has changed, so an earlier owner that lacks its confirmation can no longer ask for it.
     if (packet.find_frame<PathChallengeFrame>() != nullptr) retired_channels_.repeat_verdicts();
   }
-  finish_packet(packet);
+  receive_packet(packet);
 }
 
-void ClientConnection::handle_other_packet(Epoch epoch, const Packet& packet) {
+void ClientConnection::handle_non_owner_packet(Epoch epoch, const Packet& packet) {
   Channel& channel = get_channel(epoch);
   channel.get_verdicts().handle_packet(packet);
   channel.record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
@@ -166,7 +165,7 @@ void ClientConnection::handle_owner_verdict(const VerdictFrame& verdict) {
   if (verdict.epoch > get_last_epoch() && verdict.verdict == Verdict::kAborted) {
     // The attempt's PREPARE has not arrived.
     abort_candidate();
-    channel_->get_verdicts().exit.announce(verdict.epoch, Verdict::kAborted);
+    channel_->get_verdicts().exit.announce_verdict(verdict.epoch, Verdict::kAborted);
   } else if (candidate_) {
     candidate_->handoff.handle_verdict(verdict);
     reconcile_candidate();
@@ -188,8 +187,8 @@ void ClientConnection::reconcile_candidate() {
   if (!has_committed && candidate_->handoff.get_state() != ClientHandoff::kAborted) return;
   const std::unique_ptr<Candidate> candidate = std::move(candidate_);
   const Verdict outcome = has_committed ? Verdict::kCommitted : Verdict::kAborted;
-  channel_->get_verdicts().exit.announce(candidate->handoff.get_epoch(), outcome);
-  candidate->channel.get_verdicts().entry.announce(candidate->handoff.get_epoch(), outcome);
+  channel_->get_verdicts().exit.announce_verdict(candidate->handoff.get_epoch(), outcome);
+  candidate->channel.get_verdicts().entry.announce_verdict(candidate->handoff.get_epoch(), outcome);
   if (has_committed) {
     std::swap(*channel_, candidate->channel);
     owner_ = candidate->owner;
@@ -211,7 +210,7 @@ void ClientConnection::handle_owner_close(const CloseFrame& close) {
   buffer.mark_saved(close.saved_offset);
   owner_end_ = std::make_unique<Closed>(
       Closed{get_close_cause(close, CloseCause::kOwnerLost), std::string(close.reason)});
-  // CLOSE carries the owner's last ACK, so the owner has nothing more to tell.
+  // CLOSE carries the owner's last ACK, so the owner needs no status query.
   owner_.reset();
   if (resolver_)
     resolver_->handle_answer(channel_->get_epoch(),
@@ -256,7 +255,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
   const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
-  if (!transmit) return poll_other_channels(buffer);
+  if (!transmit) return poll_non_owner_channels(buffer);
   if (keepalive_.get_last_ping_time() != earlier_ping_time && owner_ &&
       get_silence() >= kStatusQuerySilence) {
     owner_->send_query(context_, /*is_fence=*/false);
@@ -271,7 +270,7 @@ void ClientConnection::update_timers() {
     if (failure) {
       end_connection(CloseCause::kHandshakeFailed, *failure);
     } else {
-      handshake_->update();
+      handshake_->send_due_packets();
     }
   }
   update_closure();
@@ -284,7 +283,7 @@ void ClientConnection::update_timers() {
   retired_channels_.remove_expired(context_.now);
 }
 
-std::optional<Transmit> ClientConnection::poll_other_channels(MutableByteView buffer) {
+std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteView buffer) {
   if (const auto transmit = retired_channels_.poll_transmit(context_, stream_, buffer)) return transmit;
   if (!candidate_) return std::nullopt;
   OutgoingPacket packet = candidate_->channel.start_packet(context_, stream_);

@@ -39,7 +39,7 @@ class ClientConnection final : public Connection {
   void handle_packet(Epoch epoch, const Packet& packet);
   void apply_handoff_frames(Epoch epoch, const Packet& packet);
   void handle_owner_packet(const Packet& packet);
-  void handle_other_packet(Epoch epoch, const Packet& packet);
+  void handle_non_owner_packet(Epoch epoch, const Packet& packet);
   void handle_welcome(const WelcomeFrame& welcome);
   void handle_store_position(const StorePositionFrame& frame, const PacketHeader& header);
   void handle_owner_verdict(const VerdictFrame& verdict);
@@ -54,12 +54,12 @@ class ClientConnection final : public Connection {
   void reconcile_candidate();
   // For evidence of a later attempt, which the source starts only after the earlier one has aborted.
   void abort_candidate();
-  // The highest epoch that the owner has mentioned.
+  // The highest epoch that any frame from the owner has carried.
   Epoch get_last_epoch() const;
   void end_if_no_owner_is_left();
 
   void update_timers();
-  std::optional<Transmit> poll_other_channels(MutableByteView buffer);
+  std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);
 
   std::unique_ptr<ClientHandshake> handshake_;
   std::unique_ptr<Candidate> candidate_;

@@ -35,7 +35,7 @@ void ClientHandshake::handle_packet(const RetryPacket& packet) {
   timer_.start();
 }
 
-void ClientHandshake::update() {
+void ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
   if (timer_.poll_due(context_.now, get_rtt())) stream_.send_output(context_, address_, cookie_, SIZE_MAX);
 }

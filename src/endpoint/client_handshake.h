@@ -12,8 +12,7 @@ class ClientHandshake {
 
   void handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
-  // Sends the packets that are due.
-  void update();
+  void send_due_packets();
 
   // Empty unless the handshake has failed or timed out.
   std::optional<std::string> get_failure() const;

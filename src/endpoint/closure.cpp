@@ -34,7 +34,7 @@ void Closure::handle_packet(const Packet& packet) {
   if (phase_ == Phase::kClosing) enter_phase(Phase::kLingering);
 }
 
-void Closure::update() {
+void Closure::apply_timeout() {
   if (phase_ == Phase::kLingering && has_phase_expired()) enter_phase(Phase::kExpired);
   if (phase_ == Phase::kClosing && has_phase_expired()) enter_phase(Phase::kLingering);
   timeout_.anchor(context_.now);

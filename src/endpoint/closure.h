@@ -28,7 +28,7 @@ class Closure {
   void finish_settling(bool can_send);
   void handle_packet(const Packet& packet);
   // Applies the timeout of kClosing or kLingering.
-  void update();
+  void apply_timeout();
   void write_frames(Duration rtt, StreamOffset saved_offset, Writer& frames);
 
   Phase get_phase() const { return phase_; }
@@ -42,7 +42,7 @@ class Closure {
     return cause_ == CloseCause::kCompleted || cause_ == CloseCause::kClosedLocally;
   }
   bool is_peer_informed() const { return has_peer_closed_ || cause_ == CloseCause::kHandedOff; }
-void enter_phase(Phase phase);
+  void enter_phase(Phase phase);
 
   EndpointContext& context_;
   Phase phase_ = Phase::kFlushing;

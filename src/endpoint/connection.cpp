@@ -3,7 +3,7 @@
 namespace hst::core {
 namespace {
 
-// Holds the largest message, with room for the traffic before it.
+// Holds the largest message, and the messages that are queued before it.
 constexpr std::size_t kLinkBufferSize = 4 * kMaxApplicationStateSize;
 // More datagram messages than this get packets of their own.
 constexpr std::size_t kMaxAttachedDatagramSize = 256;
@@ -164,7 +164,7 @@ void Connection::start_epoch(const PathEstimate& estimate) {
                                            kBaseDatagramSize, kMaxDatagramSize));
 }
 
-bool Connection::finish_packet(const Packet& packet) {
+bool Connection::receive_packet(const Packet& packet) {
   keepalive_.reset_silence();
   if (packet.header.has_frames) {
     is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
@@ -190,7 +190,7 @@ bool Connection::finish_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
-  stream_deadline_ = is_sending() ? stream_.update(now) : kNever;
+  stream_deadline_ = is_sending() ? stream_.apply_deadlines(now) : kNever;
   if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
     packet.frames.write_tagged(PingFrame{});
     keepalive_.record_ping(now);
@@ -208,12 +208,12 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||
                       now >= std::min(stream_deadline_, channel_->get_verdicts().get_deadline());
   if (is_due) {
-    if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write(packet);
-    channel_->get_verdicts().write(now, stream_, packet.frames);
+    if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
+    channel_->get_verdicts().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
     if (is_sending()) write_stream(packet);
   } else if (datagram_size > 0) {
-    datagrams_->write(packet);
+    datagrams_->write_frames(packet);
   } else {
     return std::nullopt;
   }
@@ -225,7 +225,7 @@ void Connection::write_stream(OutgoingPacket& packet) {
   const SendBuffer& buffer = stream_.get_send_buffer();
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
   channel_->add_acknowledgement(context_.now, packet);
-  stream_.write(context_.now, packet);
+  stream_.fill_packet(context_.now, packet);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
   context_.statistics.stream_bytes_sent += new_size;
   context_.statistics.stream_bytes_resent += packet.data.size() - new_size;
@@ -269,7 +269,7 @@ void Connection::update_closure() {
       (closure_->has_phase_expired() || (stream_.get_send_buffer().is_saved() && !defers_close()))) {
     end_connection(CloseCause::kClosedLocally, closure_->get_reason());
   }
-  closure_->update();
+  closure_->apply_timeout();
 }
 
 void Connection::end_connection(CloseCause cause, std::string_view reason) {

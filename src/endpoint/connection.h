@@ -71,20 +71,19 @@ class Connection : public HandoffHost {
   virtual CloseCause handle_end(CloseCause cause) = 0;
   // Whether a completed or flushed connection must stay open, because a handoff is undecided.
   virtual bool defers_close() const = 0;
-  // Adds the frames that ride on a packet of the current channel, but do not cause one.
+  // Adds the frames that are piggybacked on a packet of the current channel, but do not cause one.
   virtual void attach_frames(Writer& /*frames*/) {}
 
   void start_epoch(const PathEstimate& estimate);
   // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
-  bool finish_packet(const Packet& packet);
+  bool receive_packet(const Packet& packet);
   CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
   // Ends a completed or flushed connection, and applies the closure's timeouts.
   void update_closure();
-  // Completes a packet of the current channel. Returns nothing if neither its frames nor anything else is
-  // due.
+  // Completes a packet of the current channel. Returns nothing if there is nothing to send.
   std::optional<Transmit> send_packet(OutgoingPacket& packet, MutableByteView buffer);
   void notify_application();
-  // Stops delivery and sending for good. Only the first call has an effect.
+  // Stops delivery and sending permanently. Only the first call has an effect.
   void end_connection(CloseCause cause, std::string_view reason);
 
   bool has_ended() const { return closure_ && closure_->get_phase() >= Closure::Phase::kSettling; }

@@ -16,7 +16,7 @@ class DatagramQueue {
   }
 
   // Adds as many messages as fit into a datagram of the base size.
-  void write(OutgoingPacket& packet) {
+  void write_frames(OutgoingPacket& packet) {
     while (get_size() > 0) {
       const ByteView remainder = ByteView(messages_).subspan(head_);
       const ByteView message = remainder.first(get_peer_message_size(remainder));

@@ -111,7 +111,7 @@ std::optional<Event> Dispatcher::poll_event() {
   if (context_.events.empty()) return std::nullopt;
   std::optional<Event> event = std::move(context_.events.front());
   context_.events.pop_front();
-  if (Connection* connection = use_connection(event->handle)) connection->handle_polled_event(*event);
+  if (Connection* connection = schedule_connection(event->handle)) connection->handle_polled_event(*event);
   return event;
 }
 

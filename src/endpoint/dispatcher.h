@@ -26,7 +26,7 @@ class Dispatcher {
     return connection != nullptr && !connection->is_peer_link() ? connection : nullptr;
   }
   // Like find_connection, for a call that may give the connection something to send.
-  Connection* use_connection(ConnectionHandle handle) {
+  Connection* schedule_connection(ConnectionHandle handle) {
     Connection* connection = find_connection(handle);
     if (connection != nullptr) context_.schedule(handle);
     return connection;

@@ -13,7 +13,7 @@ class Endpoint::Implementation : public core::Dispatcher {
 
   template <typename Function, typename... Arguments>
   Status call(ConnectionHandle handle, Function function, Arguments... arguments) {
-    Connection* connection = use_connection(handle);
+    Connection* connection = schedule_connection(handle);
     return connection == nullptr ? Status::kClosed : std::invoke(function, *connection, arguments...);
   }
 
@@ -57,7 +57,7 @@ ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::stri
 }
 
 WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {
-  Connection* connection = implementation_->use_connection(handle);
+  Connection* connection = implementation_->schedule_connection(handle);
   return connection == nullptr ? WriteResult{Status::kClosed} : connection->write(data);
 }
 

@@ -3,7 +3,7 @@
 namespace hst::core {
 namespace {
 
-// Queries are repeated at a quarter of this time at first. The owner is usually down, so there is no hurry.
+// Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
 constexpr Duration kQueryRtt = 200ms;
 
 }  // namespace

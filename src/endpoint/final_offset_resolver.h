@@ -16,7 +16,7 @@ class FinalOffsetResolver {
   void handle_reply(const StatusReplyPacket& reply);
   void handle_answer(Epoch epoch, const DeliveryAnswer& answer);
 
-  // Sends the queries that are due. Returns the result once every owner has answered or the time is up.
+  // Sends the queries that are due. Returns the result after the last answer or final_offset_timeout.
   std::optional<FinalOffsetResolved> poll_result();
   TimePoint get_deadline() const {
     return std::min({timeout_.get_deadline(), delay_.get_deadline(), query_timer_.get_deadline()});

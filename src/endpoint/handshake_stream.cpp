@@ -52,7 +52,7 @@ void HandshakeStream::send_output(EndpointContext& context, const SocketAddress&
     packet.data = ByteView(output_).subspan(packet.offset,
                                             std::min(kMaxPacketDataSize, output_.size() - packet.offset));
     Bytes datagram = encode_with_mac(kPublicMacKey, packet);
-    // The padding pays for the server's flight.
+    // The padding keeps the server's flight within its amplification limit.
     if (packet.is_from_client && handshake_) datagram.resize(kBaseDatagramSize);
     if (datagram.size() > size_limit) return;
     size_limit -= datagram.size();

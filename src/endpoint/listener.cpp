@@ -74,7 +74,7 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
   const bool is_peer_link = stream.get_identity().is_peer_link;
   if (is_peer_link && peer.role != PeerRole::kServer)
     return context_.count_drop(DropReason::kAuthenticationFailed);
-  // The client repeats its last flight, which is accepted once there is room.
+  // The client repeats its last flight, which is accepted once the endpoint is below its limit.
   if (!is_peer_link && context_.is_at_connection_limit())
     return context_.count_drop(DropReason::kConnectionLimit);
   table_

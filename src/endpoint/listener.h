@@ -32,8 +32,7 @@ class Listener {
   void accept_connection(HandshakeList::iterator pending, const SocketAddress& source);
   void remove_handshake(HandshakeList::iterator pending);
   MacField make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const;
-  // Sends a RetryPacket and returns false unless the packet's cookie proves that the client receives at
-  // `source`.
+  // Returns whether the packet's cookie validates `source`. If not, sends a RetryPacket.
   bool require_cookie(const SocketAddress& source, const HandshakePacket& packet);
 
   EndpointContext& context_;

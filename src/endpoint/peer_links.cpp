@@ -28,14 +28,15 @@ class PeerLinks::Port final : public PeerPort {
   Port& operator=(const Port&) = delete;
 
   void send_message(Lane lane, const PeerMessage::Body& body) override {
-    Connection* link = lane == Lane::kBulk ? use_bulk_link() : links_.use_connection(peer_->control_link);
+    Connection* link =
+        lane == Lane::kBulk ? acquire_bulk_link() : links_.schedule_connection(peer_->control_link);
     if (link == nullptr) return;
     const ByteView message = encode_peer_message({attempt_, body}, links_.message_buffer_);
     if (link->write(message).size < message.size()) link->abort("the peer link's send buffer is full");
   }
 
   void send_datagram(const PeerMessage::Body& body) override {
-    Connection* link = links_.use_connection(peer_->control_link);
+    Connection* link = links_.schedule_connection(peer_->control_link);
     if (link == nullptr) return;
     link->send_datagram(encode_peer_message({attempt_, body}, links_.message_buffer_));
     if (std::holds_alternative<VerdictMessage>(body)) links_.links_with_votes_.insert(peer_->control_link);
@@ -43,19 +44,19 @@ class PeerLinks::Port final : public PeerPort {
   }
 
   OffsetRange get_bulk_backlog() override {
-    Connection* link = use_bulk_link();
+    Connection* link = acquire_bulk_link();
     if (link == nullptr) return {};
     link->request_writable();
     return link->get_stream().get_send_buffer().get_unsaved_range();
   }
 
  private:
-  Connection* use_bulk_link() {
+  Connection* acquire_bulk_link() {
     if (peer_->bulk_link == ConnectionHandle{} && links_.table_.find(peer_->control_link) != nullptr) {
       peer_->bulk_link = links_.connect_lane(peer_);
     }
     peer_->bulk_users.insert(user_);
-    return links_.use_connection(peer_->bulk_link);
+    return links_.schedule_connection(peer_->bulk_link);
   }
 
   PeerLinks& links_;
@@ -90,7 +91,7 @@ ConnectionHandle PeerLinks::connect_lane(const std::shared_ptr<Peer>& peer) {
   return link;
 }
 
-Connection* PeerLinks::use_connection(ConnectionHandle handle) {
+Connection* PeerLinks::schedule_connection(ConnectionHandle handle) {
   Connection* connection = table_.find(handle);
   if (connection != nullptr) context_.schedule(handle);
   return connection;
@@ -100,7 +101,7 @@ Connection* PeerLinks::use_connection(ConnectionHandle handle) {
 std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
   while (!links_with_votes_.empty()) {
     const ConnectionHandle link = *links_with_votes_.begin();
-    if (auto transmit = use_connection(link)->poll_transmit(buffer)) return transmit;
+    if (auto transmit = schedule_connection(link)->poll_transmit(buffer)) return transmit;
     links_with_votes_.erase(link);
   }
   return std::nullopt;
@@ -121,7 +122,7 @@ void PeerLinks::dispatch_all() {
 }
 
 void PeerLinks::handle_event(const Event& event) {
-  Connection& link = *use_connection(event.handle);
+  Connection& link = *schedule_connection(event.handle);
   link.handle_polled_event(event);
   if (const auto* accepted = std::get_if<Accepted>(&event.details)) {
     peers_by_link_[event.handle] =
@@ -155,7 +156,7 @@ void PeerLinks::dispatch_message(const std::shared_ptr<Peer>& peer, const PeerMe
   if (peer->is_target) {
     const auto attempt = peer->attempts.find(message.attempt);
     if (attempt != peer->attempts.end())
-      as_server(use_connection(attempt->second))->handle_target_message(message.body);
+      as_server(schedule_connection(attempt->second))->handle_target_message(message.body);
     return;
   }
   ServerConnection* target = table_.find(message.attempt);
@@ -190,14 +191,14 @@ void PeerLinks::handle_offer(const std::shared_ptr<Peer>& peer, const Connection
 void PeerLinks::handle_link_failure(Peer& peer) {
   // The lanes fail together, and later attempts get new ones.
   for (const ConnectionHandle handle : {peer.control_link, peer.bulk_link}) {
-    if (Connection* link = use_connection(handle)) link->abort("the other lane of the peer link failed");
+    if (Connection* link = schedule_connection(handle)) link->abort("the other lane of the peer link failed");
   }
   if (const auto entry = target_peers_.find(peer.key);
       entry != target_peers_.end() && entry->second.get() == &peer) {
     target_peers_.erase(entry);
   }
   for (const auto& [attempt, handle] : std::exchange(peer.attempts, {}))
-    as_server(use_connection(handle))->handle_link_failure();
+    as_server(schedule_connection(handle))->handle_link_failure();
 }
 
 }  // namespace hst::core

@@ -38,7 +38,7 @@ class PeerLinks {
   const std::shared_ptr<Peer>& get_target_peer(const HandoffTarget& target);
   ConnectionHandle connect_lane(const std::shared_ptr<Peer>& peer);
   // Schedules and returns the connection, or null if the handle is no longer valid.
-  Connection* use_connection(ConnectionHandle handle);
+  Connection* schedule_connection(ConnectionHandle handle);
 
   void dispatch_all();
   void handle_event(const Event& event);

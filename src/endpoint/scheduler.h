@@ -48,8 +48,7 @@ class Scheduler {
 
   std::vector<Entry> entries_;
   std::deque<Route> ready_;
-  // Most packets postpone their connection's deadline, so a timer keeps the earlier one until it becomes the
-  // root.
+  // Most packets postpone a deadline, so a timer keeps its earlier deadline until it becomes the root.
   std::vector<Timer> heap_;
 };
 

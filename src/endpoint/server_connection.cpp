@@ -49,7 +49,7 @@ void ServerConnection::handle_datagram(const SocketAddress& source, ByteView dat
   // A client acknowledges only after it has been welcomed.
   if (packet->header.acknowledgement) welcome_timer_.stop();
   if (packet->header.has_frames) handle_frames(*packet);
-  const bool has_kept_segment = finish_packet(*packet);
+  const bool has_kept_segment = receive_packet(*packet);
   if (!source_) return;
   if (has_kept_segment) source_->handle_client_segment(*packet->header.segment, packet->data.size());
   reconcile_handoffs();
@@ -85,10 +85,10 @@ void ServerConnection::validate_path(const Token& token) {
 std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) {
   if (source_) {
     if (closure_) source_->cancel();
-    source_->update(context_.now);
+    source_->advance_attempt(context_.now);
     reconcile_handoffs();
   }
-  if (target_) target_->update(context_.now);
+  if (target_) target_->apply_timeout(context_.now);
   update_closure();
 
   OutgoingPacket packet = channel_->start_packet(context_, stream_);

@@ -44,8 +44,7 @@ class ServerConnection final : public Connection {
   void handle_link_failure();
 
  private:
-  // A client address that has yet to return its challenge. Each packet from it pays for one small packet to
-  // it.
+  // An unvalidated client address. Each packet from it permits one small packet to it.
   struct CandidatePath {
     SocketAddress address;
     Token token;

@@ -18,8 +18,7 @@ class PossibleOwner {
                 const SocketAddress& address, const OwnerTicket& ticket);
 
   Epoch get_epoch() const { return question_.epoch; }
-  // At a checkpoint no byte is in doubt, so the answer no longer depends on earlier records, which may
-  // expire.
+  // At a checkpoint no byte is in doubt, so the store's earlier records may expire.
   void record_store_position(std::uint64_t position, bool is_checkpoint);
   void send_query(EndpointContext& context, bool is_fence) const;
   bool is_own_reply(const StatusReplyPacket& reply) const;

@@ -20,7 +20,7 @@ ClientHandoff::ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, Tim
 void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
   if (const auto* verdict = packet.find_frame<VerdictFrame>()) handle_verdict(*verdict);
   const auto* probe_ack = packet.find_frame<ProbeAckFrame>();
-  if (probe_ack == nullptr || !fire(Trigger::kProbeAck)) return;
+  if (probe_ack == nullptr || !apply_trigger(Trigger::kProbeAck)) return;
   consent_.target_rtt = std::max<Duration>(now - start_time_ - probe_ack->timestamp, 1us);
   // The token reaches the target inside STATE, which validates the path without a packet that could be lost.
   if (const auto* challenge = packet.find_frame<PathChallengeFrame>()) consent_.path_token = challenge->token;
@@ -30,7 +30,7 @@ void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
 }
 
 void ClientHandoff::handle_verdict(const VerdictFrame& frame) {
-  if (frame.epoch == get_epoch() && fire(to_trigger(frame.verdict)) && get_state() == kCommitted) {
+  if (frame.epoch == get_epoch() && apply_trigger(to_trigger(frame.verdict)) && get_state() == kCommitted) {
     host_.get_stream().get_send_buffer().mark_saved(frame.cutover_offset);
   }
 }
@@ -49,8 +49,8 @@ void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writ
   }
 }
 
-bool ClientHandoff::fire(Trigger trigger) {
-  if (!machine_.fire(trigger, host_)) return false;
+bool ClientHandoff::apply_trigger(Trigger trigger) {
+  if (!machine_.apply_trigger(trigger, host_)) return false;
   if (get_state() == kCommitted) host_.emit_event(HandoffFinished{get_epoch(), HandoffOutcome::kCommitted});
   if (get_state() == kAborted)
     host_.emit_event(HandoffFinished{get_epoch(), HandoffOutcome::kAborted, "a server aborted the handoff"});

@@ -14,7 +14,7 @@ class ClientHandoff {
   void handle_target_frames(TimePoint now, const Packet& packet);
   // From the source or the target.
   void handle_verdict(const VerdictFrame& frame);
-  void handle_connection_end() { fire(Trigger::kEnd); }
+  void handle_connection_end() { apply_trigger(Trigger::kEnd); }
 
   void write_source_frames(TimePoint now, Writer& frames);
   void write_target_frames(TimePoint now, bool is_source_lost, Writer& frames);
@@ -27,7 +27,7 @@ class ClientHandoff {
   Duration get_target_rtt() const { return consent_.target_rtt; }
 
  private:
-  bool fire(Trigger trigger);
+  bool apply_trigger(Trigger trigger);
 
   HandoffHost& host_;
   StateMachine<ClientTable> machine_;

@@ -22,12 +22,12 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
   if (const auto* accept = std::get_if<AcceptMessage>(&body)) {
     prepare_.target_route = accept->target_route;
     prepare_.target_ticket = accept->target_ticket;
-    fire(Trigger::kAccept);
+    apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
-    fire(Trigger::kRefuse, refusal->reason);
+    apply_trigger(Trigger::kRefuse, refusal->reason);
   } else if (const auto* message = std::get_if<VerdictMessage>(&body)) {
     if (message->verdict == Verdict::kCommitted) target_confirmation_ = Confirmation::kReceived;
-    fire(to_trigger(message->verdict), "the target aborted the handoff");
+    apply_trigger(to_trigger(message->verdict), "the target aborted the handoff");
   } else if (std::holds_alternative<ForgottenMessage>(body)) {
     target_confirmation_ = Confirmation::kImpossible;
   }
@@ -36,34 +36,35 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
 void SourceHandoff::handle_client_frames(const Packet& packet) {
   for (const Frame& frame : packet.frames) {
     const auto* ready = std::get_if<ReadyFrame>(&frame);
-    if (ready != nullptr && ready->epoch == machine_.get_epoch() && fire(Trigger::kReady)) consent_ = *ready;
+    if (ready != nullptr && ready->epoch == machine_.get_epoch() && apply_trigger(Trigger::kReady))
+      consent_ = *ready;
     const auto* verdict = std::get_if<VerdictFrame>(&frame);
     if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
-      fire(to_trigger(verdict->verdict), "the client reported the target's abort");
+      apply_trigger(to_trigger(verdict->verdict), "the client reported the target's abort");
     }
   }
-  // Freezing here rather than in update() saves the application an iteration of its event loop.
+  // Freezing here rather than in advance_attempt() saves the application an iteration of its event loop.
   if (get_state() == kCopying) transfer_bytes();
 }
 
 void SourceHandoff::handle_link_failure() {
   if (target_confirmation_ == Confirmation::kAwaited) target_confirmation_ = Confirmation::kImpossible;
-  fire(Trigger::kCancel, "the peer link to the target failed");
+  apply_trigger(Trigger::kCancel, "the peer link to the target failed");
 }
 
 bool SourceHandoff::freeze(ByteView application_state) {
-  if (!fire(Trigger::kFreeze)) return false;
+  if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
   return true;
 }
 
-void SourceHandoff::update(TimePoint now) {
+void SourceHandoff::advance_attempt(TimePoint now) {
   transfer_bytes();
   if (timeout_.has_expired(now)) {
     if (sender_.is_transfer_pending() && sender_.poll_progress()) {
       timeout_.start(host_.get_config().vote_timeout);
     } else {
-      fire(Trigger::kCancel, describe_timeout());
+      apply_trigger(Trigger::kCancel, describe_timeout());
     }
   }
   timeout_.anchor(now);
@@ -71,8 +72,9 @@ void SourceHandoff::update(TimePoint now) {
 
 void SourceHandoff::transfer_bytes() {
   if (get_state() == kPreparing || get_state() == kCopying) sender_.copy_ahead();
-  if (get_state() == kCopying && !sender_.is_transfer_pending()) fire(Trigger::kCopyDone);
-  if (get_state() == kTransferring && sender_.send_state(consent_, application_state_)) fire(Trigger::kState);
+  if (get_state() == kCopying && !sender_.is_transfer_pending()) apply_trigger(Trigger::kCopyDone);
+  if (get_state() == kTransferring && sender_.send_state(consent_, application_state_))
+    apply_trigger(Trigger::kState);
   sender_.forward_segments();
 }
 
@@ -92,8 +94,8 @@ std::optional<CloseCause> SourceHandoff::get_settled_cause() const {
                                                          : CloseCause::kHandedOffUnconfirmed;
 }
 
-bool SourceHandoff::fire(Trigger trigger, std::string_view reason) {
-  if (!machine_.fire(trigger, host_)) return false;
+bool SourceHandoff::apply_trigger(Trigger trigger, std::string_view reason) {
+  if (!machine_.apply_trigger(trigger, host_)) return false;
   if (abort_reason_.empty()) abort_reason_ = reason;
   enter_state();
   return true;
@@ -113,18 +115,18 @@ void SourceHandoff::enter_state() {
       return timeout_.start(host_.get_config().vote_timeout);
     case kVotedAbort:
       timeout_.stop();
-      return announce(Verdict::kAbortVote);
+      return announce_verdict(Verdict::kAbortVote);
     case kReleased:
-      announce(Verdict::kCommitted);
+      announce_verdict(Verdict::kCommitted);
       abort_reason_.clear();
-      return finish(HandoffOutcome::kCommitted);
+      return report_outcome(HandoffOutcome::kCommitted);
     case kAborted:
-      announce(Verdict::kAborted);
-      return finish(HandoffOutcome::kAborted);
+      announce_verdict(Verdict::kAborted);
+      return report_outcome(HandoffOutcome::kAborted);
     case kRefused:
-      return finish(HandoffOutcome::kRefused);
+      return report_outcome(HandoffOutcome::kRefused);
     case kUnknown:
-      return finish(HandoffOutcome::kUnknown);
+      return report_outcome(HandoffOutcome::kUnknown);
     case kOffering:
     case kCopying:
     case kAwaitingVote:
@@ -132,15 +134,15 @@ void SourceHandoff::enter_state() {
   }
 }
 
-void SourceHandoff::announce(Verdict verdict) {
+void SourceHandoff::announce_verdict(Verdict verdict) {
   port_->send_verdict(verdict);
   if (!is_client_involved_) return;
   // The offset excludes FIN, which may have arrived after STATE left and is then unknown to the target.
-  host_.get_verdicts().exit.announce(machine_.get_epoch(), verdict,
-                                     host_.get_stream().get_receive_buffer().get_acknowledged_offset());
+  host_.get_verdicts().exit.announce_verdict(
+      machine_.get_epoch(), verdict, host_.get_stream().get_receive_buffer().get_acknowledged_offset());
 }
 
-void SourceHandoff::finish(HandoffOutcome outcome) {
+void SourceHandoff::report_outcome(HandoffOutcome outcome) {
   timeout_.stop();
   host_.emit_event(HandoffFinished{machine_.get_epoch(), outcome, std::move(abort_reason_)});
 }

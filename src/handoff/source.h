@@ -18,13 +18,13 @@ class SourceHandoff {
   // Call it for each segment that the receive buffer has accepted.
   void handle_client_segment(const Segment& segment, std::size_t size) { sender_.add_segment(segment, size); }
   void handle_link_failure();
-  void handle_connection_end() { fire(Trigger::kEnd, "the connection ended"); }
+  void handle_connection_end() { apply_trigger(Trigger::kEnd, "the connection ended"); }
   // These return whether they applied to the current state.
   bool freeze(ByteView application_state);
-  bool cancel() { return fire(Trigger::kCancel, "the application cancelled the handoff"); }
+  bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
 
   // Moves bytes to the target and applies the timeout. Call it before each packet.
-  void update(TimePoint now);
+  void advance_attempt(TimePoint now);
   void write_frames(TimePoint now, Writer& frames);
   TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), prepare_timer_.get_deadline()); }
 
@@ -32,17 +32,17 @@ class SourceHandoff {
   bool has_aborted() const { return get_state() >= kAborted; }
   bool stops_delivery() const { return get_state() >= kFreezing && !has_aborted(); }
   bool is_frozen() const { return get_state() >= kTransferring && !has_aborted(); }
-  // After a commit: how the connection ends here, once neither the client nor the target has more to say.
+  // After a commit: how the connection ends here, once no confirmation is outstanding.
   std::optional<CloseCause> get_settled_cause() const;
 
  private:
   enum class Confirmation : std::uint8_t { kAwaited, kReceived, kImpossible };
 
-  bool fire(Trigger trigger, std::string_view reason = {});
+  bool apply_trigger(Trigger trigger, std::string_view reason = {});
   void enter_state();
   void transfer_bytes();
-  void announce(Verdict verdict);
-  void finish(HandoffOutcome outcome);
+  void announce_verdict(Verdict verdict);
+  void report_outcome(HandoffOutcome outcome);
   std::string_view describe_timeout() const;
 
   HandoffHost& host_;

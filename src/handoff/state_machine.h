@@ -23,7 +23,7 @@ class StateMachine {
   State get_state() const { return state_; }
 
   // Returns whether `trigger` caused a transition.
-  bool fire(Trigger trigger, HandoffHost& host) {
+  bool apply_trigger(Trigger trigger, HandoffHost& host) {
     for (const auto& transition : Table::kTransitions) {
       if (transition.from != state_ || transition.trigger != trigger) continue;
       state_ = transition.to;

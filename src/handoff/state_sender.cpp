@@ -62,7 +62,7 @@ void StateSender::start_copying(Lane lane) {
 bool StateSender::send_chunks() {
   const ReceiveBuffer& receive_buffer = stream_.get_receive_buffer();
   const OffsetRange unsaved = stream_.get_send_buffer().get_unsaved_range();
-  to_client_.ranges.insert({std::exchange(noted_written_offset_, unsaved.end), unsaved.end});
+  to_client_.ranges.insert({std::exchange(queued_written_offset_, unsaved.end), unsaved.end});
   return send_chunks(Direction::kFromClient, receive_buffer, receive_buffer.get_consumed_offset(),
                      from_client_.ranges) &&
          send_chunks(Direction::kToClient, stream_.get_send_buffer(), unsaved.begin, to_client_.ranges);

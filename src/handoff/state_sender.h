@@ -20,9 +20,9 @@ class StateSender {
   // Whether the target has read anything on the bulk lane since the previous call.
   bool poll_progress();
 
-  // Notes a segment that the receive buffer has accepted.
+  // Queues a segment that the receive buffer has accepted.
   void add_segment(const Segment& segment, std::size_t size);
-  // After STATE: sends the noted segments as datagrams.
+  // After STATE: sends the queued segments as datagrams.
   void forward_segments() {
     if (has_sent_state_) send_chunks();
   }
@@ -49,7 +49,7 @@ class StateSender {
   bool has_sent_state_ = false;
   Backlog from_client_;
   Backlog to_client_;
-  StreamOffset noted_written_offset_;
+  StreamOffset queued_written_offset_;
   // Offsets of the bulk lane.
   std::optional<StreamOffset> awaited_offset_;
   StreamOffset progress_offset_;

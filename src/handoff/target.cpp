@@ -3,41 +3,42 @@
 namespace hst::core {
 namespace {
 
-// The source usually seconds the vote within this time, and the client then needs only the outcome.
+// The source usually casts the second vote within this time, and the client then needs only the outcome.
 constexpr Duration kSourceVoteTimeout = 5ms;
 
 }  // namespace
 
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
   if (const auto* message = std::get_if<VerdictMessage>(&body))
-    fire(to_trigger(message->verdict), "the source aborted the handoff");
+    apply_trigger(to_trigger(message->verdict), "the source aborted the handoff");
   if (get_state() != kPrepared) return;
   if (const auto* message = std::get_if<StateMessage>(&body)) import_state(message->state);
   if (const auto* chunk = std::get_if<ChunkMessage>(&body); chunk != nullptr && !import_chunk(*chunk)) {
-    fire(Trigger::kCancel, "the buffered bytes exceed max_buffered_bytes");
+    apply_trigger(Trigger::kCancel, "the buffered bytes exceed max_buffered_bytes");
   }
 }
 
 void TargetHandoff::handle_client_frames(const Packet& packet) {
   const auto* verdict = packet.find_frame<VerdictFrame>();
   if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
-    fire(to_trigger(verdict->verdict), "the client reported the source's abort");
+    apply_trigger(to_trigger(verdict->verdict), "the client reported the source's abort");
   }
   const auto* probe = packet.find_frame<ProbeFrame>();
-  if (probe != nullptr && probe->is_source_lost) fire(Trigger::kCancel, "the client has lost the source");
+  if (probe != nullptr && probe->is_source_lost)
+    apply_trigger(Trigger::kCancel, "the client has lost the source");
 }
 
 bool TargetHandoff::accept(const AcceptMessage& message) {
-  if (!fire(Trigger::kAccept)) return false;
+  if (!apply_trigger(Trigger::kAccept)) return false;
   port_->send_message(Lane::kControl, message);
   return true;
 }
 
-void TargetHandoff::update(TimePoint now) {
+void TargetHandoff::apply_timeout(TimePoint now) {
   source_vote_timeout_.anchor(now);
   if (!source_vote_timeout_.has_expired(now)) return;
   source_vote_timeout_.stop();
-  host_.get_verdicts().entry.announce(machine_.get_epoch(), Verdict::kCommitVote, cutover_offset_);
+  host_.get_verdicts().entry.announce_verdict(machine_.get_epoch(), Verdict::kCommitVote, cutover_offset_);
 }
 
 bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
@@ -49,21 +50,21 @@ bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
 void TargetHandoff::import_state(const TransferredState& state) {
   Stream& stream = host_.get_stream();
   if (state.application_state.size() > host_.get_config().max_application_state_size) {
-    fire(Trigger::kCancel, "the application state exceeds max_application_state_size");
+    apply_trigger(Trigger::kCancel, "the application state exceeds max_application_state_size");
   } else if (!stream.get_receive_buffer().import_state(state) ||
              !stream.get_send_buffer().import_state(state)) {
-    fire(Trigger::kCancel, "the state does not match the buffered bytes");
+    apply_trigger(Trigger::kCancel, "the state does not match the buffered bytes");
   } else {
     cutover_offset_ = state.delivered_offset;
     path_estimate_ = state.path;
     path_token_ = state.path_token;
     application_state_.assign(state.application_state.begin(), state.application_state.end());
-    fire(Trigger::kState);
+    apply_trigger(Trigger::kState);
   }
 }
 
-bool TargetHandoff::fire(Trigger trigger, std::string_view reason) {
-  if (!machine_.fire(trigger, host_)) return false;
+bool TargetHandoff::apply_trigger(Trigger trigger, std::string_view reason) {
+  if (!machine_.apply_trigger(trigger, host_)) return false;
   if (has_failed()) reason_ = reason.substr(0, kMaxReasonSize);
   enter_state();
   return true;
@@ -76,14 +77,14 @@ void TargetHandoff::enter_state() {
       source_vote_timeout_.start(kSourceVoteTimeout);
       return port_->send_verdict(Verdict::kCommitVote);
     case kActive:
-      announce(Verdict::kCommitted);
+      announce_verdict(Verdict::kCommitted);
       return host_.emit_event(HandoffActivated{std::move(application_state_)});
     case kAborted:
-      return announce(Verdict::kAborted);
+      return announce_verdict(Verdict::kAborted);
     case kRefused:
       return port_->send_message(Lane::kControl, RefuseMessage{reason_});
     case kForgotten:
-      // The vote stands, but repeating it could only win the client for an owner that will never serve.
+      // The vote stays valid, but repeating it could only make the client commit to an inactive target.
       host_.get_verdicts().entry = {};
       return port_->send_message(Lane::kControl, ForgottenMessage{});
     case kOffered:
@@ -92,9 +93,9 @@ void TargetHandoff::enter_state() {
   }
 }
 
-void TargetHandoff::announce(Verdict verdict) {
+void TargetHandoff::announce_verdict(Verdict verdict) {
   port_->send_verdict(verdict);
-  host_.get_verdicts().entry.announce(machine_.get_epoch(), verdict, cutover_offset_);
+  host_.get_verdicts().entry.announce_verdict(machine_.get_epoch(), verdict, cutover_offset_);
 }
 
 }  // namespace hst::core

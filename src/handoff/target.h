@@ -15,14 +15,14 @@ class TargetHandoff {
 
   void handle_source_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
-  void handle_link_failure() { fire(Trigger::kCancel, "the peer link from the source failed"); }
-  void handle_connection_end() { fire(Trigger::kEnd); }
+  void handle_link_failure() { apply_trigger(Trigger::kCancel, "the peer link from the source failed"); }
+  void handle_connection_end() { apply_trigger(Trigger::kEnd); }
   // These return whether they applied to the current state.
   bool accept(const AcceptMessage& message);
-  bool refuse(std::string_view reason) { return fire(Trigger::kRefuse, reason); }
+  bool refuse(std::string_view reason) { return apply_trigger(Trigger::kRefuse, reason); }
 
   // Call it before each packet.
-  void update(TimePoint now);
+  void apply_timeout(TimePoint now);
   TimePoint get_deadline() const { return source_vote_timeout_.get_deadline(); }
 
   TargetTable::State get_state() const { return machine_.get_state(); }
@@ -35,9 +35,9 @@ class TargetHandoff {
  private:
   bool import_chunk(const ChunkMessage& chunk);
   void import_state(const TransferredState& state);
-  bool fire(Trigger trigger, std::string_view reason = {});
+  bool apply_trigger(Trigger trigger, std::string_view reason = {});
   void enter_state();
-  void announce(Verdict verdict);
+  void announce_verdict(Verdict verdict);
 
   HandoffHost& host_;
   std::unique_ptr<PeerPort> port_;

@@ -22,7 +22,7 @@ enum class Trigger : std::uint8_t {
   kCopyDone,
   kFreeze,
   kState,   // STATE has left the source, or has arrived at the target.
-  kCancel,  // The party would rather abort: a timeout, a broken peer link, a limit or its application.
+  kCancel,  // A local reason to abort: a timeout, a failed peer link, a limit or the application.
   kEnd,     // The connection has ended at this party, for example by a fence or the liveness timeout.
 };
 
@@ -38,6 +38,7 @@ struct Transition {
 };
 
 struct SourceTable {
+  // SourceHandoff compares states by this order.
   enum class State : std::uint8_t {
     kOffering,
     kPreparing,
@@ -95,6 +96,7 @@ struct SourceTable {
 };
 
 struct TargetTable {
+  // The states after kActive are failures.
   enum class State : std::uint8_t {
     kOffered,
     kPrepared,
@@ -139,7 +141,7 @@ struct ClientTable {
       {kProbing, kProbeAck, kConsented},
       {kProbing, kAbortOutcome, kAborted},
       {kProbing, kEnd, kAbandoned},
-      // The client seconds the first vote that it receives, which decides. It has no timeout of its own.
+      // The client copies the first vote that it receives, which decides. It has no timeout of its own.
       {kConsented, kCommitVote, kCommitted},
       {kConsented, kCommitOutcome, kCommitted},
       {kConsented, kAbortVote, kAborted},

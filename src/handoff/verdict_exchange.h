@@ -9,7 +9,7 @@ namespace hst::core {
 // the outcome too.
 class VerdictExchange {
  public:
-  void announce(Epoch epoch, Verdict verdict, StreamOffset cutover_offset = {}) {
+  void announce_verdict(Epoch epoch, Verdict verdict, StreamOffset cutover_offset = {}) {
     frame_ = {epoch, verdict, cutover_offset, /*requests_reply=*/true};
     timer_.start();
   }
@@ -21,7 +21,7 @@ class VerdictExchange {
     frame_.requests_reply = false;
     timer_.stop();
   }
-  // Has no effect before announce().
+  // Has no effect before announce_verdict().
   void repeat_once() { is_reply_due_ |= frame_.epoch != Epoch{}; }
   // The verdict is still attached to packets that are sent for another reason.
   void stop_repeating() { timer_.stop(); }
@@ -31,7 +31,7 @@ class VerdictExchange {
   TimePoint get_deadline() const { return is_reply_due_ ? kImmediately : timer_.get_deadline(); }
 
   // Every packet carries an unconfirmed verdict, so no stream data or CLOSE can arrive ahead of it.
-  void write(TimePoint now, const Stream& stream, Writer& frames) {
+  void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
     if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
     timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout());
     frames.write_tagged(frame_);
@@ -57,9 +57,9 @@ struct EpochVerdicts {
     }
   }
   TimePoint get_deadline() const { return std::min(entry.get_deadline(), exit.get_deadline()); }
-  void write(TimePoint now, const Stream& stream, Writer& frames) {
-    entry.write(now, stream, frames);
-    exit.write(now, stream, frames);
+  void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
+    entry.write_frames(now, stream, frames);
+    exit.write_frames(now, stream, frames);
   }
 };
 

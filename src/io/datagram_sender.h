@@ -4,8 +4,7 @@
 
 namespace hst::io {
 
-// Sends batches with sendmmsg and segmentation offload, and keeps the datagrams that a full socket buffer
-// rejects.
+// Sends batches with sendmmsg and segmentation offload, and keeps what a full socket buffer rejects.
 class DatagramSender {
  public:
   DatagramSender(bool is_offload_enabled, std::function<void(std::string_view)> warning_callback)

@@ -15,8 +15,7 @@ void TaskList::remove_task(Task& task) {
 }
 
 void TaskList::dispatch_events() {
-  // Handlers can raise events and add tasks without end. What exceeds these bounds runs in the next
-  // iteration.
+  // Handlers can add events and tasks indefinitely. Those beyond these bounds run in the next iteration.
   constexpr int kMaxEventCount = 4096;
   const std::size_t task_count = tasks_.size();
   for (std::size_t index = 0; index < task_count; ++index) {

@@ -59,8 +59,8 @@ class UdpDriver::Implementation final : public io::Task {
   bool dispatch_event() override {
     std::optional<Event> event = endpoint_.poll_event();
     if (!event) return false;
-    const std::shared_ptr<EventHandler> handler =
-        handler_;  // Outlives the driver if the handler destroys it.
+    // The copy outlives the driver if the handler destroys that.
+    const std::shared_ptr<EventHandler> handler = handler_;
     (*handler)(*event);
     return true;
   }

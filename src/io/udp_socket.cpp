@@ -70,8 +70,7 @@ std::optional<std::string> UdpSocket::check_buffer_sizes(std::size_t requested_s
   if (std::min(receive_size, send_size) >= requested_size) return std::nullopt;
   return fmt::format(
       "UDP socket {0} requested buffers of {1} bytes, but the kernel granted {2} (receive) and {3} (send), "
-      "so "
-      "bursts may be dropped; raise the sysctls net.core.rmem_max and net.core.wmem_max to {1}",
+      "so bursts may be dropped; raise the sysctls net.core.rmem_max and net.core.wmem_max to {1}",
       to_string(local_address_), requested_size, receive_size, send_size);
 }
 

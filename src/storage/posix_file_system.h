@@ -4,8 +4,7 @@
 
 namespace hst {
 
-// The directory `path` of the real file system. It need not exist yet. An empty `archive_path` means no
-// archive.
+// The real directory `path`, which need not exist yet. An empty `archive_path` means no archive.
 std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path,
                                                       const std::string& archive_path = {});
 

@@ -9,8 +9,8 @@ namespace hst::core {
 // The recently sent ranges that are to be sent again without waiting for evidence of their loss.
 class RedundantCopies {
  public:
-  // Owes `count` copies of `range`, the first at `due_time`. When full, it keeps the lowest offsets, because
-  // their loss blocks the most.
+  // Schedules `count` copies of `range`, the first at `due_time`. At capacity it keeps the lowest offsets,
+  // because their loss delays the most bytes.
   void add(OffsetRange range, int count, TimePoint due_time);
   // Counts a transmission of `range` as a copy of each range within it.
   void handle_sent(OffsetRange range, TimePoint next_due_time);
@@ -20,7 +20,7 @@ class RedundantCopies {
   bool is_empty() const { return entries_.empty(); }
   TimePoint get_due_time() const { return is_empty() ? kNever : get_next_entry().due_time; }
   OffsetRange get_next_range() const { return get_next_entry().range; }
-  // Extends `range` over the owed ranges that fit with it into `max_size` bytes.
+  // Extends `range` over the scheduled ranges that fit with it into `max_size` bytes.
   OffsetRange extend(OffsetRange range, std::size_t max_size) const;
 
  private:

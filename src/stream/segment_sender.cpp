@@ -17,8 +17,7 @@ constexpr Duration kMaxProbeInterval = 1s;
 // Enough copies to bring the chance of losing all transmissions to about 1%.
 int get_copy_count(const LossRecovery& recovery) {
   const double loss_rate = recovery.get_loss_rate();
-  // Loss that comes with delay, or that exceeds 50%, is more likely queue overflow, which copies would
-  // worsen.
+  // Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
   if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
   if (loss_rate > 0.2) return 3;
   return loss_rate > 0.1 ? 2 : 1;
@@ -90,7 +89,7 @@ TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   return std::max(recovery_.get_send_time(), copies_.get_due_time());
 }
 
-void SegmentSender::write(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
+void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
   if (unreported_ranges_) packet.frames.write_tagged(RangeQueryFrame{});
   if (now < get_send_time(buffer)) return;
   if (is_probe_due_) {
@@ -143,8 +142,7 @@ bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0
 
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
-  // On a clean path a late answer is more likely a busy server, which probes from all its clients would
-  // overload.
+  // Without loss, a late answer more likely means a busy server, which its clients' probes would overload.
   const Duration min_margin = role_ == StreamRole::kPeerLink || is_path_lossy() ? 1ms : 10ms;
   const Duration base = rtt.get_current() + std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);

@@ -26,11 +26,11 @@ class SegmentSender {
   void handle_timeout(TimePoint now, SendBuffer& buffer);
   TimePoint get_timeout_deadline() const { return std::min(probe_deadline_, recovery_.get_loss_deadline()); }
 
-  // The time from which write() has something to send.
+  // The time from which fill_packet() has something to send.
   TimePoint get_send_time(const SendBuffer& buffer) const;
   bool is_probe_due() const { return is_probe_due_; }
   // Completes `packet`. `is_reply` says that it carries an ACK for which the peer is waiting.
-  void write(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
+  void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
 
   const LossRecovery& get_recovery() const { return recovery_; }
 

@@ -55,7 +55,7 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
 
-TimePoint Stream::update(TimePoint now) {
+TimePoint Stream::apply_deadlines(TimePoint now) {
   sender_.handle_timeout(now, send_buffer_);
   // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.
   const bool is_ack_overdue =
@@ -65,7 +65,7 @@ TimePoint Stream::update(TimePoint now) {
       {acknowledgement_deadline_, sender_.get_send_time(send_buffer_), sender_.get_timeout_deadline()});
 }
 
-void Stream::write(TimePoint now, OutgoingPacket& packet) {
+void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {
   const StreamOffset saved_offset = receive_buffer_.get_saved_offset();
   const bool is_reply = std::exchange(reported_saved_offset_, saved_offset) != saved_offset;
   packet.header.acknowledgement->saved_offset = saved_offset;
@@ -81,7 +81,7 @@ void Stream::write(TimePoint now, OutgoingPacket& packet) {
     packet.frames.write_tagged(receive_buffer_.make_range_report());
   if (received_mtu_probe_size_ != 0)
     packet.frames.write_tagged(MtuAckFrame{std::exchange(received_mtu_probe_size_, 0)});
-  sender_.write(now, packet, is_reply, send_buffer_);
+  sender_.fill_packet(now, packet, is_reply, send_buffer_);
 }
 
 }  // namespace hst::core

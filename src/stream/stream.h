@@ -32,15 +32,14 @@ class Stream {
 
   void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit);
 
-  // Returns whether the packet may be SACKed. `is_in_order` says that its number follows the previous
-  // highest.
+  // Returns whether the packet may be SACKed. `is_in_order` says that it has the next expected number.
   [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order);
-  // Applies expired deadlines and returns the next one. If that is not after `now`, write() has output.
-  TimePoint update(TimePoint now);
+  // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
+  TimePoint apply_deadlines(TimePoint now);
   // Whether the next packet must carry a PingFrame.
   bool is_probe_due() const { return sender_.is_probe_due(); }
   // Completes a packet that has an acknowledgement section and all other frames.
-  void write(TimePoint now, OutgoingPacket& packet);
+  void fill_packet(TimePoint now, OutgoingPacket& packet);
 
  private:
   void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order);

@@ -156,7 +156,7 @@ struct VerdictFrame {
   Epoch epoch;
   Verdict verdict{};
   StreamOffset cutover_offset;  // With a server's commit: the source's last ACK.
-  bool requests_reply = false;  // The sender has not heard the outcome from the receiver.
+  bool requests_reply = false;  // The sender has not received the outcome from the receiver.
   HST_WIRE_FIELDS(epoch, verdict, cutover_offset, requests_reply)
 };
 

@@ -84,8 +84,7 @@ struct ExpansionBase {
   PacketNumber run_end;
 };
 
-// The header with every field at full width. Authenticating this form turns a wrong expansion into packet
-// loss.
+// The header with every field at full width, so that a wrong expansion fails authentication.
 using AssociatedData = std::array<std::uint8_t, 32>;
 
 inline bool is_protected_packet(ByteView datagram) { return !datagram.empty() && datagram[0] < 0x80; }

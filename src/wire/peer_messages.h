@@ -66,7 +66,7 @@ struct AcceptMessage {
   HST_WIRE_FIELDS(target_route, target_ticket)
 };
 
-// An abort vote, cast before the client has heard of the attempt.
+// An abort vote, cast before the source has sent PREPARE.
 struct RefuseMessage {
   static constexpr std::uint8_t kType = 3;
   std::string_view reason;
