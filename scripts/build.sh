@@ -5,4 +5,4 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh build
 cmake --preset release >&2
-cmake --build build/release --target hst_program hst_shared >&2
+cmake --build build/release --target hst_check_layers hst_program hst_shared >&2

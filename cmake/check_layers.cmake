@@ -1,0 +1,46 @@
+# Usage: cmake -DSOURCE_DIRECTORY=PATH -DDEPENDENCY_FILE=PATH -P check_layers.cmake
+# Fails if a file includes a header from a directory that its target does not link. layers.cmake writes
+# DEPENDENCY_FILE.
+cmake_minimum_required(VERSION 3.25)
+include(${DEPENDENCY_FILE})
+
+# Within src/, each of these public headers belongs to the layer that implements it.
+set(layer_of_include/hst/endpoint.h src/endpoint)
+set(layer_of_include/hst/credential_files.h src/io)
+set(layer_of_include/hst/event_loop.h src/io)
+set(layer_of_include/hst/delivery_log.h src/storage)
+set(layer_of_include/hst/log_file_system.h src/storage)
+set(layer_of_include/hst/hst.h src/c_api)
+
+# Both paths are relative to SOURCE_DIRECTORY.
+function(check_include source header)
+  string(REGEX MATCH "^[^/]+/[^/]+" source_layer ${source})
+  string(REGEX MATCH "^[^/]+/[^/]+" header_layer ${header})
+  if(source MATCHES "^src/" AND DEFINED layer_of_${header})
+    set(header_layer ${layer_of_${header}})
+  endif()
+  if(source MATCHES "^(apps|bench)/" AND header MATCHES "^src/")
+    message(SEND_ERROR " ${source} includes ${header}, but may use only the library's public API")
+  elseif(NOT header_layer STREQUAL "include/hst" AND NOT header_layer IN_LIST dependencies_of_${source_layer})
+    message(SEND_ERROR " ${source} includes ${header}, but ${source_layer} does not link ${header_layer}")
+  endif()
+endfunction()
+
+set(patterns include/* src/* apps/* sim/* bench/*)
+list(TRANSFORM patterns PREPEND ${SOURCE_DIRECTORY}/)
+file(GLOB_RECURSE sources RELATIVE ${SOURCE_DIRECTORY} ${patterns})
+list(FILTER sources INCLUDE REGEX "\\.(c|cpp|h)$")
+set(include_pattern "^[ \t]*#[ \t]*include[ \t]*[\"<]([^\">]+)")
+foreach(source IN LISTS sources)
+  cmake_path(GET source PARENT_PATH parent_directory)
+  file(STRINGS ${SOURCE_DIRECTORY}/${source} lines REGEX "${include_pattern}")
+  list(TRANSFORM lines REPLACE "${include_pattern}.*" "\\1" OUTPUT_VARIABLE names)
+  foreach(name IN LISTS names)
+    foreach(header ${parent_directory}/${name} include/${name} src/${name} ${name})
+      if(EXISTS ${SOURCE_DIRECTORY}/${header} AND NOT IS_DIRECTORY ${SOURCE_DIRECTORY}/${header})
+        cmake_path(NORMAL_PATH header)
+        check_include(${source} ${header})
+      endif()
+    endforeach()
+  endforeach()
+endforeach()
