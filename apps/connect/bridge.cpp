@@ -139,7 +139,6 @@ void Bridge::handle_close(const Closed& closed) {
   result_.saved_offset = to_input_offset(closed.saved_offset);
   result_.sent_offset = to_input_offset(closed.sent_offset);
   if (closed.cause == CloseCause::kCompleted) {
-    if (phase_ == Phase::kLoggingOn) abort("the server finished without a logon reply");
     if (phase_ == Phase::kCopying) set_reset_on_close(socket_, false);
     report_result(closed.saved_offset);
   } else {

@@ -4,13 +4,11 @@
 
 namespace hst {
 
-// Logs on through whichever admission node answers first. It tries a further node when a handshake is slow,
-// or when a connection ends before its logon reply, as at a draining node. At most one logon request is
-// outstanding.
+// Logs on through the first admission node that answers, with at most one logon request outstanding. It tries
+// another node when a handshake is slow or a connection ends before its logon reply, as at a draining node.
 class LogonConnector {
  public:
-  // A connection whose logon reply is consumed and that the callback must take over, or the failure's
-  // description.
+  // A connection whose logon reply is consumed, which the callback then owns, or an error message.
   using Result = std::variant<ConnectionHandle, std::string>;
 
   // `callback` runs once, and must not destroy this object. Throws Error.

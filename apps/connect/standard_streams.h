@@ -18,8 +18,7 @@ class StandardStreams {
 
   // Call it once. The threads end after the socket is closed, and the destructor waits for them.
   OwnedDescriptor take_socket() { return std::move(loop_socket_); }
-  // After the socket is closed: returns whether, within `timeout`, stdout has taken all of its bytes or
-  // failed.
+  // After the socket is closed: returns whether the copy to stdout finished or failed within `timeout`.
   bool wait_for_output(std::chrono::milliseconds timeout) const;
   // Requires that wait_for_output() has returned true.
   std::optional<std::string> take_output_error() { return output_error_.get(); }

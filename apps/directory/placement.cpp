@@ -3,18 +3,14 @@
 #include <cmath>
 #include <limits>
 
+#include "apps/venue/mix_bits.h"
+
 namespace hst {
 namespace {
 
-// The hashes must be equal in every process and version, which rules out std::hash and absl::Hash. This one
-// is the finalizer of SplitMix64.
-std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
+using venue::mix_bits;
 
-// FNV-1a, then mixed.
+// FNV-1a, then mixed. Unlike std::hash and absl::Hash, it is equal in every process and version.
 std::uint64_t hash_text(std::string_view text) {
   std::uint64_t hash = 0xcbf29ce484222325;
   for (const std::uint8_t byte : to_bytes(text)) hash = (hash ^ byte) * 0x100000001b3;

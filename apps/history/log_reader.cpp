@@ -13,8 +13,7 @@ namespace {
 History reduce_logs(const NodeLogs& node) {
   LogReducer reducer(node.name, node.is_gateway);
   for (const std::filesystem::path& directory : node.directories) {
-    // Neither a missing nor a damaged log is a violation in itself: the checker finds the bytes that it
-    // lacks.
+    // A missing or damaged log is not itself a violation: the checker finds the bytes that it lacks.
     if (!std::filesystem::exists(directory)) continue;
     const ReplaySummary summary =
         replay_delivery_log(directory, [&](const ReplayedRecord& record) { reducer.add_record(record); });

@@ -48,8 +48,7 @@ void LogReducer::add_record(const ReplayedRecord& record) {
     append_range(ownership.ranges, {record.connection, record.epoch, offset, record.end_offset});
 }
 
-// Returns false if an earlier copy has `record`. A record that one copy repeats is kept: it was delivered
-// twice.
+// Returns false if an earlier copy has `record`. A duplicate within one copy is a second delivery.
 bool LogReducer::advance_copy(Ownership& ownership, const DeliveryRecord& record) const {
   if (std::exchange(ownership.copy_index, copy_index_) != copy_index_) ownership.copy_end_offset = {};
   if (record.begin_offset < ownership.copy_end_offset) return true;

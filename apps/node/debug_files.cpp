@@ -36,8 +36,7 @@ std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::p
                                           {"to", "started"}};
   append_line(*file, first_line.dump());
   return [file, node_name](const TraceRecord& record) {
-    // The time comes first and, unlike record.time, differs for each line, so that sort(1) merges files in
-    // order.
+    // The time is first and, unlike record.time, unique, so that sort(1) merges files in order.
     const nlohmann::ordered_json line{{"unix_ns", to_unix_nanoseconds(read_clock())},
                                       {"node", node_name},
                                       {"connection", fmt::format("{:016x}", record.connection.get_value())},

@@ -7,8 +7,7 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::seconds{1};
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
-// The free space at which a drain starts: this many log segments, or on a small disk this share of its
-// capacity.
+// A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
 constexpr std::uintmax_t kReservedSegmentCount = 4;
 constexpr std::uintmax_t kReservedCapacityPercent = 5;
 

@@ -155,8 +155,7 @@ void Mover::start_attempt(Session& session, Request& request) {
     const TimePoint now = context_.loop.get_time();
     request.stage = Stage::kAttempting;
     ++request.attempt_count;
-    // In the iteration of its activation, this node has not yet confirmed the previous hop to that hop's
-    // source.
+    // In the iteration of the activation, the previous hop's source has no confirmation yet.
     if (!request.plan->avoided_target.empty() && now == request.scheduled_time) request.is_overlapped = true;
     limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt);
   } else if (const ClusterNode* unavailable = targets_.find_eligible(session.state.account, *request.plan)) {
@@ -204,8 +203,11 @@ void Mover::check_attempt(Session& session, Request& request) {
 
 void Mover::finish_request(Session& session, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(session.handle).mapped());
-  is_confirmed ? limiter_.complete_attempt(session.handle, context_.loop.get_time())
-               : limiter_.remove_attempt(session.handle);
+  if (is_confirmed) {
+    limiter_.complete_attempt(session.handle, context_.loop.get_time());
+  } else {
+    limiter_.remove_attempt(session.handle);
+  }
   const Duration duration = context_.loop.get_time() - request.scheduled_time;
   ++context_.metrics.requests_by_outcome[to_string(request.outcome)];
   if (is_confirmed) context_.metrics.handoff_duration.Observe(to_seconds(duration));

@@ -7,8 +7,7 @@ namespace {
 
 constexpr Duration kMaxPeerSilence = std::chrono::milliseconds{400};
 constexpr Duration kRefusalLifetime = std::chrono::milliseconds{500};
-// The nodes of one machine together open 200 links per second, which costs about a tenth of a core on each
-// side.
+// The nodes of one machine together open 200 links per second, which costs about 0.1 cores on each side.
 constexpr Duration kMachineLinkInterval = std::chrono::milliseconds{5};
 // Later passes open the links to new and restarted gateways.
 constexpr Duration kLinkPassInterval = std::chrono::seconds{5};

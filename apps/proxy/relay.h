@@ -31,8 +31,7 @@ class Relay {
   Relay& operator=(const Relay&) = delete;
 
   void set_start_time(TimePoint start_time) { model_.set_start_time(start_time); }
-  // Runs one iteration of the loop, which ends no later than `deadline`, and sends the datagrams that are
-  // due.
+  // Runs one iteration of the loop, which ends no later than `deadline`, and sends the due datagrams.
   void run_once(TimePoint deadline);
   RelayTotals get_totals() const;
 

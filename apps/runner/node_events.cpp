@@ -180,8 +180,7 @@ void NodeEvents::restart_drained_node(std::size_t event_index, NodeIndex node, D
                    [this, delay, start_node] { context_.loop.add_timer(read_clock() + delay, start_node); });
 }
 
-// Only the node's own host knows when it restarts. Every other host keeps the drain mark until the node
-// serves.
+// Only the node's own host knows when it restarts. The others keep the drain mark until the node serves.
 void NodeEvents::poll_remote_restart(std::size_t event_index, NodeIndex node, Duration delay) {
   if (!remote_controller_) remote_controller_.emplace(context_.loop, context_.data.get_cluster());
   const std::string name = scenario_.get_node_name(node);
@@ -219,7 +218,11 @@ ClusterController::Callback NodeEvents::track_operation(std::size_t event_index,
       const auto failure = result.failures.find(scenario_.get_node_name(node));
       if (failure == result.failures.end()) continue;
       const std::string message = fmt::format("{} failed on {}: {}", label, failure->first, failure->second);
-      (nodes_.has_injected_fault(node) ? context_.print_progress : context_.report_error)(message);
+      if (nodes_.has_injected_fault(node)) {
+        context_.print_progress(message);
+      } else {
+        context_.report_error(message);
+      }
     }
     if (const MoveProgress progress = result.sum_progress(); progress.selected_count > 0) {
       context_.print_progress(fmt::format("{}: moved {} of {} connections in {:.2f} s", label,

@@ -31,8 +31,8 @@ void add_node_results(const node_results::NodeResults& node, bool is_gateway, re
   }
   if (node.counters.pending_request_count > 0) {
     report::ClassHandoffs& unclassified = result.handoffs[""];
-    (is_gateway ? unclassified.gateway : unclassified.admission).unresolved +=
-        node.counters.pending_request_count;
+    report::HandoffTotals& totals = is_gateway ? unclassified.gateway : unclassified.admission;
+    totals.unresolved += node.counters.pending_request_count;
   }
   result.server_cpu_s += to_seconds(Duration{node.counters.cpu_ns});
   result.peak_rss_bytes = std::max(result.peak_rss_bytes, node.counters.peak_rss_bytes);

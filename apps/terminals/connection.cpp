@@ -198,7 +198,11 @@ OrderQueue Connection::handle_close(const Closed& closed) {
 OrderQueue Connection::handle_final_offset(std::optional<StreamOffset> final_offset) {
   const bool is_completed = phase_ == Phase::kCompleted;
   if (!is_completed && phase_ != Phase::kLogonRefused) {
-    ++(final_offset ? result_.connections.final_offset_resolved : result_.connections.final_offset_unknown);
+    if (final_offset) {
+      ++result_.connections.final_offset_resolved;
+    } else {
+      ++result_.connections.final_offset_unknown;
+    }
   }
   // A completed connection must have delivered every byte, and answered every order.
   UnansweredOrders orders =

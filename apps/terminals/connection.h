@@ -15,7 +15,7 @@ struct TerminalIdentity {
   bool has_valid_token = true;
 };
 
-// Counts a connection, or a handshake, that ended against the terminal's will after it began at `begin_time`.
+// Counts a connection, or a handshake, that began at `begin_time` and has failed.
 // Returns whether an injected fault of one of `possible_owners` explains that.
 bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
                     const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,

@@ -125,7 +125,8 @@ UnansweredOrders OrderStream::handle_final_offset(std::optional<StreamOffset> fi
   StreamOffset order_end = history_.answered_offset;
   for (const ScheduledOrder& order : unanswered_) {
     order_end += order.order.size;
-    (order_end <= saved_offset ? orders.saved : unsaved).push_back(order);
+    OrderQueue& queue = order_end <= saved_offset ? orders.saved : unsaved;
+    queue.push_back(order);
   }
   return orders;
 }

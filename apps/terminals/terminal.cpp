@@ -105,8 +105,12 @@ void Terminal::handle_event(const Event& event) {
 // --- Connecting ---
 
 void Terminal::start_logon() {
-  if (std::holds_alternative<NotStarted>(state_))
-    class_.connect_at ? queue_handshake() : start_handshake(read_clock(), 0);
+  if (!std::holds_alternative<NotStarted>(state_)) return;
+  if (class_.connect_at) {
+    queue_handshake();
+  } else {
+    start_handshake(read_clock(), 0);
+  }
 }
 
 void Terminal::queue_handshake() {
@@ -197,8 +201,10 @@ void Terminal::abandon() {
 }
 
 void Terminal::handle_close(const Closed& closed) {
-  if (std::holds_alternative<Handshaking>(state_))
-    return closed.reason == venue::kDrainingReason ? handle_draining_node() : fail_handshake(closed.reason);
+  if (std::holds_alternative<Handshaking>(state_)) {
+    if (closed.reason == venue::kDrainingReason) return handle_draining_node();
+    return fail_handshake(closed.reason);
+  }
   Connection& connection = *closed_connections_.emplace_back(std::move(std::get<Online>(state_).connection));
   const OrderQueue unsent = connection.handle_close(closed);
   queue_.insert(queue_.begin(), unsent.begin(), unsent.end());
@@ -244,8 +250,12 @@ void Terminal::end_trading() {
   is_trading_ = false;
   const std::size_t order_count = identity_.has_valid_token ? queue_.size() : 0;
   queue_.clear();
-  (is_outage_injected_ ? result_.orders.undelivered : result_.orders.lost) += order_count;
-  if (!is_outage_injected_) result_.background_latency.record_infinite(order_count);
+  if (is_outage_injected_) {
+    result_.orders.undelivered += order_count;
+  } else {
+    result_.orders.lost += order_count;
+    result_.background_latency.record_infinite(order_count);
+  }
 }
 
 }  // namespace hst::terminals

@@ -6,8 +6,7 @@
 
 namespace hst::terminals {
 
-// Whether `index` is one of round(count * fraction) evenly spaced indices among the first `count`, for any
-// count.
+// For any `count`, selects round(count * fraction) evenly spaced indices among the first `count`.
 bool is_selected(std::uint64_t index, double fraction);
 
 // The open-loop load on one shard's terminals of one class: arrivals, late logons and scenario events.

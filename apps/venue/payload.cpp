@@ -3,18 +3,12 @@
 #include <algorithm>
 
 #include "apps/venue/little_endian.h"
+#include "apps/venue/mix_bits.h"
 
 namespace hst::venue {
 namespace {
 
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
-
-// The SplitMix64 finalizer.
-constexpr std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 // Word i of a payload is (i + 1) * step. The step is odd, so no word repeats within a payload, and a word
 // costs one addition.

@@ -74,8 +74,11 @@ void Gateway::read_messages(hst::ConnectionHandle handle) {
     const auto response = clients_.at(handle).session.handle_input(hst::to_text(endpoint_.peek(handle)));
     if (!response) {
       if (!endpoint_.is_peer_finished(handle)) return;
-      endpoint_.peek(handle).empty() ? endpoint_.finish(handle)
-                                     : endpoint_.close(handle, "the stream ends inside a FIX message");
+      if (endpoint_.peek(handle).empty()) {
+        endpoint_.finish(handle);
+      } else {
+        endpoint_.close(handle, "the stream ends inside a FIX message");
+      }
       return;
     }
     consume_input(handle, *response);
@@ -117,8 +120,11 @@ void Gateway::restart_heartbeat_timer(hst::ConnectionHandle handle) {
   const std::chrono::seconds interval = client.session.get_heartbeat_interval();
   if (interval.count() == 0) return;
   client.heartbeat_timer = loop_.add_timer(loop_.get_time() + interval, [this, handle, &client] {
-    can_reply(handle) ? write_reply(handle, client.session.create_heartbeat())
-                      : restart_heartbeat_timer(handle);
+    if (can_reply(handle)) {
+      write_reply(handle, client.session.create_heartbeat());
+    } else {
+      restart_heartbeat_timer(handle);
+    }
   });
 }
 

@@ -9,15 +9,6 @@
 #include "apps/common/files.h"
 
 namespace hst {
-namespace {
-
-std::vector<std::string> prepend_arguments(std::initializer_list<std::string> prefix,
-                                           std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), prefix);
-  return arguments;
-}
-
-}  // namespace
 
 EchoCluster::EchoCluster(std::vector<std::string> options)
     : LocalCluster(prepend_arguments({"--application", "echo", "--gateways", "2"}, std::move(options))) {

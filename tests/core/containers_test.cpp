@@ -17,7 +17,11 @@ TEST(RangeSetTest, MatchesABitset) {
     std::bitset<80> expected;
     for (const auto& [kind, begin, size] : operations) {
       const Range<unsigned> range{begin % 64U, begin % 64U + size % 16U};
-      kind % 2 == 0 ? actual.insert(range) : actual.erase(range);
+      if (kind % 2 == 0) {
+        actual.insert(range);
+      } else {
+        actual.erase(range);
+      }
       for (unsigned value = range.begin; value < range.end; ++value) expected[value] = kind % 2 == 0;
       for (unsigned value = 0; value < expected.size(); ++value)
         RC_ASSERT(actual.contains(value) == expected.test(value));

@@ -5,15 +5,12 @@
 #include "apps/common/files.h"
 
 namespace hst {
-namespace {
 
 std::vector<std::string> prepend_arguments(std::initializer_list<std::string> prefix,
                                            std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), prefix);
   return arguments;
 }
-
-}  // namespace
 
 RunningProgram::RunningProgram(std::vector<std::string> arguments, std::string_view input,
                                const std::string& executable)

@@ -10,6 +10,9 @@
 
 namespace hst {
 
+std::vector<std::string> prepend_arguments(std::initializer_list<std::string> prefix,
+                                           std::vector<std::string> arguments);
+
 struct ProgramResult {
   int exit_status = -1;  // -1 if the timeout expired.
   std::string output;
