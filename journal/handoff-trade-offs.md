@@ -81,4 +81,5 @@ Six copies lose on a busy connection. The first version copied only new bytes th
 ## Two failures that the fault tests found on the way
 
 - A peer link in a loss burst backed off so quickly that `vote_timeout` aborted a handoff. Its backoff is now a sixteenth.
-- A peer-link handshake that took 4.3 s used up `prepare_timeout`. The client now gets its own.
+- A peer-link handshake that took 4.3 s used up `prepare_timeout`. The client now gets its own. That was half a fix: 5 of 10,000
+  further seeds still timed out in the handshake, so its repeat interval is now at most 60 ms.

@@ -37,6 +37,7 @@ class RepeatTimer {
  public:
   void start() { deadline_ = kImmediately; }
   void stop() { deadline_ = kNever; }
+  void limit_deadline(TimePoint latest) { deadline_ = std::min(deadline_, latest); }
   bool is_running() const { return deadline_ != kNever; }
   TimePoint get_deadline() const { return deadline_; }
 

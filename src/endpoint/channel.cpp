@@ -90,7 +90,10 @@ OutgoingPacket Channel::start_packet(EndpointContext& context, const Stream& str
                                    .is_wide = is_wide,
                                    .number = next_number_},
                         .frames = Writer(context.frame_buffer)};
-  if (path_response_) packet.frames.write_tagged(PathResponseFrame{*std::exchange(path_response_, {})});
+  if (path_response_count_ > 0) {
+    --path_response_count_;
+    packet.frames.write_tagged(PathResponseFrame{path_response_});
+  }
   return packet;
 }
 

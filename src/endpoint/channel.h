@@ -24,8 +24,12 @@ class Channel {
   // A packet that is not kept is never SACKed.
   void record_packet(TimePoint now, const Packet& packet, bool is_kept);
 
-  // The next packet will answer a path challenge with `token`.
-  void set_path_response(const Token& token) { path_response_ = token; }
+  // The next two packets will answer a path challenge with `token`. A client that has lost its path gets few
+  // challenges.
+  void set_path_response(const Token& token) {
+    path_response_ = token;
+    path_response_count_ = 2;
+  }
   // A packet that starts with a frame must be sent; any other may be discarded.
   OutgoingPacket start_packet(EndpointContext& context, const Stream& stream);
   void add_acknowledgement(TimePoint now, OutgoingPacket& packet);
@@ -60,7 +64,8 @@ class Channel {
   SocketAddress peer_address_;
   Side side_;
   bool is_peer_wide_ = true;  // The peer may have too much outstanding to expand a narrow acknowledgement.
-  std::optional<Token> path_response_;
+  std::uint8_t path_response_count_ = 0;
+  Token path_response_;
   TimePoint last_receive_time_;
   PacketNumber next_number_;
   PacketNumber segment_end_;  // After the last packet sent with a segment.

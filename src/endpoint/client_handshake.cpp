@@ -6,6 +6,8 @@ namespace {
 // Assumed until the server answers.
 constexpr Duration kInitialRtt = 400ms;
 constexpr Duration kInitialPeerLinkRtt = 20ms;
+// Handoffs wait for the link, so its handshake must outlast a loss burst within prepare_timeout.
+constexpr Duration kMaxPeerLinkInterval = 60ms;
 
 }  // namespace
 
@@ -37,7 +39,9 @@ void ClientHandshake::handle_packet(const RetryPacket& packet) {
 
 void ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
-  if (timer_.poll_due(context_.now, get_rtt())) stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+  if (!timer_.poll_due(context_.now, get_rtt())) return;
+  if (stream_.get_identity().is_peer_link) timer_.limit_deadline(context_.now + kMaxPeerLinkInterval);
+  stream_.send_output(context_, address_, cookie_, SIZE_MAX);
 }
 
 std::optional<std::string> ClientHandshake::get_failure() const {
