@@ -72,8 +72,8 @@ class Endpoint {
   std::optional<Event> poll_event();
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
-  // Optional: like poll_transmit, but only for handoff votes to other servers. They do not depend on what the
-  // application has consumed or written, so they may leave before its group commit.
+  // Optional: like poll_transmit, but only for handoff votes, and for the state of a frozen connection whose
+  // ACK and written bytes have all been sent. These may leave before the application's group commit.
   std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;

@@ -33,6 +33,7 @@ class PeerLinks::Port final : public PeerPort {
     if (link == nullptr) return;
     const ByteView message = encode_peer_message({attempt_, body}, links_.message_buffer_);
     if (link->write(message).size < message.size()) link->abort("the peer link's send buffer is full");
+    if (std::holds_alternative<StateMessage>(body)) links_.links_with_votes_.insert(link->get_handle());
   }
 
   void send_datagram(const PeerMessage::Body& body) override {
@@ -97,7 +98,7 @@ Connection* PeerLinks::schedule_connection(ConnectionHandle handle) {
   return connection;
 }
 
-// STATE enters a link only in its connection's poll_transmit, so it cannot leave ahead of the group commit.
+// STATE that depends on the group commit enters a link only in its connection's poll_transmit.
 std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
   while (!links_with_votes_.empty()) {
     const ConnectionHandle link = *links_with_votes_.begin();

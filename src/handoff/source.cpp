@@ -55,6 +55,8 @@ void SourceHandoff::handle_link_failure() {
 bool SourceHandoff::freeze(ByteView application_state) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
+  // STATE that reveals no new ACK or byte need not wait for the application's group commit.
+  if (host_.get_stream().has_sent_everything()) transfer_bytes();
   return true;
 }
 

@@ -28,6 +28,11 @@ class Stream {
   std::size_t get_buffered_size() const {
     return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_size();
   }
+  // Whether the current ACK and every written byte have been in a packet.
+  bool has_sent_everything() const {
+    return reported_saved_offset_ == receive_buffer_.get_saved_offset() &&
+           send_buffer_.get_sent_offset() == send_buffer_.get_end_offset();
+  }
   bool is_complete() const { return send_buffer_.is_complete() && receive_buffer_.is_complete(); }
 
   void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit);

@@ -29,6 +29,8 @@ struct Peer {
       received += to_text(unread);
       endpoint.consume(handle, unread.size());
     }
+    if (std::holds_alternative<HandoffOffered>(event.details)) endpoint.accept_handoff(handle);
+    if (std::holds_alternative<FreezeRequested>(event.details)) freeze_callback();
     if (event_callback) event_callback();
   }
   void connect_to(const Peer& server) { handle = endpoint.connect(server.driver->get_local_address()); }
@@ -40,6 +42,7 @@ struct Peer {
   std::string received;
   std::optional<CloseCause> close_cause;
   std::function<void()> event_callback;
+  std::function<void()> freeze_callback;
 };
 
 struct UdpDriverTest : testing::Test {
@@ -98,6 +101,33 @@ TEST_F(UdpDriverTest, BatchCallbackRunsBetweenEveryHandlerAndTheNextSend) {
   ASSERT_TRUE(transfer_text(client, server, "order"));
   loop.run_once(TimePoint::min());
   EXPECT_EQ(server.close_cause, CloseCause::kClosedLocally);
+}
+
+TEST_F(UdpDriverTest, StateLeavesBeforeTheBatchCallbackUnlessItHasUnsentBytes) {
+  for (const std::string_view last_reply : {"", "uncommitted reply"}) {
+    SCOPED_TRACE(last_reply);
+    Peer source(loop, server_config);
+    Peer target(loop, server_config);
+    Peer client(loop, client_config);
+    client.connect_to(source);
+    ASSERT_TRUE(transfer_text(client, source, "order") && transfer_text(source, client, "reply"));
+    std::optional<std::uint64_t> count_at_freeze;
+    std::optional<std::uint64_t> count_at_commit;
+    source.freeze_callback = [&] {
+      source.write_text(last_reply);
+      source.endpoint.freeze(source.handle, {});
+      count_at_freeze = source.endpoint.get_statistics().datagrams_sent;
+    };
+    loop.set_batch_callback([&] {
+      if (count_at_freeze && !count_at_commit)
+        count_at_commit = source.endpoint.get_statistics().datagrams_sent;
+    });
+    const SocketAddress address = target.driver->get_local_address();
+    source.endpoint.start_handoff(source.handle, {"server", address, address});
+    ASSERT_TRUE(run_until(loop, [&] { return count_at_commit && client.received.ends_with(last_reply); }));
+    EXPECT_EQ(count_at_commit > count_at_freeze, last_reply.empty());
+    loop.set_batch_callback({});
+  }
 }
 
 TEST_F(UdpDriverTest, FullSendBufferDoesNotStopReceiving) {

@@ -1,0 +1,23 @@
+# The stall of a cutover
+
+**Problem.** In virtual time a handoff stalls orders for 0.3 ms. With real processes, `handoff_delay` p99 was 32.1 ms, no better
+than the best peer. All figures are single runs on the 32-core machine; docs/performance.md has the final ones.
+
+| Change | p50 | p99 |
+|---|---|---|
+| `baseline` | 3.1 ms | 32.1 ms |
+| A new epoch always resends its latest 12,000 bytes | 3.1 ms | 6.2 ms |
+| Votes leave before the group commit | 2.3 ms | 3.7 and 3.8 ms |
+| The same with the log on tmpfs, as a bound for any change to the sync | 1.1 ms | Hidden by stalls of the host |
+
+The 32 ms was a race that the simulator's equal link delays hid: the target's commit overtook the source's last replies, the client
+rejected them as stale, and the target waited a round trip for a range report.
+
+What remains is the log. A busy gateway is nearly always inside `fdatasync`, so each of the cutover's four steps waited for the
+current sync and then for its own iteration's sync. Votes depend on no record, so they now skip the second wait. So does STATE if
+the connection consumed and wrote nothing in that iteration, which is usual: READY stops delivery before the batch's orders are read.
+Only a sync on another thread could remove the first wait ([log-sync.md](log-sync.md)).
+
+**Wrong guess.** Runs with a p99 of 5 to 20 ms suggested a timer or pacing. Printing each worst order's time showed all eight
+terminals late at one instant that was unrelated to their cutovers, in the runs in which a sleeping probe thread also overslept: stalls of
+the virtual machine. Eight windows overlap, so one such stall in 15 s sets the p99.
