@@ -1,27 +1,20 @@
 #include "apps/common/logging.h"
 
-#include <poll.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <mutex>
 #include <unordered_map>
 #include <utility>
 
+#include "apps/common/standard_error.h"
 #include "apps/common/units.h"
 
 namespace hst {
 namespace {
 
 constexpr std::uint64_t kMaxLinesPerSecond = 10;
-
-// A write to a full pipe or a stopped terminal would block the event loop until its connections time out.
-bool is_stderr_writable() {
-  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
-  return poll(&request, 1, 0) == 1;
-}
 
 struct RateWindow {
   TimePoint end;

@@ -7,6 +7,7 @@
 
 #include "apps/common/errors.h"
 #include "apps/common/logging.h"
+#include "apps/common/standard_error.h"
 
 namespace hst {
 namespace {
@@ -37,7 +38,10 @@ BridgeListener::BridgeListener(VenueClient& client, const SocketAddress& address
   watch_socket();
 }
 
-BridgeListener::~BridgeListener() { close_socket(); }
+BridgeListener::~BridgeListener() {
+  close_socket();
+  client_.get_loop().cancel_timer(print_timer_);
+}
 
 SocketAddress BridgeListener::get_local_address() const {
   sockaddr_storage storage;
@@ -92,17 +96,30 @@ void BridgeListener::accept_connection() {
 void BridgeListener::finish_bridge(std::uint64_t bridge_id, const std::string& peer,
                                    const BridgeResult& result) {
   if (result.failure) {
-    // The log is rate-limited, and a gateway crash fails many connections whose offsets are all needed.
-    fmt::print(stderr, "hst connect: TCP peer {}: {}\n", peer, format_failure(result));
+    unprinted_failures_.push_back(fmt::format("TCP peer {}: {}", peer, format_failure(result)));
   } else {
     log_info("TCP connection completed", {{"peer", peer}});
   }
   bridges_.erase(bridge_id);
+  print_failures();
+}
+
+void BridgeListener::print_failures() {
+  constexpr std::size_t kMaxUnprintedCount = 100'000;
+  constexpr std::chrono::milliseconds kPrintInterval{100};
+  while (!unprinted_failures_.empty() &&
+         (is_stderr_writable() || unprinted_failures_.size() > kMaxUnprintedCount)) {
+    fmt::print(stderr, "hst connect: {}\n", unprinted_failures_.front());
+    unprinted_failures_.pop_front();
+  }
+  client_.get_loop().cancel_timer(print_timer_);
+  if (!unprinted_failures_.empty())
+    print_timer_ = client_.get_loop().add_timer(read_clock() + kPrintInterval, [this] { print_failures(); });
   stop_loop_if_finished();
 }
 
 void BridgeListener::stop_loop_if_finished() {
-  if (socket_.get() < 0 && bridges_.empty()) client_.get_loop().stop();
+  if (socket_.get() < 0 && bridges_.empty() && unprinted_failures_.empty()) client_.get_loop().stop();
 }
 
 }  // namespace hst

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "apps/connect/bridge.h"
@@ -24,11 +25,16 @@ class BridgeListener {
   void close_socket();
   void accept_connection();
   void finish_bridge(std::uint64_t bridge_id, const std::string& peer, const BridgeResult& result);
+  void print_failures();
   void stop_loop_if_finished();
 
   VenueClient& client_;
   OwnedDescriptor socket_;
   TimerId retry_timer_;
+  TimerId print_timer_;
+  // These bypass the log, which drops lines: a gateway crash fails many connections whose offsets are all
+  // needed.
+  std::deque<std::string> unprinted_failures_;
   std::uint64_t last_bridge_id_ = 0;
   std::map<std::uint64_t, Bridge> bridges_;
 };
