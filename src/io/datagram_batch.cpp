@@ -24,6 +24,8 @@ ReceiveBatch::ReceiveBatch()
   for (int index = 0; index < kMaxMessageCount; ++index) reset_message(index);
 }
 
+void ReceiveBatch::prefault_buffer() { std::memset(buffer_.get(), 0, kMaxMessageCount * kMessageCapacity); }
+
 void ReceiveBatch::reset_message(int index) {
   MessageStorage& storage = storage_[index];
   storage.payload = {&buffer_[index * kMessageCapacity], kMessageCapacity};

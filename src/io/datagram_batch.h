@@ -25,6 +25,8 @@ class ReceiveBatch {
   ReceiveBatch(const ReceiveBatch&) = delete;
   ReceiveBatch& operator=(const ReceiveBatch&) = delete;
 
+  // Makes the 2 MiB buffer resident now, instead of through page faults during later bursts.
+  void prefault_buffer();
   // Calls recvmmsg once and splits coalesced messages. The result is valid until the next call.
   std::span<const ReceivedDatagram> receive_datagrams(int descriptor);
   // Whether the last call filled every message, so that the socket may have more.

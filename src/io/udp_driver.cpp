@@ -29,6 +29,8 @@ class UdpDriver::Implementation final : public io::Task {
     if (config.warning_callback) {
       if (const auto warning = socket_.check_buffer_sizes(buffer_size_)) config.warning_callback(*warning);
     }
+    // A client, which binds no fixed port, rarely uses more than a few pages.
+    if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
     watch_socket(socket_);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
     set_deadline(endpoint_.get_next_deadline());
