@@ -30,6 +30,7 @@ void Closure::handle_packet(const Packet& packet) {
     return;
   }
   has_peer_closed_ = true;
+  close_timer_.stop();
   is_reply_due_ |= close->requests_reply;
   if (phase_ == Phase::kClosing) enter_phase(Phase::kLingering);
 }
@@ -44,7 +45,7 @@ void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Writer& fram
   if (phase_ < Phase::kClosing) return;
   if (close_timer_.poll_due(context_.now, rtt) || is_reply_due_) {
     frames.write_tagged(
-        CloseFrame{saved_offset, is_deliberate(), /*requests_reply=*/phase_ == Phase::kClosing, reason_});
+        CloseFrame{saved_offset, is_deliberate(), /*requests_reply=*/close_timer_.is_running(), reason_});
   }
   is_reply_due_ = false;
 }
@@ -52,7 +53,8 @@ void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Writer& fram
 void Closure::enter_phase(Phase phase) {
   if (phase_ == Phase::kClosing) --context_.closing_count;
   phase_ = phase;
-  close_timer_.stop();
+  // A peer that waits for the last ACK cannot ask for it if this side's address has changed.
+  if (phase != Phase::kLingering || cause_ != CloseCause::kCompleted) close_timer_.stop();
   timeout_.stop();
   if (phase == Phase::kLingering) {
     // A peer that is paused or cut off must still learn the last ACK and the reason when it returns.

@@ -188,6 +188,18 @@ TEST(HandoffTest, DeliversAFinThatOnlyTheFrozenSourceReceived) {
   }
 }
 
+TEST(HandoffTest, OwnerCompletesAfterALostCloseAndARebinding) {
+  Testbed bed;
+  ConnectionHistory& history = bed.establish_connection({.server = {.end_time = TimePoint{1s}}});
+  bed.complete_handoff(history, bed.target);
+  bed.run_for(500ms);
+  bed.get_network().cut_link(bed.client.get_index(), bed.target.get_index(), 10s);
+  bed.wait_until([&] { return history.get_stream(Side::kClient).closed.has_value(); });
+  bed.get_network().rebind_port(bed.client.get_index());
+  bed.expect_exact_streams(history);
+  EXPECT_EQ(history.get_stream(Side::kServer).closed->cause, CloseCause::kCompleted);
+}
+
 TEST(HandoffTest, FollowsARebindingAtEveryStep) {
   test_each_handoff_step([](Testbed& bed, ConnectionHistory& history) {
     bed.get_network().rebind_port(bed.client.get_index());
