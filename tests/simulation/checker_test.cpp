@@ -40,43 +40,46 @@ class ConnectionHistoryTest : public testing::Test {
     history.record_closed(Side::kClient,
                           {CloseCause::kTimedOut, "", StreamOffset{saved_offset}, StreamOffset{30}});
   }
-  static auto violates(const char* property) { return ThrowsMessage<Violation>(StartsWith(property)); }
+  static auto throws_violation(const char* property) {
+    return ThrowsMessage<Violation>(StartsWith(property));
+  }
 
   ConnectionHistory history{0, kClient, kSource, {}, {}};
 };
 
 TEST_F(ConnectionHistoryTest, RejectsGapsDuplicatesAndReordering) {
-  EXPECT_THAT([&] { deliver_bytes(20, 20); }, violates("P1"));
-  EXPECT_THAT([&] { deliver_bytes(0, 0); }, violates("P1"));
-  EXPECT_THAT([&] { deliver_bytes(10, 20); }, violates("P1"));
+  EXPECT_THAT([&] { deliver_bytes(20, 20); }, throws_violation("P1"));
+  EXPECT_THAT([&] { deliver_bytes(0, 0); }, throws_violation("P1"));
+  EXPECT_THAT([&] { deliver_bytes(10, 20); }, throws_violation("P1"));
   EXPECT_NO_THROW(deliver_bytes(10, 10));
 }
 
 TEST_F(ConnectionHistoryTest, RejectsASavedOffsetThatWasNotAcknowledged) {
   deliver_bytes(10, 10);
-  EXPECT_THAT([&] { time_out_client(20); }, violates("P2"));
+  EXPECT_THAT([&] { time_out_client(20); }, throws_violation("P2"));
 }
 
 TEST_F(ConnectionHistoryTest, RejectsALogWithoutAcknowledgedBytes) {
-  EXPECT_THAT([&] { history.record_recovered_log(Epoch{1}, 0, /*is_damaged=*/false); }, violates("P2"));
+  EXPECT_THAT([&] { history.record_recovered_log(Epoch{1}, 0, /*is_damaged=*/false); },
+              throws_violation("P2"));
 }
 
 TEST_F(ConnectionHistoryTest, RejectsTwoOwners) {
-  EXPECT_THAT([&] { activate_target(); }, violates("P3"));
+  EXPECT_THAT([&] { activate_target(); }, throws_violation("P3"));
   history.record_freeze(0, {});
-  EXPECT_THAT([&] { deliver_bytes(10, 10); }, violates("P3"));
+  EXPECT_THAT([&] { deliver_bytes(10, 10); }, throws_violation("P3"));
 }
 
 TEST_F(ConnectionHistoryTest, RejectsDifferentOutcomes) {
   history.record_freeze(0, {});
   activate_target();
   const HandoffFinished aborted{Epoch{2}, HandoffOutcome::kAborted};
-  EXPECT_THAT([&] { history.record_outcome(Side::kServer, aborted); }, violates("P4"));
+  EXPECT_THAT([&] { history.record_outcome(Side::kServer, aborted); }, throws_violation("P4"));
 }
 
 TEST_F(ConnectionHistoryTest, AcceptsAFailureOnlyAfterARelevantFault) {
   history.record_crash(kTarget);
-  EXPECT_THAT([&] { time_out_client(10); }, violates("availability"));
+  EXPECT_THAT([&] { time_out_client(10); }, throws_violation("availability"));
   history.record_crash(kSource);
   EXPECT_NO_THROW(time_out_client(10));
 }
@@ -84,10 +87,10 @@ TEST_F(ConnectionHistoryTest, AcceptsAFailureOnlyAfterARelevantFault) {
 TEST_F(ConnectionHistoryTest, RejectsAWrongFinalOffsetAndLaterDelivery) {
   history.allow_failure();
   time_out_client(0);
-  EXPECT_THAT([&] { history.record_resolution({}); }, violates("final offset"));
-  EXPECT_THAT([&] { history.record_resolution({StreamOffset{0}}); }, violates("final offset"));
+  EXPECT_THAT([&] { history.record_resolution({}); }, throws_violation("final offset"));
+  EXPECT_THAT([&] { history.record_resolution({StreamOffset{0}}); }, throws_violation("final offset"));
   history.record_resolution({StreamOffset{10}});
-  EXPECT_THAT([&] { deliver_bytes(10, 10); }, violates("final offset"));
+  EXPECT_THAT([&] { deliver_bytes(10, 10); }, throws_violation("final offset"));
 }
 
 TEST(EventContractTest, RejectsTheLastEventOfEachInvalidSequence) {

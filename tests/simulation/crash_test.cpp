@@ -4,9 +4,9 @@ namespace hst::sim {
 namespace {
 
 // Returns a connection whose first order is saved, and whose second order the client has just sent.
-ConnectionHistory& send_second_order(Testbed& bed) {
-  ConnectionHistory& history = bed.establish_connection(make_order_workload(2, 1s));
-  bed.wait_until([&] { return history.get_stream(Side::kClient).written_offset == 2 * kOrderSize; });
+ConnectionHistory& send_second_order(Testbed& testbed) {
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(2, 1s));
+  testbed.wait_until([&] { return history.get_stream(Side::kClient).written_offset == 2 * kOrderSize; });
   return history;
 }
 
@@ -26,13 +26,13 @@ TEST(CrashTest, FinalOffsetEqualsTheLog) {
       SCOPED_TRACE(fmt::format("{}, uses_tls={}", test_case.name, uses_tls));
       TestbedConfig config;
       config.server.uses_tls = config.client.uses_tls = uses_tls;
-      Testbed bed(config);
-      const ConnectionHistory& history = send_second_order(bed);
+      Testbed testbed(config);
+      const ConnectionHistory& history = send_second_order(testbed);
       const StreamHistory& stream = history.get_stream(Side::kClient);
-      bed.get_network().cut_link(bed.source.get_index(), kAnyHost, 1s);
-      bed.wait_until([&] { return stream.*test_case.crash_trigger == 2 * kOrderSize; });
-      bed.source.crash_process(1s, DiskFault::kPowerLoss);
-      bed.run_to_completion();
+      testbed.get_network().cut_link(testbed.source.get_index(), kAnyHost, 1s);
+      testbed.wait_until([&] { return stream.*test_case.crash_trigger == 2 * kOrderSize; });
+      testbed.source.crash_process(1s, DiskFault::kPowerLoss);
+      testbed.run_to_completion();
       EXPECT_EQ(stream.closed->cause, CloseCause::kOwnerLost);
       EXPECT_EQ(stream.closed->saved_offset, StreamOffset{kOrderSize});
       EXPECT_EQ(stream.closed->sent_offset, StreamOffset{2 * kOrderSize});
@@ -42,11 +42,11 @@ TEST(CrashTest, FinalOffsetEqualsTheLog) {
 }
 
 TEST(CrashTest, RestartedOwnerCreatesNoConnectionFromMidStreamPackets) {
-  Testbed bed;
-  const ConnectionHistory& history = send_second_order(bed);
-  bed.source.crash_process(1ms);
-  ASSERT_TRUE(bed.run_until([&] { return history.get_resolution().has_value(); }, 5s));
-  const EndpointStatistics& statistics = bed.source.get_endpoint().get_statistics();
+  Testbed testbed;
+  const ConnectionHistory& history = send_second_order(testbed);
+  testbed.source.crash_process(1ms);
+  ASSERT_TRUE(testbed.run_until([&] { return history.get_resolution().has_value(); }, 5s));
+  const EndpointStatistics& statistics = testbed.source.get_endpoint().get_statistics();
   EXPECT_GT(statistics.get_drop_count(DropReason::kUnknownRoute), 0U);
   EXPECT_EQ(statistics.record_count, 0U);
   EXPECT_EQ(history.get_resolution()->final_offset, StreamOffset{kOrderSize});
@@ -55,48 +55,48 @@ TEST(CrashTest, RestartedOwnerCreatesNoConnectionFromMidStreamPackets) {
 TEST(CrashTest, FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes) {
   for (const DiskFault fault : {DiskFault::kErased, DiskFault::kStaleCopy, DiskFault::kStaleImage}) {
     SCOPED_TRACE(static_cast<int>(fault));
-    Testbed bed;
-    bed.source.get_storage()->take_snapshot();
-    const ConnectionHistory& history = send_second_order(bed);
-    bed.source.crash_process(1s, fault);
-    bed.run_to_completion();
+    Testbed testbed;
+    testbed.source.get_storage()->take_snapshot();
+    const ConnectionHistory& history = send_second_order(testbed);
+    testbed.source.crash_process(1s, fault);
+    testbed.run_to_completion();
     EXPECT_EQ(history.get_resolution()->final_offset, std::nullopt);
   }
 }
 
 TEST(CrashTest, ConnectionSurvivesTheSourceOnceStateHasLeft) {
-  test_each_handoff_step([](Testbed& bed, ConnectionHistory& history) {
+  test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
     const bool has_frozen = history.get_ownerships()[0].state == Ownership::State::kFrozen;
-    bed.source.crash_process(1s, DiskFault::kPowerLoss);
-    if (has_frozen) return bed.expect_exact_streams(history);
-    bed.run_to_completion();
+    testbed.source.crash_process(1s, DiskFault::kPowerLoss);
+    if (has_frozen) return testbed.expect_exact_streams(history);
+    testbed.run_to_completion();
     EXPECT_EQ(history.get_resolution().value().final_offset,
               StreamOffset{history.get_stream(Side::kClient).acknowledged_offset});
   });
 }
 
 TEST(CrashTest, ConnectionSurvivesTheTargetUntilItMayHaveVoted) {
-  test_each_handoff_step([](Testbed& bed, ConnectionHistory& history) {
+  test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
     const bool has_frozen = history.get_ownerships()[0].state == Ownership::State::kFrozen;
-    bed.target.crash_process(1s, DiskFault::kPowerLoss);
-    bed.run_to_completion();
-    if (!has_frozen || !history.get_resolution()) return bed.expect_exact_streams(history);
+    testbed.target.crash_process(1s, DiskFault::kPowerLoss);
+    testbed.run_to_completion();
+    if (!has_frozen || !history.get_resolution()) return testbed.expect_exact_streams(history);
     EXPECT_EQ(history.get_resolution()->final_offset,
               StreamOffset{history.get_stream(Side::kClient).acknowledged_offset});
   });
 }
 
 TEST(CrashTest, SuspendedClientFailsAsSoonAsItResumes) {
-  Testbed bed;
-  ConnectionHistory& history = send_second_order(bed);
+  Testbed testbed;
+  ConnectionHistory& history = send_second_order(testbed);
   history.allow_failure();
-  bed.client.pause_process(100s);
-  bed.run_for(100s);
+  testbed.client.pause_process(100s);
+  testbed.run_for(100s);
   const Closed closed = history.get_stream(Side::kClient).closed.value();
   EXPECT_EQ(closed.cause, CloseCause::kTimedOut);
   EXPECT_EQ(closed.saved_offset, StreamOffset{kOrderSize});
   EXPECT_EQ(closed.sent_offset, StreamOffset{2 * kOrderSize});
-  bed.run_for(2 * kRtt);
+  testbed.run_for(2 * kRtt);
   EXPECT_EQ(history.get_resolution().value().final_offset, StreamOffset{2 * kOrderSize});
 }
 

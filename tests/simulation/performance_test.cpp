@@ -7,15 +7,15 @@ namespace {
 
 // From the request to the confirmation. An attempt that is never confirmed has an unbounded duration.
 std::vector<Duration> measure_handoff_durations(const TestbedConfig& config) {
-  Testbed bed(config);
+  Testbed testbed(config);
   Workload workload = make_order_workload(10, 200ms);
   workload.client.end_time = TimePoint{20s};
-  ConnectionHistory& history = bed.establish_connection(workload);
-  for (const Host* next_owner : {&bed.target, &bed.source, &bed.target}) {
-    bed.complete_handoff(history, *next_owner);
-    bed.wait_until([&] { return history.get_attempts().back().confirmation_time != kNever; });
+  ConnectionHistory& history = testbed.establish_connection(workload);
+  for (const Host* next_owner : {&testbed.target, &testbed.source, &testbed.target}) {
+    testbed.complete_handoff(history, *next_owner);
+    testbed.wait_until([&] { return history.get_attempts().back().confirmation_time != kNever; });
   }
-  bed.expect_exact_streams(history);
+  testbed.expect_exact_streams(history);
   std::vector<Duration> durations;
   for (const HandoffAttempt& attempt : history.get_attempts())
     durations.push_back(attempt.confirmation_time - attempt.start_time);
@@ -51,13 +51,13 @@ struct Rates {
   double delivered;
 };
 
-Rates measure_rates(Testbed& bed, const ConnectionHistory& history, Side writer) {
+Rates measure_rates(Testbed& testbed, const ConnectionHistory& history, Side writer) {
   constexpr Duration kInterval = 3s;
-  const Endpoint& endpoint = (writer == Side::kClient ? bed.client : bed.source).get_endpoint();
-  bed.run_for(2s);
+  const Endpoint& endpoint = (writer == Side::kClient ? testbed.client : testbed.source).get_endpoint();
+  testbed.run_for(2s);
   const std::uint64_t sent_size = endpoint.get_statistics().bytes_sent;
   const std::uint64_t delivered_size = history.get_stream(writer).consumed_offset;
-  bed.run_for(kInterval);
+  testbed.run_for(kInterval);
   const double capacity = to_seconds(kInterval) * kBitsPerSecond / 8;
   return {(endpoint.get_statistics().bytes_sent - sent_size) / capacity,
           (history.get_stream(writer).consumed_offset - delivered_size) / capacity};
@@ -82,11 +82,12 @@ TEST(PerformanceTest, BulkTransferFillsTheLinkWithoutOverloadingIt) {
   };
   for (const TestCase& test_case : test_cases) {
     for (const Side writer : {Side::kClient, Side::kServer}) {
-      Testbed bed({.access_link = {.delay = kRtt / 2,
-                                   .loss_probability = test_case.loss_probability,
-                                   .bits_per_second = kBitsPerSecond,
-                                   .queue_size = test_case.queue_size}});
-      const Rates rates = measure_rates(bed, bed.establish_connection(make_endless_workload(writer)), writer);
+      Testbed testbed({.access_link = {.delay = kRtt / 2,
+                                       .loss_probability = test_case.loss_probability,
+                                       .bits_per_second = kBitsPerSecond,
+                                       .queue_size = test_case.queue_size}});
+      const Rates rates =
+          measure_rates(testbed, testbed.establish_connection(make_endless_workload(writer)), writer);
       fmt::print("{}, from the {}: sent {:.2f} and delivered {:.2f} of the link rate\n", test_case.name,
                  to_string(writer), rates.sent, rates.delivered);
       EXPECT_GE(rates.delivered, test_case.min_delivered_rate);
@@ -98,105 +99,107 @@ TEST(PerformanceTest, BulkTransferFillsTheLinkWithoutOverloadingIt) {
 TEST(PerformanceTest, QueueOverflowReducesTheSendRate) {
   for (const bool is_thin : {false, true}) {
     SCOPED_TRACE(is_thin ? "thin stream" : "bulk");
-    Testbed bed(
+    Testbed testbed(
         {.access_link = {.delay = kRtt / 2, .bits_per_second = kBitsPerSecond, .queue_size = 16'000}});
-    const ConnectionHistory& history = bed.establish_connection(
+    const ConnectionHistory& history = testbed.establish_connection(
         is_thin ? make_order_workload(1'000'000, 1ms) : make_endless_workload(Side::kClient));
-    const Rates before = measure_rates(bed, history, Side::kClient);
-    const std::uint64_t overflow_count = bed.get_network().get_statistics().overflow_count;
+    const Rates before = measure_rates(testbed, history, Side::kClient);
+    const std::uint64_t overflow_count = testbed.get_network().get_statistics().overflow_count;
     const double reduced_rate = before.delivered / 2;
-    LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+    LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
     link.bits_per_second = reduced_rate * kBitsPerSecond;
     link.queue_size = 4000;
-    const Rates after = measure_rates(bed, history, Side::kClient);
-    EXPECT_GT(bed.get_network().get_statistics().overflow_count, overflow_count);
+    const Rates after = measure_rates(testbed, history, Side::kClient);
+    EXPECT_GT(testbed.get_network().get_statistics().overflow_count, overflow_count);
     EXPECT_LE(after.sent, 1.2 * reduced_rate);
     EXPECT_GE(after.delivered, 0.5 * reduced_rate);
   }
 }
 
 TEST(PerformanceTest, RecoversALossPromptlyAfterSecondsOfQueueingDelay) {
-  Testbed bed;
-  const ConnectionHistory& history = bed.establish_connection(make_order_workload(20, 19s));
-  LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+  Testbed testbed;
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(20, 19s));
+  LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
   link.delay = 3s;
-  bed.wait_until([&] { return history.get_stream(Side::kServer).consumed_offset >= 10 * kOrderSize; });
+  testbed.wait_until([&] { return history.get_stream(Side::kServer).consumed_offset >= 10 * kOrderSize; });
   link.delay = kRtt / 2;
-  bed.run_for(TimePoint{10 * 19s - 1ms} - bed.get_time());
+  testbed.run_for(TimePoint{10 * 19s - 1ms} - testbed.get_time());
   link.loss_probability = 1;
-  bed.run_for(100ms);
+  testbed.run_for(100ms);
   link.loss_probability = 0;
-  bed.run_for(1100ms);
+  testbed.run_for(1100ms);
   EXPECT_EQ(history.get_stream(Side::kServer).consumed_offset, 11 * kOrderSize);
 }
 
 TEST(PerformanceTest, DelayFromOtherTrafficDoesNotStarveABusyConnection) {
   constexpr Duration kOrderInterval = 100us;
-  Testbed bed({.access_link = {.delay = 1ms}});
-  const ConnectionHistory& history = bed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
-  LinkConditions& link = bed.get_network().get_access_link(bed.client.get_index());
+  Testbed testbed({.access_link = {.delay = 1ms}});
+  const ConnectionHistory& history =
+      testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+  LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
   Duration next_delay{};
   Duration max_lag{};
   for (int step = 0; step < 10'000; ++step) {
-    if (step % 40 == 0) next_delay = 1ms + bed.get_scheduler().get_random().draw_duration(25ms);
+    if (step % 40 == 0) next_delay = 1ms + testbed.get_scheduler().get_random().draw_duration(25ms);
     link.delay = std::max(next_delay, link.delay - 500us);
-    bed.run_for(1ms);
+    testbed.run_for(1ms);
     const auto answered_count =
         static_cast<std::int64_t>(history.get_stream(Side::kServer).consumed_offset / kOrderSize);
-    max_lag = std::max(max_lag, bed.get_time() - history.get_start_time() - answered_count * kOrderInterval);
+    max_lag =
+        std::max(max_lag, testbed.get_time() - history.get_start_time() - answered_count * kOrderInterval);
   }
   fmt::print("the largest lag is {:.3f} s\n", to_seconds(max_lag));
   EXPECT_LT(to_seconds(max_lag), 0.15);
 }
 
 TEST(PerformanceTest, BulkTransferRecoversAfterThePathDelayGrows) {
-  Testbed bed({.access_link = {.delay = 2ms, .bits_per_second = kBitsPerSecond, .queue_size = 200'000}});
-  const ConnectionHistory& history = bed.establish_connection(make_endless_workload(Side::kClient));
-  bed.run_for(1s);
-  bed.get_network().get_access_link(bed.client.get_index()).delay = kRtt / 2;
-  EXPECT_GE(measure_rates(bed, history, Side::kClient).delivered, 0.85);
+  Testbed testbed({.access_link = {.delay = 2ms, .bits_per_second = kBitsPerSecond, .queue_size = 200'000}});
+  const ConnectionHistory& history = testbed.establish_connection(make_endless_workload(Side::kClient));
+  testbed.run_for(1s);
+  testbed.get_network().get_access_link(testbed.client.get_index()).delay = kRtt / 2;
+  EXPECT_GE(measure_rates(testbed, history, Side::kClient).delivered, 0.85);
 }
 
 TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
-  Testbed bed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
+  Testbed testbed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   Workload workload = make_order_workload(24h / 1s, 1s);
   workload.server = {.ending = Ending::kFinishAfterPeer};
-  const ConnectionHistory& history = bed.establish_connection(workload);
-  bed.run_for(1h);
+  const ConnectionHistory& history = testbed.establish_connection(workload);
+  testbed.run_for(1h);
   std::size_t max_acknowledgement_size = 0;
-  bed.get_network().set_filter([&](const Datagram& datagram) {
-    if (datagram.sender == bed.source.get_index())
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    if (datagram.sender == testbed.source.get_index())
       max_acknowledgement_size = std::max(max_acknowledgement_size, datagram.bytes.size());
     return true;
   });
   const std::int64_t heap_size = get_heap_size();
-  bed.run_for(23h - 1min);
+  testbed.run_for(23h - 1min);
   EXPECT_LT(get_heap_size() - heap_size, 64 << 10);
   EXPECT_LT(max_acknowledgement_size, 200U);
-  bed.expect_exact_streams(history);
+  testbed.expect_exact_streams(history);
 }
 
 TEST(PerformanceTest, IdleConnectionsCostOnlyTheirKeepalives) {
   constexpr std::uint64_t kConnectionCount = 100'000;
-  Testbed bed({.access_link = {}});
+  Testbed testbed({.access_link = {}});
   for (std::uint64_t index = 0; index < kConnectionCount; ++index) {
-    bed.open_connection(bed.client, bed.source,
-                        {.client = {.end_time = kNever}, .server = {.end_time = kNever}});
-    bed.run_for(50us);
+    testbed.open_connection(testbed.client, testbed.source,
+                            {.client = {.end_time = kNever}, .server = {.end_time = kNever}});
+    testbed.run_for(50us);
   }
-  bed.run_for(1s);
-  Endpoint& endpoint = bed.source.get_endpoint();
+  testbed.run_for(1s);
+  Endpoint& endpoint = testbed.source.get_endpoint();
   ASSERT_EQ(endpoint.get_statistics().connection_count, kConnectionCount);
   EXPECT_EQ(endpoint.get_statistics().buffered_bytes, 0U);
 
   // If a poll visited every connection, these would be 5e10 visits, and the test would time out.
-  const std::uint64_t datagram_count = bed.get_network().get_statistics().datagram_count;
-  const TimePoint end_time = bed.get_time() + EndpointConfig{}.liveness_timeout / 6;
-  while (bed.get_time() < end_time) {
-    bed.source.schedule_task(bed.get_time(), [] {});
-    bed.run_for(10us);
+  const std::uint64_t datagram_count = testbed.get_network().get_statistics().datagram_count;
+  const TimePoint end_time = testbed.get_time() + EndpointConfig{}.liveness_timeout / 6;
+  while (testbed.get_time() < end_time) {
+    testbed.source.schedule_task(testbed.get_time(), [] {});
+    testbed.run_for(10us);
   }
-  EXPECT_NEAR(bed.get_network().get_statistics().datagram_count - datagram_count, 2 * kConnectionCount,
+  EXPECT_NEAR(testbed.get_network().get_statistics().datagram_count - datagram_count, 2 * kConnectionCount,
               0.3 * kConnectionCount);
 }
 

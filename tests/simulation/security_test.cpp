@@ -35,26 +35,26 @@ TEST(SecurityTest, NoKeyAndNonceProtectTwoPackets) {
   TestbedConfig config = make_tls_config();
   config.access_link.loss_probability = config.server_link.loss_probability = 0.3;
   config.access_link.duplication_probability = config.server_link.duplication_probability = 0.3;
-  Testbed bed(config);
+  Testbed testbed(config);
   std::vector<PacketKey> keys;
-  bed.get_observers().on_keys = [&](const KeyLogRecord& record) {
+  testbed.get_observers().on_keys = [&](const KeyLogRecord& record) {
     const EpochKeys epoch_keys = derive_epoch_keys(record.secret);
     keys.insert(keys.end(), {epoch_keys.client_to_server, epoch_keys.server_to_client});
   };
-  bed.start_capture();
-  ConnectionHistory& history = bed.establish_connection(make_order_workload(200, 500ms));
-  bed.complete_handoff(history, bed.target);
-  bed.complete_handoff(history, bed.source);
-  bed.freeze_connection(history);
-  bed.target.crash_process(1s);
-  bed.run_for(40s);
+  testbed.start_capture();
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 500ms));
+  testbed.complete_handoff(history, testbed.target);
+  testbed.complete_handoff(history, testbed.source);
+  testbed.freeze_connection(history);
+  testbed.target.crash_process(1s);
+  testbed.run_for(40s);
   ASSERT_EQ(history.get_attempts().back().source_outcome, HandoffOutcome::kAborted);
-  bed.complete_handoff(history, bed.target);
-  bed.expect_exact_streams(history);
+  testbed.complete_handoff(history, testbed.target);
+  testbed.expect_exact_streams(history);
 
   PacketCipher cipher;
   std::set<std::pair<decltype(PacketKey::key), decltype(PacketKey::iv)>> used_pairs;
-  for (const Datagram& datagram : bed.captured_datagrams) {
+  for (const Datagram& datagram : testbed.captured_datagrams) {
     if (!core::is_protected_packet(datagram.bytes)) continue;
     const std::optional<PacketKey> pair = find_key_and_nonce(cipher, keys, datagram.bytes);
     ASSERT_TRUE(pair);
@@ -68,24 +68,24 @@ TEST(SecurityTest, NoKeyAndNonceProtectTwoPackets) {
 TEST(SecurityTest, UnvalidatedAddressReceivesAtMostThreeTimesItsBytes) {
   std::size_t answered_count = 0;
   for (std::size_t copied_index = 0, datagram_count = 1; copied_index < datagram_count; ++copied_index) {
-    Testbed bed;
-    const HostIndex copier = bed.add_client({}, {}).get_index();
+    Testbed testbed;
+    const HostIndex copier = testbed.add_client({}, {}).get_index();
     std::size_t copied_size = 0;
     std::size_t returned_size = 0;
     datagram_count = 0;
-    bed.get_network().set_filter([&](const Datagram& datagram) {
-      if (datagram.sender == bed.client.get_index() && datagram_count++ == copied_index) {
+    testbed.get_network().set_filter([&](const Datagram& datagram) {
+      if (datagram.sender == testbed.client.get_index() && datagram_count++ == copied_index) {
         copied_size = datagram.bytes.size();
-        bed.schedule_datagram(copier, datagram.destination, datagram.bytes);
+        testbed.schedule_datagram(copier, datagram.destination, datagram.bytes);
       }
       if (datagram.receiver == copier) returned_size += datagram.bytes.size();
       return datagram.receiver != copier;
     });
-    ConnectionHistory& history = bed.establish_connection(make_order_workload(20, 20ms));
-    bed.complete_handoff(history, bed.target);
-    bed.run_for(100ms);
-    bed.target.crash_process(1ms);
-    bed.run_to_completion();
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(20, 20ms));
+    testbed.complete_handoff(history, testbed.target);
+    testbed.run_for(100ms);
+    testbed.target.crash_process(1ms);
+    testbed.run_to_completion();
     EXPECT_LE(returned_size, 3 * copied_size) << "datagram " << copied_index;
     answered_count += returned_size > 0;
   }
@@ -93,22 +93,22 @@ TEST(SecurityTest, UnvalidatedAddressReceivesAtMostThreeTimesItsBytes) {
 }
 
 TEST(SecurityTest, NodeThatNeverOwnedTheConnectionCannotEndIt) {
-  Testbed bed(make_tls_config());
-  const SocketAddress third_address = bed.third_server.get_target().public_address;
+  Testbed testbed(make_tls_config());
+  const SocketAddress third_address = testbed.third_server.get_target().public_address;
   // It has a connection of its own on the same route.
   const ConnectionHistory& other =
-      bed.open_connection(bed.client, bed.third_server, make_order_workload(100, 100ms));
-  const ConnectionHistory& history = bed.establish_connection(make_order_workload(100, 100ms));
-  bed.get_network().set_filter([&](const Datagram& datagram) {
-    if (datagram.receiver == bed.source.get_index())
-      bed.schedule_datagram(datagram.sender, third_address, datagram.bytes);
+      testbed.open_connection(testbed.client, testbed.third_server, make_order_workload(100, 100ms));
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(100, 100ms));
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    if (datagram.receiver == testbed.source.get_index())
+      testbed.schedule_datagram(datagram.sender, third_address, datagram.bytes);
     return true;
   });
-  bed.run_for(1s);
-  bed.source.pause_process(15s);  // The client starts to send status queries.
-  bed.expect_exact_streams(history);
-  bed.expect_exact_streams(other);
-  const EndpointStatistics& statistics = bed.third_server.get_endpoint().get_statistics();
+  testbed.run_for(1s);
+  testbed.source.pause_process(15s);  // The client starts to send status queries.
+  testbed.expect_exact_streams(history);
+  testbed.expect_exact_streams(other);
+  const EndpointStatistics& statistics = testbed.third_server.get_endpoint().get_statistics();
   EXPECT_GT(statistics.get_drop_count(DropReason::kAuthenticationFailed), 0U);
   EXPECT_EQ(statistics.status_queries_answered, 0U);
 }

@@ -65,13 +65,13 @@ void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory
   for (int step_count = 1; !is_confirmed && !testing::Test::HasFailure(); ++step_count) {
     SCOPED_TRACE(fmt::format("after {} steps", step_count));
     ASSERT_LT(step_count, 2000);
-    Testbed bed;
-    ConnectionHistory& history = bed.establish_connection(make_order_workload(30, 10ms));
-    bed.run_for(kRtt);
-    bed.start_handoff(history, bed.target);
-    for (int step = 0; step < step_count; ++step) bed.get_scheduler().run_step(kNever);
+    Testbed testbed;
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(30, 10ms));
+    testbed.run_for(kRtt);
+    testbed.start_handoff(history, testbed.target);
+    for (int step = 0; step < step_count; ++step) testbed.get_scheduler().run_step(kNever);
     is_confirmed = !history.get_attempts().empty() && history.get_attempts()[0].confirmation_time != kNever;
-    EXPECT_NO_THROW(test(bed, history));
+    EXPECT_NO_THROW(test(testbed, history));
   }
 }
 

@@ -16,18 +16,18 @@ class SimulatedCaptureTest : public testing::Test {
   SimulatedCaptureTest() {
     TestbedConfig config;
     config.access_link = config.server_link = {.jitter = 1ms, .loss_probability = 0.3};
-    Testbed bed(config);
-    bed.get_observers().on_keys = node::open_key_log_file(capture.get_key_log_path());
-    bed.start_capture();
-    ConnectionHistory& history = bed.establish_connection(make_order_workload(kOrderCount, 4ms));
+    Testbed testbed(config);
+    testbed.get_observers().on_keys = node::open_key_log_file(capture.get_key_log_path());
+    testbed.start_capture();
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(kOrderCount, 4ms));
     for (int round = 0; round < 3; ++round) {
-      for (const Host* next_owner : {&bed.target, &bed.source}) {
-        bed.run_for(500ms);
-        bed.complete_handoff(history, *next_owner);
+      for (const Host* next_owner : {&testbed.target, &testbed.source}) {
+        testbed.run_for(500ms);
+        testbed.complete_handoff(history, *next_owner);
       }
     }
-    bed.expect_exact_streams(history);
-    datagrams = bed.captured_datagrams;
+    testbed.expect_exact_streams(history);
+    datagrams = testbed.captured_datagrams;
     for (const Side side : {Side::kClient, Side::kServer})
       expected_streams[to_string(side)] =
           to_text(history.generate_stream_bytes(side, 0, kOrderCount * kOrderSize));
