@@ -15,6 +15,9 @@ set(layer_of_include/hst/hst.h src/c_api)
 # Both paths are relative to SOURCE_DIRECTORY.
 function(check_include source header)
   string(REGEX MATCH "^[^/]+/[^/]+" source_layer ${source})
+  if(NOT source MATCHES "^include/" AND NOT DEFINED dependencies_of_${source_layer})
+    return()  # The build options exclude this directory.
+  endif()
   string(REGEX MATCH "^[^/]+/[^/]+" header_layer ${header})
   if(source MATCHES "^src/" AND DEFINED layer_of_${header})
     set(header_layer ${layer_of_${header}})

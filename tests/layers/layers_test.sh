@@ -31,6 +31,7 @@ check_include accepted src/io/a.cpp '"hst/endpoint.h"' include/hst/endpoint.h
 check_include accepted apps/node/a.cpp '"hst/event_loop.h"' include/hst/event_loop.h
 check_include accepted apps/node/a.cpp '"apps/common/files.h"' apps/common/files.h
 check_include accepted sim/cli/a.cpp '"handoff/transitions.h"' src/handoff/transitions.h
+check_include accepted bench/not_built/a.cpp '"apps/common/files.h"' apps/common/files.h
 
 check_include rejected src/wire/a.h '"handoff/transitions.h"' src/handoff/transitions.h
 check_include rejected src/wire/a.h '<handoff/transitions.h>' src/handoff/transitions.h
