@@ -53,8 +53,9 @@ void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Writer& fram
 void Closure::enter_phase(Phase phase) {
   if (phase_ == Phase::kClosing) --context_.closing_count;
   phase_ = phase;
-  // A peer that waits for the last ACK cannot ask for it if this side's address has changed.
-  if (phase != Phase::kLingering || cause_ != CloseCause::kCompleted) close_timer_.stop();
+  // CLOSE is repeated while the record lingers, because the peer cannot ask for it if this side's address has
+  // changed.
+  if (phase != Phase::kLingering) close_timer_.stop();
   timeout_.stop();
   if (phase == Phase::kLingering) {
     // A peer that is paused or cut off must still learn the last ACK and the reason when it returns.
