@@ -22,3 +22,8 @@ node, publishing 1,000 nodes takes eight transactions, and accounts would be pla
 
 **What failed.** The first test against a real etcd ended with SIGPIPE, because cpp-httplib writes through OpenSSL, which does not use
 `MSG_NOSIGNAL`. The client now ignores that signal.
+
+**A restart without a shared file.** A drained node forgot its mark when it restarted, and accepted connections again. Each node now
+saves what it is told in a file of its own, which avoids the overwrite in the table's last row. At startup the newer of that file and
+the directory file wins. Saving the directory's content beside it and comparing that was rejected: a drain and an undrain while the
+node is down leave the content equal. A thread writes the file, because a drain tells every node at once and a sync would delay their orders.
