@@ -37,6 +37,8 @@ class Drainer {
   std::unique_ptr<MoveOperation> operation_;
   bool has_drain_mark_ = false;
   bool is_shutting_down_ = false;
+  // Until then, a drain request continues the drain that its own mark has started.
+  TimePoint late_request_deadline_;
   TimePoint refusal_end_time_;
   Timer retry_timer_;
   Timer disk_timer_;

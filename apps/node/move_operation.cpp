@@ -27,7 +27,8 @@ bool MoveOperation::is_finished() const {
 }
 
 MoveProgress MoveOperation::get_counts() const {
-  return {.selected_count = schedule_->get_selected_count(), .moved_count = results_->moved_count};
+  return {.selected_count = inherited_count_ + schedule_->get_selected_count(),
+          .moved_count = inherited_count_ + results_->moved_count};
 }
 
 MoveProgress MoveOperation::get_result() const {

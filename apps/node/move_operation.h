@@ -16,6 +16,8 @@ class MoveOperation {
 
   // Makes no further request and ends those in progress.
   void cancel_moves() { plan_->is_cancelled = true; }
+  // Counts the completed moves of `earlier` as part of this operation.
+  void inherit_counts(const MoveOperation& earlier) { inherited_count_ = earlier.get_counts().moved_count; }
   const MovePlan& get_plan() const { return *plan_; }
   bool is_finished() const;
   // An intermediate and the final reply.
@@ -40,6 +42,7 @@ class MoveOperation {
   std::unique_ptr<MoveSchedule> schedule_;
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
+  std::uint64_t inherited_count_ = 0;
   Timer timer_;
 };
 

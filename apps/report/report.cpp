@@ -30,16 +30,20 @@ Command make_report_command() {
   auto options = std::make_shared<ReportOptions>();
   const auto run_report = [options] {
     if (options->output_directory.empty()) options->output_directory = options->directories.front();
-    const Report report = write_report({options->directories.begin(), options->directories.end()}, options->output_directory);
+    const Report report =
+        write_report({options->directories.begin(), options->directories.end()}, options->output_directory);
     std::cout << (options->is_json ? report.json : report.text);
     return report.passed ? kExitSuccess : kExitFailure;
   };
   return {.name = "report",
           .summary = "Merge and check the results of a run's machines",
-          .details = "Exits with status 1 if the run did not pass. See docs/report.md.\n\n"
-                     "Example:\n  hst report results/host-0 results/host-1 --output-directory results",
-          .options = {{"DIRECTORY", &options->directories, "Output directories of `hst run`, or a parent of them", Presence::kRequired},
-                      {"--output-directory", &options->output_directory, "Directory for report.json and report.html (default: the first DIRECTORY)"},
+          .details =
+              "Exits with status 1 if the run did not pass. See docs/report.md.\n\n"
+              "Example:\n  hst report results/host-0 results/host-1 --output-directory results",
+          .options = {{"DIRECTORY", &options->directories,
+                       "Output directories of `hst run`, or a parent of them", Presence::kRequired},
+                      {"--output-directory", &options->output_directory,
+                       "Directory for report.json and report.html (default: the first DIRECTORY)"},
                       {"--json", &options->is_json, "Print report.json instead of the summary"}},
           .run = run_report};
 }

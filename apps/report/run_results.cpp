@@ -20,7 +20,8 @@ PathsByName find_result_files(const std::vector<fs::path>& directories) {
       if (path.extension() != ".result" && path.extension() != ".history") continue;
       const fs::path& first_path = paths.emplace(path.filename(), path).first->second;
       if (!fs::equivalent(first_path, path)) {
-        throw_invalid_input("{} and {} have the same name; pass the directories of one run only", first_path.string(), path.string());
+        throw_invalid_input("{} and {} have the same name; pass the directories of one run only",
+                            first_path.string(), path.string());
       }
     }
   }
@@ -36,16 +37,19 @@ fs::path find_first_machine_result(const PathsByName& paths) {
 
 std::uint64_t read_shard_count(const PathsByName& paths) {
   for (const auto& [name, path] : paths) {
-    if (name.starts_with("terminals-") && name.ends_with(".result")) return read_terminal_result(path).shard_count;
+    if (name.starts_with("terminals-") && name.ends_with(".result"))
+      return read_terminal_result(path).shard_count;
   }
   return 1;
 }
 
 history::CheckResult check_run(const RunResults& run, const history::History& history) {
   const history::CheckOptions options{
-      .get_account_name = [&](std::uint32_t terminal_index) { return run.scenario.get_account_name(terminal_index); },
+      .get_account_name =
+          [&](std::uint32_t terminal_index) { return run.scenario.get_account_name(terminal_index); },
       .has_every_connection = !run.terminals.is_restarted};
-  history::CheckResult result = run.machines.is_log_enabled ? history::check_history(history, options) : history::CheckResult{};
+  history::CheckResult result =
+      run.machines.is_log_enabled ? history::check_history(history, options) : history::CheckResult{};
   result.violations.merge(history.violations);
   return result;
 }
@@ -79,7 +83,8 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories) {
     const fs::path* path = find_path(fmt::format("machine-{}.result", index));
     if (path == nullptr || *path == first_path) continue;
     const MachineResult machine = read_machine_result(*path);
-    require_same_run(*path, machine.seed == run.machines.seed && read_file(get_scenario_path(*path)) == scenario_text);
+    require_same_run(
+        *path, machine.seed == run.machines.seed && read_file(get_scenario_path(*path)) == scenario_text);
     run.machines.merge(machine);
   }
   run.terminals.shard_count = read_shard_count(paths);
@@ -88,7 +93,8 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories) {
     const fs::path* path = find_path(fmt::format("terminals-{}.result", index));
     if (path == nullptr) continue;
     const TerminalResult shard = read_terminal_result(*path);
-    require_same_run(*path, shard.seed == run.machines.seed && shard.classes.size() == run.scenario.classes.size());
+    require_same_run(*path,
+                     shard.seed == run.machines.seed && shard.classes.size() == run.scenario.classes.size());
     run.terminals.merge(shard);
   }
   run.check = check_run(run, history);
