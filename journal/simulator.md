@@ -41,3 +41,13 @@ The checker began by accepting no abnormal ending without a crash or a long outa
 
 All the mixes stay, and a seed costs about 5 ms of CPU. Accepted endings are listed per cause, because accepting any failure
 in a run with faults would have hidden the first bug.
+
+## What only long sweeps found
+
+No seed gave a wrong byte or offset. About one in 100,000 ended a connection that should have survived.
+
+| Finding | Change |
+|---|---|
+| After a rebinding and a 14 s pause, burst loss defeated path validation for 15 s | Two responses to each challenge |
+| A client closed during a cut, stopped repeating CLOSE after 3 s, and its NAT blocked the server's pings | CLOSE repeats while the record lingers |
+| A target handed the connection on and crashed before its confirmation reached the source | The checker was wrong: "unconfirmed" is the true outcome |

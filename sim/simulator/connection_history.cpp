@@ -203,8 +203,9 @@ void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finishe
 void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now) {
   HandoffAttempt& attempt = get_attempt(attempt_epoch);
   // A source whose last reply was lost cannot reach a client that has since ended or changed its address.
-  const bool may_lack_confirmation =
-      may_client_leave() || get_stream(Side::kClient).closed || attempt.has_client_rebound;
+  // A target may crash before it confirms, even after it has handed the connection on.
+  const bool may_lack_confirmation = may_client_leave() || get_stream(Side::kClient).closed ||
+                                     attempt.has_client_rebound || attempt.has_target_crashed;
   const bool is_justified = attempt.source_outcome == HandoffOutcome::kCommitted
                                 ? cause == CloseCause::kHandedOff ||
                                       (cause == CloseCause::kHandedOffUnconfirmed && may_lack_confirmation)
@@ -225,6 +226,7 @@ void ConnectionHistory::record_crash(HostIndex host) {
   const bool may_have_voted = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kFrozen &&
                               host == attempts_.back().target;
   has_client_crashed_ |= host == client_;
+  for (HandoffAttempt& attempt : attempts_) attempt.has_target_crashed |= attempt.target == host;
   may_fail_ |= host == client_ || is_owner || may_have_voted;
   if (is_owner && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
 }

@@ -41,6 +41,7 @@ struct HandoffAttempt {
   TimePoint activation_time = kNever;
   TimePoint confirmation_time = kNever;  // When the source's handle closed with kHandedOff.
   std::size_t state_size = 0;
+  bool has_target_crashed = false;
   bool has_client_rebound = false;  // After the freeze.
   std::optional<HandoffOutcome> source_outcome;
   std::optional<bool> is_committed;  // According to the first party that reported an outcome.
