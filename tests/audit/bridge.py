@@ -8,7 +8,9 @@ import itertools
 import re
 import signal
 import time
-from contextlib import closing, suppress
+from asyncio.subprocess import Process
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
 from ipaddress import IPv4Address
 
 from .cluster import Cluster
@@ -22,25 +24,34 @@ FAILURE_PATTERN = re.compile(r"(127\.\d+\.\d+\.\d+):\d+.*final_offset=")
 
 
 class Bridge:
-    def __init__(self, cluster: Cluster, port: int) -> None:
+    def __init__(self, cluster: Cluster, account: str, process: Process, port: int) -> None:
         self.cluster = cluster
+        self.account = account
+        self.process = process
         self.port = port
+        self.connection_count = CONNECTIONS_PER_CLIENT * cluster.record.settings.client_count
         # Each session has its own source address, which identifies its line on stderr.
         self.hosts = (str(IPv4Address("127.0.0.1") + index) for index in itertools.count())
         self.failure_lines: dict[str, asyncio.Queue[str]] = {}
 
     async def dispatch_failure_lines(self, stderr: asyncio.StreamReader) -> None:
-        with (self.cluster.directory / "bridge.stderr").open("w") as file:
+        with (self.cluster.directory / f"{self.account}.stderr").open("a") as file:
             while line := (await stderr.readline()).decode():
                 file.write(line)
                 if (match := FAILURE_PATTERN.search(line)) and match[1] in self.failure_lines:
                     self.failure_lines[match[1]].put_nowait(line)
+        for failure_lines in self.failure_lines.values():
+            failure_lines.put_nowait("")  # The bridge has exited.
 
-    async def run_session(self, name: str) -> None:
-        session = Session(name, BRIDGE_ACCOUNT, "bridge", time.time())
-        traffic = Traffic(self.cluster.record, session)
+    async def stop_process(self, number: signal.Signals) -> None:
+        exit_status = await stop_process(self.process, number)
+        if exit_status != (-number if number == signal.SIGKILL else 0):
+            self.cluster.report_incident(f"the bridge exited with status {exit_status} after {number.name}")
+
+    async def run_session(self, traffic: Traffic) -> None:
+        session = traffic.session
         host = next(self.hosts)
-        self.failure_lines[host] = asyncio.Queue()
+        failure_lines = self.failure_lines[host] = asyncio.Queue[str]()
         reader, writer = await asyncio.open_connection("127.0.0.1", self.port, local_addr=(host, 0))
         with closing(writer), suppress(TimeoutError):
             async with asyncio.timeout(traffic.hang_timeout_s):
@@ -48,8 +59,8 @@ class Bridge:
                     await traffic.exchange_bytes(reader, writer)
                     session.exit_status = 0
                 except ConnectionError:
-                    session.stderr = await self.failure_lines[host].get()
-                    session.exit_status = 1
+                    session.stderr = await failure_lines.get()
+                    session.exit_status = 1 if session.stderr else await self.process.wait() or 1
         del self.failure_lines[host]
         session.end_time = time.time()
         self.cluster.record.sessions.append(session)
@@ -57,17 +68,24 @@ class Bridge:
     async def repeat_sessions(self, client_index: int, end_time: float) -> None:
         session_indexes = itertools.count()
         while time.time() < end_time:
-            await self.run_session(f"bridge-{client_index}.{next(session_indexes)}")
+            name = f"bridge-{client_index}.{next(session_indexes)}"
+            session = Session(name, self.account, "bridge", time.time())
+            await self.run_session(Traffic(self.cluster.record, session))
+
+
+@asynccontextmanager
+async def open_bridge(cluster: Cluster, account: str) -> AsyncIterator[Bridge]:
+    arguments = ["connect", cluster.option, "--account", account, "--listen", "127.0.0.1:0"]
+    process = await cluster.program.start(*arguments)
+    assert process.stderr
+    bridge = Bridge(cluster, account, process, port=int((await read_line(process)).rpartition(":")[2]))
+    stderr_task = asyncio.create_task(bridge.dispatch_failure_lines(process.stderr))
+    yield bridge
+    await stderr_task
 
 
 async def run_bridge(cluster: Cluster, end_time: float) -> None:
-    arguments = ["connect", cluster.option, "--account", BRIDGE_ACCOUNT, "--listen", "127.0.0.1:0"]
-    process = await cluster.program.start(*arguments)
-    assert process.stderr
-    bridge = Bridge(cluster, port=int((await read_line(process)).rpartition(":")[2]))
-    stderr_task = asyncio.create_task(bridge.dispatch_failure_lines(process.stderr))
-    connection_count = CONNECTIONS_PER_CLIENT * cluster.record.settings.client_count
-    await asyncio.gather(*(bridge.repeat_sessions(index, end_time) for index in range(connection_count)))
-    if exit_status := await stop_process(process, signal.SIGTERM):
-        cluster.report_incident(f"the bridge exited with status {exit_status} after SIGTERM")
-    await stderr_task
+    async with open_bridge(cluster, BRIDGE_ACCOUNT) as bridge:
+        indexes = range(bridge.connection_count)
+        await asyncio.gather(*(bridge.repeat_sessions(index, end_time) for index in indexes))
+        await bridge.stop_process(signal.SIGTERM)

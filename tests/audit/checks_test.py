@@ -83,6 +83,26 @@ def flip_last_bit(content):
     return content[:-1] + bytes([content[-1] ^ 1])
 
 
+def lose_end_of_stream(record):
+    """bob half-closes at time 3, and is moved seven times before a crash ends his connection."""
+    set_fields("sessions", 1, half_close_time=3, output_end_time=50)(record)
+    set_fields("faults", 0, start_time=49, end_time=50)(record)
+    for index, command in enumerate(record.commands[1:8]):
+        command.arguments = ["move", "bob", f"gateway-{index % 2}"]
+
+
+def truncate_last_order(record):
+    """bob's third order is incomplete, and no crash excuses a missing record or reply."""
+    set_fields("sessions", 1, behavior="truncated", stderr=format_offsets(sent=299))(record)
+    edit_stream("bob", "stdin", lambda content: content[:-1])(record)
+    record.faults.pop(0)
+
+
+def combine_edits(*edits):
+    return lambda record: [edit(record) for edit in edits]
+
+
+ORDERS_ONLY_CHECKS = ("check_message_boundary", "check_truncated_order")
 PLANTED_VIOLATIONS = {
     "check_logged_input": {
         "gap": lambda record: record.deliveries.pop(1),
@@ -111,6 +131,12 @@ PLANTED_VIOLATIONS = {
         "hang": set_fields("sessions", 1, exit_status=None),
         "crash": set_fields("sessions", 1, exit_status=-6),
         "no offsets": set_fields("sessions", 1, stderr="failed\n"),
+    },
+    "check_end_of_stream": {"hidden by a crash": lose_end_of_stream},
+    "check_truncated_order": {
+        "success": combine_edits(truncate_last_order, set_fields("sessions", 1, exit_status=0)),
+        "lost order": combine_edits(truncate_last_order, lambda record: record.deliveries.pop()),
+        "lost reply": combine_edits(truncate_last_order, edit_stream("bob", "stdout", lambda content: b"")),
     },
     "check_final_offset_known": {
         "intact log": set_fields("sessions", 1, stderr=format_offsets(final="unknown")),
@@ -156,13 +182,16 @@ class ChecksTest(unittest.TestCase):
         for application in APPLICATIONS:
             self.assertEqual(list_failed_checks(application, lambda record: None), [])
 
+    def test_rejected_order_passes(self):
+        self.assertEqual(list_failed_checks("orders", truncate_last_order), [])
+
     def test_every_check_has_a_planted_violation(self):
         names = {check.__name__ for check in SESSION_CHECKS + RUN_CHECKS}
         self.assertEqual(names, set(PLANTED_VIOLATIONS))
 
     def test_planted_violations_are_detected(self):
         for check, cases in PLANTED_VIOLATIONS.items():
-            for application in ["orders"] if check == "check_message_boundary" else APPLICATIONS:
+            for application in ["orders"] if check in ORDERS_ONLY_CHECKS else APPLICATIONS:
                 for name, plant_violation in cases.items():
                     with self.subTest(check=check, application=application, name=name):
                         self.assertIn(check, list_failed_checks(application, plant_violation))

@@ -6,12 +6,12 @@ import time
 from asyncio.subprocess import Process
 
 from .cluster import Cluster
-from .program import send_signal
-from .record import Session
+from .program import pause_process, send_signal
 from .traffic import Traffic
 
 STOP_SIGNALS = {"interrupt": signal.SIGINT, "terminate": signal.SIGTERM, "kill": signal.SIGKILL}
-THIN_BEHAVIORS = ["steady"] * 4 + ["brief"] * 3 + ["idle", "pause", "long_pause", *STOP_SIGNALS]
+PAUSE_FRACTIONS = {"pause": 0.1, "long_pause": 1.1}  # Of the liveness timeout.
+THIN_BEHAVIORS = ["steady"] * 4 + ["brief"] * 3 + ["idle", *PAUSE_FRACTIONS, *STOP_SIGNALS]
 
 
 async def inject_signals(traffic: Traffic, process: Process, delay_s: float) -> None:
@@ -21,17 +21,14 @@ async def inject_signals(traffic: Traffic, process: Process, delay_s: float) -> 
     if session.behavior in STOP_SIGNALS:
         session.signal_time = time.time()
         send_signal(process, STOP_SIGNALS[session.behavior])
-    elif session.behavior in ("pause", "long_pause"):
+    elif session.behavior in PAUSE_FRACTIONS:
         session.signal_time = time.time()
-        send_signal(process, signal.SIGSTOP)
-        await asyncio.sleep(traffic.liveness_s * (1.1 if session.behavior == "long_pause" else 0.1))
-        send_signal(process, signal.SIGCONT)
+        await pause_process(process, PAUSE_FRACTIONS[session.behavior] * traffic.liveness_s)
 
 
-async def run_session(cluster: Cluster, account: str, behavior: str) -> None:
-    session = Session(account, account, behavior, time.time())
-    traffic = Traffic(cluster.record, session)
-    process = await cluster.program.start("connect", cluster.option, "--account", account)
+async def run_session(cluster: Cluster, traffic: Traffic) -> None:
+    session = traffic.session
+    process = await cluster.program.start("connect", cluster.option, "--account", session.account)
     assert process.stdin and process.stdout and process.stderr
     signal_delay_s = traffic.generator.uniform(0, traffic.duration_s)
     signal_task = asyncio.create_task(inject_signals(traffic, process, signal_delay_s))

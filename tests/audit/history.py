@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .record import Delivery, Fault, Record, Session, Settings, get_tag
+from .record import Command, Delivery, Fault, Record, Session, Settings, get_tag
 
 OFFSETS_PATTERN = re.compile(r"saved_offset=(\d+) sent_offset=(\d+) final_offset=(\d+|unknown)$")
 
@@ -26,6 +26,7 @@ class History:
     offsets: Offsets | None
     deliveries: list[Delivery]  # In the order in which they were logged.
     faults: list[Fault]
+    commands: list[Command]  # Of the whole run.
 
     @property
     def logged_size(self) -> int:
@@ -75,4 +76,5 @@ def build_histories(record: Record) -> Iterator[History]:
             offsets=parse_offsets(session.stderr),
             deliveries=groups.get(get_group_key(record, session), []),
             faults=find_faults(record, session.start_time, session.end_time),
+            commands=record.commands,
         )

@@ -11,7 +11,7 @@ from .cluster import Cluster
 from .disk_faults import DISK_FAULTS, Disk, back_up_log
 from .log_reader import LogReader
 from .plan import PlannedFault
-from .program import send_signal, stop_process
+from .program import pause_process, stop_process
 from .record import Fault
 
 
@@ -65,9 +65,7 @@ class FaultInjector:
 
     async def pause_node(self, planned: PlannedFault) -> None:
         with self.record_fault("pause"):
-            send_signal(self.cluster.processes[self.node], signal.SIGSTOP)
-            await asyncio.sleep(planned.duration_s)
-            send_signal(self.cluster.processes[self.node], signal.SIGCONT)
+            await pause_process(self.cluster.processes[self.node], planned.duration_s)
 
     async def drain_node(self, planned: PlannedFault) -> None:
         with self.record_fault("drain"):

@@ -40,6 +40,12 @@ def send_signal(process: Process, number: signal.Signals) -> None:
             os.kill(process.pid, number)
 
 
+async def pause_process(process: Process, duration_s: float) -> None:
+    send_signal(process, signal.SIGSTOP)
+    await asyncio.sleep(duration_s)
+    send_signal(process, signal.SIGCONT)
+
+
 async def stop_process(process: Process, number: signal.Signals = signal.SIGKILL) -> int:
     send_signal(process, number)
     return await asyncio.wait_for(process.wait(), COMMAND_TIMEOUT_S)

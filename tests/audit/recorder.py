@@ -12,9 +12,10 @@ from .log_reader import LogReader
 from .network import format_scenario
 from .plan import GATEWAYS, NODES, PlannedFault, cycle_shuffled, plan_faults
 from .program import Program
-from .record import Record
+from .races import CLOSING_ACCOUNTS, race_half_closes, race_signals, race_truncated_orders
+from .record import Record, Session
 from .resources import sample_resources
-from .traffic import BULK_BEHAVIORS
+from .traffic import BULK_BEHAVIORS, Traffic
 
 SAMPLE_INTERVAL_S = 2
 
@@ -35,7 +36,8 @@ class Recorder:
                 return
             account = f"client-{client_index}.{session_index}"
             self.accounts.append(account)
-            await run_session(self.cluster, account, behavior)
+            session = Session(account, account, behavior, time.time())
+            await run_session(self.cluster, Traffic(self.cluster.record, session))
             self.accounts.remove(account)
 
     async def repeat_moves(self, mover_index: int, accounts: list[str]) -> None:
@@ -69,6 +71,9 @@ class Recorder:
         account_lists = [[BRIDGE_ACCOUNT]] + [self.accounts] * max(1, self.settings.client_count // 4)
         await asyncio.gather(
             run_bridge(self.cluster, self.end_time),
+            *(race_half_closes(self.cluster, account, self.end_time) for account in CLOSING_ACCOUNTS),
+            race_signals(self.cluster, self.end_time),
+            race_truncated_orders(self.cluster, self.end_time),
             *map(self.repeat_sessions, range(self.settings.client_count)),
             *map(self.repeat_moves, itertools.count(), account_lists),
             *(injector.apply_faults(faults, start_time) for injector in injectors),

@@ -15,16 +15,14 @@ MAX_MEMORY_GROWTH = 1 << 20
 
 def list_handoff_durations(record: Record) -> list[float]:
     """Sorted durations of the single-connection moves during which no node had a fault."""
+    signal_times = {session.name: session.signal_time or math.inf for session in record.sessions}
     return sorted(
         command.duration_s
         for command in record.commands
         if command.arguments[0] == "move"
         and (command.moved_count > 0 or command.duration_s > HANDOFF_LIMIT_S)
         and not find_faults(record, command.start_time, command.end_time)
-        and any(
-            session.name == command.arguments[1] and (session.signal_time or math.inf) > command.end_time
-            for session in record.sessions
-        )
+        and signal_times.get(command.arguments[1], 0) > command.end_time
     )
 
 

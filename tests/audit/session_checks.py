@@ -1,13 +1,17 @@
 """The promises about one connection. Each check yields a description of each violation."""
 
 import itertools
+import math
 import signal
 import zlib
 from collections.abc import Callable, Iterator
 
-from .applications import APPLICATIONS
+from .applications import APPLICATIONS, parse_orders
 from .history import History
 from .record import Fault
+
+EOF_GRACE_PERIOD_S = 5
+MAX_HANDOFFS_BEFORE_EOF = 5
 
 
 def check_logged_input(history: History) -> Iterator[str]:
@@ -58,6 +62,33 @@ def check_termination(history: History) -> Iterator[str]:
         yield f"exit_status={session.exit_status} stderr={session.stderr!r}"
 
 
+def check_end_of_stream(history: History) -> Iterator[str]:
+    """P1, P4: a half-close is answered with an EOF.
+
+    A later crash would hide a lost FIN from check_termination, and an outage can delay the EOF. So this
+    counts the handoffs of the idle, half-closed connection: each shows that it reached its owner.
+    """
+    session = history.session
+    if session.half_close_time is None or not history.deliveries:
+        return
+    idle_time = max(session.half_close_time, session.last_output_time, history.deliveries[-1].time)
+    start_time = idle_time + EOF_GRACE_PERIOD_S
+    # A client can take one liveness timeout to detect that its owner has lost the connection.
+    detection_s = 0 if session.exit_status == 0 else history.settings.liveness_timeout_s
+    end_time = min(session.output_end_time, session.signal_time or math.inf) - detection_s
+    if start_time >= end_time:
+        return
+    targets = [
+        move.arguments[2]
+        for move in history.commands
+        if move.arguments[:2] == ["move", session.account] and move.exit_status == 0 and move.moved_count
+        if start_time < move.start_time and move.end_time < end_time
+    ]
+    handoff_count = sum(previous != current for previous, current in itertools.pairwise(targets))
+    if handoff_count > MAX_HANDOFFS_BEFORE_EOF:
+        yield f"no EOF for {session.output_end_time - idle_time:.1f} s and {handoff_count} handoffs"
+
+
 def check_final_offset_known(history: History) -> Iterator[str]:
     """P2: every node returns within the final-offset timeout, so only a lost log gives unknown."""
     if history.offsets and history.offsets.final is None:
@@ -86,9 +117,23 @@ def check_survival(history: History) -> Iterator[str]:
     """P4: loss, moves, drains, a drained node's exit and short outages end no connection."""
     session = history.session
     was_stopped = session.signal_time is not None and session.behavior != "pause"
-    if session.exit_status == 1 and not was_stopped:
+    if session.exit_status == 1 and not was_stopped and session.behavior != "truncated":
         if not any(can_end_connection(fault, history) for fault in history.faults):
             yield f"failed without a crash or a long outage: {session.stderr!r}"
+
+
+def check_truncated_order(history: History) -> Iterator[str]:
+    """A stream that ends inside an order fails, after all earlier orders are logged and answered."""
+    session = history.session
+    if session.behavior != "truncated" or any(can_end_connection(f, history) for f in history.faults):
+        return
+    whole_size = sum(size for size, *_ in parse_orders(history.stdin))
+    expected = APPLICATIONS["orders"].compute_output(session.account, history.stdin)
+    if (session.exit_status, history.logged_size, history.stdout) != (1, whole_size, expected):
+        yield (
+            f"exit_status={session.exit_status} with {history.logged_size} of {whole_size} bytes logged "
+            f"and {len(history.stdout)} of {len(expected)} output bytes: {session.stderr!r}"
+        )
 
 
 SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [
@@ -97,7 +142,9 @@ SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [
     check_message_boundary,
     check_offsets,
     check_termination,
+    check_end_of_stream,
     check_final_offset_known,
     check_single_owner,
     check_survival,
+    check_truncated_order,
 ]

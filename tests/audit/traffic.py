@@ -1,6 +1,7 @@
 """Writes a session's seeded input, and records the bytes of both directions."""
 
 import asyncio
+import time
 from contextlib import suppress
 
 from .applications import APPLICATIONS
@@ -51,6 +52,10 @@ class Traffic:
                 await asyncio.sleep(generator.expovariate(write_rate))
                 if self.session.behavior == "idle" and index == write_count // 2:
                     await asyncio.sleep(1.1 * self.liveness_s)
+        self.half_close(writer)
+
+    def half_close(self, writer: asyncio.StreamWriter) -> None:
+        self.session.half_close_time = time.time()
         with suppress(OSError):  # The TCP connection was reset, which read_output() reports.
             writer.write_eof()
 
@@ -60,6 +65,7 @@ class Traffic:
         with self.record.get_stream_path(self.session.name, "stdout").open("wb") as file:
             while chunk := await reader.read(1 << 16):
                 file.write(chunk)
+                self.session.last_output_time = time.time()
                 self.has_output.set()
 
     async def exchange_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -68,6 +74,7 @@ class Traffic:
         try:
             await self.read_output(reader)
         finally:
+            self.session.output_end_time = time.time()
             write_task.cancel()
             with suppress(asyncio.CancelledError):
                 await write_task
