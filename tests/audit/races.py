@@ -4,7 +4,9 @@ import asyncio
 import itertools
 import random
 import signal
+import statistics
 import time
+from collections import deque
 from collections.abc import Awaitable
 from contextlib import suppress
 
@@ -18,13 +20,9 @@ from .record import TAG_SIZE, Session
 from .traffic import Traffic
 
 MOVE_INTERVAL_S = 0.4
+MAX_UNIMPAIRED_DURATION_S = 0.7
 # A move that waits for an impaired node delays only its own account.
 CLOSING_ACCOUNTS = [f"closing-{index}" for index in range(3)]
-
-
-def choose_delay_s(generator: random.Random) -> float:
-    """Returns a time after the start of `hst ctl move`. The freeze follows in 10 to 300 ms."""
-    return generator.uniform(0, generator.choice([0.1, 0.2, 0.3]))
 
 
 class Mover:
@@ -35,11 +33,20 @@ class Mover:
         self.account = account
         self.targets = cycle_shuffled(cluster.record.settings.create_generator(f"move-{account}"), GATEWAYS)
         self.move_started = asyncio.Event()
+        self.recent_durations_s = deque([0.2], maxlen=9)
+
+    async def wait_for_cutover(self, generator: random.Random) -> None:
+        """Returns at a random time in the later part of the next move, where the freeze is expected."""
+        await self.move_started.wait()
+        await asyncio.sleep(generator.uniform(0.4, 1) * statistics.median_low(self.recent_durations_s))
 
     async def move_account(self) -> None:
         self.move_started.set()
         self.move_started.clear()
+        start_time = time.time()
         await self.cluster.move_connections("move", self.account, next(self.targets), "--timeout=5s")
+        if (duration_s := time.time() - start_time) < MAX_UNIMPAIRED_DURATION_S:
+            self.recent_durations_s.append(duration_s)
 
     async def repeat_moves(self, *workloads: Awaitable[None]) -> None:
         """Returns when all of `workloads` have finished."""
@@ -69,8 +76,7 @@ class ClosingTraffic(Traffic):
         with suppress(TimeoutError):  # The orders may ask for no reply.
             async with asyncio.timeout(2):
                 await self.has_output.wait()
-        await self.mover.move_started.wait()
-        await asyncio.sleep(choose_delay_s(generator))
+        await self.mover.wait_for_cutover(generator)
         writer.write(content[early_size:])
         self.half_close(writer)
 
@@ -102,8 +108,7 @@ async def signal_bridge(bridge: Bridge, mover: Mover, sessions: list[Session]) -
     generator = settings.create_generator(f"signal-{sessions[0].name}")
     behavior = sessions[0].behavior
     await asyncio.sleep(generator.uniform(1, 3))
-    await mover.move_started.wait()
-    await asyncio.sleep(choose_delay_s(generator))
+    await mover.wait_for_cutover(generator)
     for session in sessions:
         if not session.output_end_time:
             session.signal_time = time.time()
