@@ -18,7 +18,7 @@ struct DeliveryLogConfig {
   std::uint64_t segment_size = std::uint64_t{16} << 20;
   // The oldest segment is removed while the segments in use exceed `retention_size` bytes, or its last commit
   // is older than `retention_age`. The segment being written is never removed.
-  std::uint64_t retention_size = std::uint64_t{4} << 30;
+  std::uint64_t retention_size = UINT64_MAX;
   Duration retention_age = std::chrono::hours(7 * 24);
   // If set, retention moves segments into this directory, which replay_delivery_log() can read. It must be on
   // the log's file system and belong to this log alone. A custom LogFileSystem decides this itself.
