@@ -56,7 +56,7 @@ struct EndpointConfig {
   // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.
   std::size_t send_buffer_size = std::size_t{16} << 20;
   std::size_t receive_buffer_size = std::size_t{16} << 20;
-  // While all buffers together exceed this size, no buffer grows beyond 64 KiB.
+  // While all buffers together exceed this size, only one receive buffer at a time grows beyond 64 KiB.
   std::size_t max_buffered_bytes = std::size_t{1} << 30;
   std::size_t max_application_state_size = std::size_t{1} << 20;
   // Further handshakes are ignored and further handoffs are refused.

@@ -19,6 +19,12 @@ ByteView OffsetBuffer::get_view(OffsetRange range) const {
   return {storage_.get() + head_ + (range.begin - begin_), range.get_size()};
 }
 
+void OffsetBuffer::request_exemption() {
+  if (budget_.exempt_buffer != nullptr) return;
+  budget_.exemption_end_size = get_allowed_size();
+  budget_.exempt_buffer = this;
+}
+
 void OffsetBuffer::write(StreamOffset offset, ByteView data) {
   if (data.empty()) return;
   const std::size_t size = std::max<std::size_t>(size_, offset + data.size() - begin_);
@@ -40,6 +46,7 @@ void OffsetBuffer::release(StreamOffset offset) {
   head_ += released_size;
   size_ -= released_size;
   budget_.used -= released_size;
+  if (is_exempt() && size_ <= budget_.exemption_end_size) budget_.exempt_buffer = nullptr;
   if (size_ == 0) {
     if (capacity_ == BlockPool::kBlockSize) budget_.pool.return_block(std::move(storage_));
     storage_.reset();

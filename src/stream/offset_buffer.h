@@ -12,6 +12,8 @@ using OffsetRangeSet = RangeSet<StreamOffset>;
 // Keeps the offsets in flight within the range of a wide header field.
 inline constexpr std::size_t kMaxBufferSize = std::size_t{1} << 30;
 
+class OffsetBuffer;
+
 // The memory limit and the free blocks that a group of buffers shares.
 struct BufferBudget {
   // Every buffer may reach this size, so that large buffers cannot stall small connections.
@@ -20,6 +22,9 @@ struct BufferBudget {
   std::size_t limit = SIZE_MAX;
   std::size_t used = 0;
   BlockPool pool;
+  // The one buffer that may exceed the limit, until it has shrunk back to `exemption_end_size`.
+  const OffsetBuffer* exempt_buffer = nullptr;
+  std::size_t exemption_end_size = 0;
 
   // The size to which a buffer of `size` bytes may grow.
   std::size_t get_allowed_size(std::size_t size) const {
@@ -31,14 +36,22 @@ struct BufferBudget {
 class OffsetBuffer {
  public:
   explicit OffsetBuffer(BufferBudget& budget) : budget_(budget) {}
-  ~OffsetBuffer() { budget_.used -= size_; }
+  ~OffsetBuffer() {
+    budget_.used -= size_;
+    if (is_exempt()) budget_.exempt_buffer = nullptr;
+  }
   OffsetBuffer(const OffsetBuffer&) = delete;
   OffsetBuffer& operator=(const OffsetBuffer&) = delete;
 
   StreamOffset get_begin() const { return begin_; }
   StreamOffset get_end() const { return begin_ + size_; }
   std::size_t get_size() const { return size_; }
-  std::size_t get_allowed_size() const { return std::min(kMaxBufferSize, budget_.get_allowed_size(size_)); }
+  std::size_t get_allowed_size() const {
+    return is_exempt() ? kMaxBufferSize : std::min(kMaxBufferSize, budget_.get_allowed_size(size_));
+  }
+  // Lets this buffer exceed the budget, unless another does. Otherwise partial messages could fill the
+  // budget, and none could complete.
+  void request_exemption();
   ByteView get_view(OffsetRange range) const;
 
   // Requires offset >= get_begin(). A gap before `offset` has unspecified content.
@@ -47,6 +60,7 @@ class OffsetBuffer {
   void release(StreamOffset offset);
 
  private:
+  bool is_exempt() const { return budget_.exempt_buffer == this; }
   // Moves the content to the start of the storage and resizes that.
   void reallocate(std::size_t capacity);
   void set_storage(Block storage, std::size_t capacity);

@@ -10,6 +10,13 @@ constexpr std::size_t kMaxReportedRanges = 36;
 
 }  // namespace
 
+bool ReceiveBuffer::insert(StreamOffset offset, ByteView data, bool has_fin) {
+  const StreamOffset end = offset + data.size();
+  if (end > advertised_limit_) return false;
+  if (end > get_consumed_offset() + buffer_.get_allowed_size()) buffer_.request_exemption();
+  return store(offset, data, has_fin);
+}
+
 bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
   const StreamOffset end = offset + data.size();
   const bool contradicts_fin = end > fin_offset_ || (has_fin && fin_offset_ != kNoFin && end != fin_offset_);

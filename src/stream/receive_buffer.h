@@ -12,9 +12,7 @@ class ReceiveBuffer {
   ReceiveBuffer(std::size_t capacity, BufferBudget& budget) : buffer_(budget), capacity_(capacity) {}
 
   // Returns whether the bytes are held now or were consumed before. If not, their packet must not be SACKed.
-  [[nodiscard]] bool insert(StreamOffset offset, ByteView data, bool has_fin) {
-    return offset + data.size() <= advertised_limit_ && store(offset, data, has_fin);
-  }
+  [[nodiscard]] bool insert(StreamOffset offset, ByteView data, bool has_fin);
   ByteView peek() const { return buffer_.get_view(get_unread_range()); }
   void consume(std::size_t size) { buffer_.release(get_consumed_offset() + size); }
   void acknowledge(StreamOffset offset) { acknowledged_offset_ = std::max(acknowledged_offset_, offset); }

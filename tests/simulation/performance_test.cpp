@@ -160,6 +160,18 @@ TEST(PerformanceTest, BulkTransferRecoversAfterThePathDelayGrows) {
   EXPECT_GE(measure_rates(testbed, history, Side::kClient).delivered, 0.85);
 }
 
+TEST(PerformanceTest, PartialMessagesThatFillTheBufferBudgetStillComplete) {
+  constexpr std::size_t kMessageSize = 500'000;
+  TestbedConfig config;
+  config.server.endpoint.max_buffered_bytes = kMessageSize;
+  Testbed bed(config);
+  Workload workload = make_bulk_workload(2 * kMessageSize, 0);
+  workload.server.message_size = kMessageSize;
+  std::vector<const ConnectionHistory*> histories(8);
+  for (auto& history : histories) history = &bed.open_connection(bed.client, bed.source, workload);
+  for (const auto* history : histories) bed.expect_exact_streams(*history);
+}
+
 TEST(PerformanceTest, OneWayTrafficWithLossStaysBoundedForADay) {
   Testbed testbed({.server = {}, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   Workload workload = make_order_workload(24h / 1s, 1s);
