@@ -62,7 +62,9 @@ def create_correct_record(directory, application):
     ]
     record.commands[0].duration_s = 3
     record.samples = [
-        ResourceSample(node, time, 5 << 20, 10, 16 << 20) for time in range(5) for node in LONG_LIVED_NODES
+        ResourceSample(node, time, 5 << 20, 10, 16 << 20, 400)
+        for time in range(5)
+        for node in LONG_LIVED_NODES
     ]
     return record
 
@@ -155,7 +157,10 @@ PLANTED_VIOLATIONS = {
     "check_move_target": {"other gateway": set_fields("deliveries", 2, node="gateway-3")},
     "check_log_attribution": {"wrong account": set_fields("deliveries", 0, account="carol")},
     "check_drained_nodes": {"delivery": set_fields("faults", 1, start_time=0)},
-    "check_log_size": {"too large": set_fields("samples", 3, log_size=21 << 20)},
+    "check_log_size": {
+        "too large": set_fields("samples", 3, log_size=21 << 20),
+        "directory view": set_fields("samples", 3, directory_view_size=65 << 10),
+    },
     "check_resource_growth": {
         "memory": set_fields("samples", -1, memory_size=7 << 20),
         "descriptors": set_fields("samples", -1, descriptor_count=11),

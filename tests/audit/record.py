@@ -87,7 +87,8 @@ class ResourceSample:
     time: float
     memory_size: int
     descriptor_count: int
-    log_size: int
+    log_size: int  # Every file in the log directory other than the directory view.
+    directory_view_size: int
 
 
 @dataclass

@@ -9,9 +9,9 @@ from .cluster import Cluster
 from .record import ResourceSample
 
 
-def measure_log_size(directory: Path) -> int:
+def sum_file_sizes(paths: set[Path]) -> int:
     size = 0
-    for path in directory.iterdir():
+    for path in paths:
         with suppress(FileNotFoundError):  # Retention removed it.
             size += path.stat().st_size
     return size
@@ -21,12 +21,15 @@ def sample_resources(cluster: Cluster, node: str) -> None:
     with suppress(KeyError, FileNotFoundError, ProcessLookupError):  # The node is stopped.
         process_directory = Path(f"/proc/{cluster.processes[node].pid}")
         _, resident, shared, *_ = map(int, (process_directory / "statm").read_text().split())
+        paths = set(cluster.get_log_directory(node).iterdir())
+        view_paths = {path for path in paths if "directory-view.toml" in path.name}
         cluster.record.samples.append(
             ResourceSample(
                 node=node,
                 time=time.time(),
                 memory_size=(resident - shared) * os.sysconf("SC_PAGE_SIZE"),
                 descriptor_count=len(os.listdir(process_directory / "fd")),
-                log_size=measure_log_size(cluster.get_log_directory(node)),
+                log_size=sum_file_sizes(paths - view_paths),
+                directory_view_size=sum_file_sizes(view_paths),
             )
         )

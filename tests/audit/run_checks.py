@@ -11,6 +11,7 @@ from .record import Command, Fault, Record
 HANDOFF_LIMIT_S = 2
 MIN_SOAK_DURATION_S = 600
 MAX_MEMORY_GROWTH = 1 << 20
+MAX_DIRECTORY_VIEW_SIZE = 64 << 10
 
 
 def list_handoff_durations(record: Record) -> list[float]:
@@ -73,6 +74,9 @@ def check_log_size(record: Record) -> Iterator[str]:
     largest = max(record.samples, key=lambda sample: sample.log_size, default=None)
     if largest and largest.log_size > 1.25 * record.settings.retention_size:
         yield f"{largest} exceeds retention_size={record.settings.retention_size}"
+    view_size = max((sample.directory_view_size for sample in record.samples), default=0)
+    if view_size > MAX_DIRECTORY_VIEW_SIZE:
+        yield f"directory_view_size={view_size} exceeds {MAX_DIRECTORY_VIEW_SIZE}"
 
 
 def compare_medians(record: Record, node: str, quantity: str) -> tuple[int, int]:
