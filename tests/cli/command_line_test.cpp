@@ -55,5 +55,17 @@ TEST(CommandLineTest, InitAssignsNodesToHostsInTurn) {
               testing::ElementsAre("127.0.0.2:7000", "127.0.0.3:7000", "[::1]:7000", "127.0.0.2:7001"));
 }
 
+TEST(CommandLineTest, InitAssignsDistinctMetricsAddressesToLoopbackHosts) {
+  const TemporaryDirectory directory;
+  ASSERT_EQ(run_program({"init", "--directory", directory.get_path(), "--hosts", "127.0.0.[2-3],::1"}).errors,
+            "");
+  std::vector<std::string> addresses;
+  for (const ClusterNode& node : load_cluster_file(directory.get_path() / "cluster.toml").nodes) {
+    addresses.push_back(to_string(node.metrics_address.value_or(SocketAddress{})));
+  }
+  EXPECT_THAT(addresses,
+              testing::ElementsAre("127.0.0.2:7000", "127.0.0.3:7000", "127.0.0.1:7000", "127.0.0.2:7001"));
+}
+
 }  // namespace
 }  // namespace hst
