@@ -38,18 +38,29 @@ struct ConnectOptions {
   std::optional<Duration> final_offset_timeout;
 };
 
+// Omits SIGHUP if it is ignored, as under nohup.
+std::vector<int> get_termination_signals() {
+  struct sigaction hangup_action{};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler == SIG_IGN) return {SIGINT, SIGTERM};
+  return {SIGHUP, SIGINT, SIGTERM};
+}
+
 void set_termination_signal_mask(int operation) {
   sigset_t signals{};
-  for (const int signal : {SIGINT, SIGTERM}) sigaddset(&signals, signal);
+  for (const int signal : get_termination_signals()) sigaddset(&signals, signal);
   pthread_sigmask(operation, &signals, nullptr);
 }
 
-// The first SIGINT or SIGTERM calls `abort_connections`. The second stops the loop, which ends the wait for
-// the final offsets. After destruction the signals are blocked, so that they cannot replace the exit status.
+// The first termination signal calls `abort_connections`. A further SIGINT or SIGTERM stops the loop, which
+// ends the wait for the final offsets. After destruction the signals are blocked, so that they cannot replace
+// the exit status.
 class TerminationHandler {
  public:
   TerminationHandler(EventLoop& loop, const std::function<void(const std::string& reason)>& abort_connections)
-      : watcher_(loop, {SIGINT, SIGTERM}, [this, &loop, abort_connections](int signal) {
+      : watcher_(loop, get_termination_signals(), [this, &loop, abort_connections](int signal) {
+          // When a terminal closes, both the shell and the kernel may send SIGHUP.
+          if (signal == SIGHUP && signal_count_ > 0) return;
           if (++signal_count_ > 1) return loop.stop();
           abort_connections(fmt::format("the client received SIG{}", sigabbrev_np(signal)));
         }) {

@@ -163,6 +163,33 @@ TEST(ConnectTest, InterruptReportsTheFinalOffset) {
   EXPECT_THAT(parse_offsets(client.wait_for_result()), testing::FieldsAre(5, 5, "5"));
 }
 
+TEST(ConnectTest, RepeatedHangupReportsTheFinalOffset) {
+  const EchoCluster cluster;
+  const auto previous_handler = std::signal(SIGHUP, SIG_DFL);  // The tests may run under nohup.
+  PipedClient client(cluster);
+  std::signal(SIGHUP, previous_handler);
+  client.write_input("order");
+  ASSERT_TRUE(client.wait_for_output(5));
+  for (int signal_count = 0; signal_count < 1000; ++signal_count) {
+    client.send_signal(SIGHUP);
+    std::this_thread::sleep_for(50us);
+  }
+  EXPECT_THAT(parse_offsets(client.wait_for_result()), testing::FieldsAre(5, 5, "5"));
+}
+
+TEST(ConnectTest, IgnoredHangupKeepsTheConnection) {
+  const EchoCluster cluster;
+  const auto previous_handler = std::signal(SIGHUP, SIG_IGN);
+  PipedClient client(cluster);
+  std::signal(SIGHUP, previous_handler);
+  client.write_input("first");
+  ASSERT_TRUE(client.wait_for_output(5));
+  client.send_signal(SIGHUP);
+  client.write_input("second");
+  client.finish_input();
+  EXPECT_THAT(client.wait_for_result(), testing::FieldsAre(0, "firstsecond", testing::_));
+}
+
 TEST(ConnectTest, SignalsDuringTheExitDoNotReplaceTheExitStatus) {
   const EchoCluster cluster;
   PipedClient client(cluster);
