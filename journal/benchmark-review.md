@@ -12,6 +12,8 @@ definition, and can the generator or the proxy set the result?
 | `handoff_delay` had 144 samples, so its p99 was the second largest. `handoff_floor` had 32 for each RTT, so its p99 was the maximum | Chance | 408 and 104 samples in each repetition. Four RTTs instead of six pay for the longer runs |
 | A rate trial lasted 0.5 s, so one 5 ms stall of the machine failed it | Chance | 1 s |
 | A failed trial was repeated only if the server was under 95% busy, but a batching server is that busy far below its limit | Chance | Every failed trial is repeated once |
+| The search doubled the rate, and results often stuck at exactly the last rate before that overload | Chance | Steps of a quarter |
+| Two cases at a time, on 16 CPUs each, raised p99 `handoff_delay` from under 4 ms to 19 ms | The peers | Latency cases run alone |
 | `raw_udp` committed its log after at most 64 orders, TCP after 256 and HST after 512 | HST | `raw_udp` reads up to four batches before a commit |
 | The idle period that `handoff_cpu` subtracts came directly after the logons, and included each connection's first order | Both, unequally | A pause and one order on each connection come first |
 | `handoff_cpu` only had handoffs 0.5 ms apart, where wake-ups are most of the cost | The peer, which has fewer wake-ups | The result stays paced. `unpaced` is reported beside it for both |
@@ -33,3 +35,15 @@ definition, and can the generator or the proxy set the result?
   the ratio to `raw_udp` easier and the ratio to `tcp_tls` harder than a network card would.
 - **The proxy** is on HST's path between servers as well, and its delay counts against HST. The generator's lag is checked;
   the proxy's is not, but `no_op` and `no_handoffs` run through it and bound it.
+
+## What the trials of one search showed
+
+| Implementation | Last rate that passed | A rate that failed |
+|---|---|---|
+| `hst` | 56,000/s: p99 1.2 ms, 17 us per order | 58,000/s: 793 ms, 24 us |
+| `raw_udp` | 67,000/s: 1.9 ms, 14 us | 69,000/s: 10 ms, 14 us |
+| `tcp_tls` | 26,000/s: 1.2 ms, 31 us | 28,000/s: 28 ms, 33 us |
+
+Only HST gets more expensive in overload. The likely cause, not confirmed: once the socket's queue exceeds the 10 ms probe margin, every
+client probes, and the server answers each probe. Slower probes would lengthen loss recovery. Ignoring a probe that arrived before the
+last ACK left needs arrival times from the socket, and was not tried.
