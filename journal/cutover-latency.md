@@ -11,7 +11,7 @@ than the best peer. All figures are single runs on the 32-core machine; docs/per
 | The same with the log on tmpfs, as a bound for any change to the sync | 1.1 ms | Hidden by stalls of the host |
 
 The 32 ms was a race that the simulator's equal link delays hid: the target's commit overtook the source's last replies, the client
-rejected them as stale, and the target waited a round trip for a range report. The race is rare at 30 ms: three later runs of `baseline`
+rejected them as stale, and the target waited a round trip for a range report. `baseline` servers with the current client library
 had a p99 of 4.5 to 5.8 ms.
 
 What remains is the log. A busy gateway is nearly always inside `fdatasync`, so each of the cutover's four steps waited for the

@@ -33,7 +33,7 @@ void Drainer::start_drain(const MovePolicy& policy) {
   operation_ = std::make_unique<MoveOperation>(context_.loop, mover_,
                                                make_fixed_schedule(context_, is_selected, policy_), policy_);
   if (earlier && context_.loop.get_time() < std::exchange(late_request_deadline_, {}))
-    operation_->inherit_counts(*earlier);
+    operation_->continue_operation(*earlier);
   retry_timer_.set_timeout(kRetryInterval);
 }
 

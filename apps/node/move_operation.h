@@ -16,8 +16,8 @@ class MoveOperation {
 
   // Makes no further request and ends those in progress.
   void cancel_moves() { plan_->is_cancelled = true; }
-  // Counts the completed moves of `earlier` as part of this operation.
-  void inherit_counts(const MoveOperation& earlier) { inherited_count_ = earlier.get_counts().moved_count; }
+  // Also waits for the requests of `earlier`, and counts every move of the node since its start.
+  void continue_operation(const MoveOperation& earlier) { earlier_results_ = earlier.results_; }
   const MovePlan& get_plan() const { return *plan_; }
   bool is_finished() const;
   // An intermediate and the final reply.
@@ -29,6 +29,7 @@ class MoveOperation {
   struct Results {
     void add_result(const Session& session, const MovePlan& plan, const MoveResult& result);
 
+    std::uint64_t initial_mover_count = 0;
     std::uint64_t pending_count = 0;
     std::uint64_t moved_count = 0;
     std::uint64_t unmoved_count = 0;
@@ -42,7 +43,7 @@ class MoveOperation {
   std::unique_ptr<MoveSchedule> schedule_;
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
-  std::uint64_t inherited_count_ = 0;
+  std::shared_ptr<const Results> earlier_results_;
   Timer timer_;
 };
 

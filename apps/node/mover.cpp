@@ -209,6 +209,7 @@ void Mover::finish_request(Session& session, const MoveResult& result, bool is_c
     limiter_.remove_attempt(session.handle);
   }
   const Duration duration = context_.loop.get_time() - request.scheduled_time;
+  if (std::holds_alternative<Moved>(result)) ++moved_count_;
   ++context_.metrics.requests_by_outcome[to_string(request.outcome)];
   if (is_confirmed) context_.metrics.handoff_duration.Observe(to_seconds(duration));
   if (results_ != nullptr) {

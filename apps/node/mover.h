@@ -41,6 +41,7 @@ class Mover {
   std::size_t get_request_count() const { return requests_.size(); }
   // Whether an attempt is waiting for a target that is not silent, or for confirmations.
   bool has_attempts() const;
+  std::uint64_t get_moved_count() const { return moved_count_; }
 
   // Call it once in each loop iteration.
   void start_attempts();
@@ -79,6 +80,7 @@ class Mover {
   node_results::NodeResultsWriter* results_;
   std::unordered_map<ConnectionHandle, Request> requests_;
   std::deque<ConnectionHandle> queue_;  // May contain requests that have finished.
+  std::uint64_t moved_count_ = 0;
   AttemptLimiter limiter_;
   Timer limiter_timer_;
   Timer check_timer_;
