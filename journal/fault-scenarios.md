@@ -47,6 +47,8 @@ files changed their schedule and kept every expectation.
 - In `crash_matrix`, handoffs restart in waves after all terminals were cut off, and the next cut, 1.5 s later, met none
   that awaited a vote. The cuts are now 2.5 s apart.
 
+The [review of these changes](independent-audit.md#reviews-of-test-changes) found `paused_source` weaker, and extended it.
+
 One earlier `paused_source` run had an order 2.1 s late, against a limit of 2 s, with 53,000 datagrams dropped by
 overloaded proxies. The likely cause is the 300 MB backlog of the `copying` class at the end of the pause; that is not confirmed.
 

@@ -28,8 +28,8 @@ inside a documented limit. With 0.5 s of lost acknowledgements before the crash 
 | 2 | A signal during the exit of `hst connect` killed it without offsets, after its orders were placed | Seeds 2 to 7; 47 of 150 aimed signals | Fixed: 0 of 150 |
 | 3 | A gateway that clients could not hear locked its accounts out: the logon tried no other | Reading the failures of seed 1, which the check excused as a long outage | Fixed: the logon takes 5.5 s |
 | 4 | SIGTERM with no other gateway closed live connections and exited with status 0 | A gap in the docs | Fixed: status 1 |
-| 5 | A full stderr pipe blocked the event loop, so a healthy node's connections timed out | By accident: a probe did not read the bridge's stderr | Fixed for log lines. The bridge's lines with offsets still block |
-| 6 | Memory grew by 2.3 and 2.9 MiB in two of the soak's four long-lived nodes | Soak, seed 3 | Open |
+| 5 | A full stderr pipe blocked the event loop, so a healthy node's connections timed out | By accident: a probe did not read the bridge's stderr | Fixed |
+| 6 | Memory grew by 2.3 and 2.9 MiB in two of the soak's four long-lived nodes | Soak, seed 3 | Fixed: nodes return freed memory |
 | 7 | A logon that waits for its gateway when its admission node starts to drain fails instead of trying another. No byte is in doubt | Reading the failures of seed 7 | Open |
 
 The growth in finding 6 came in steps, the largest after pauses of 30 s, and was flat between them. After a burst of 200 logons, an idle
@@ -39,7 +39,7 @@ freed memory that the allocator keeps. The check's limit stays at 1 MiB.
 Reading the docs also found: no description of the venue protocol; retention defaults that contradicted each other, because a node
 deleted its log at 4 GiB although its documented default had no size limit; a node that filled its disk and crashed; a bridge
 that only warned about a public address; no way to connect without the key that signs for every account; and no procedure for a leaked
-key. Without a shared directory file or etcd, a restarted node still forgets its drain mark.
+key. Without a shared directory file or etcd, a restarted node forgot its drain mark; it now saves it.
 
 ## Runs
 
@@ -65,3 +65,76 @@ client's half-close seldom meets a freeze at this load.
 
 Single experiments that passed: four kinds of invalid order behind 3 and 2,000 valid ones at 30% loss (every earlier order logged and
 answered, exact final offset); 70 MiB through a blocked stdout with six moves.
+
+## Second audit
+
+Another model repeated the audit on the final code, again from the promises and `docs/`. Of the implementation, it read only the
+lines that it changed to plant the bug below.
+
+### Making a half-close meet a freeze
+
+The test of each workload was a program with 7e1cbb0 reverted, in 120 s of `echo`.
+
+| Workload | Half-closes | Moved before they ended | Lost FINs found |
+|---|---|---|---|
+| One account, half-close 0 to 300 ms after `ctl move` starts (60 s, correct program) | About 430 | | Not tried: moves that waited for an impaired node took most of the time |
+| Three accounts, the same delays | 4,170 | 1,433 | 0 |
+| Three accounts, delay of 0.4 to 1 times the median duration of recent moves | 3,658 | 3,233 | 3 |
+
+The wrong guess was that the freeze follows within about 100 ms. On a busy machine it came after 120 to 300 ms, so most connections had
+already closed. A hung connection is also moved from gateway to gateway until a crash ends it with a correct final offset, which every
+earlier check accepts. `check_end_of_stream` therefore counts its handoffs, and not the time.
+
+### Findings
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 8 | **Deadlock** when partial orders fill `max_buffered_bytes`: none can complete, so none frees memory. With 4 MiB and 24 clients that send 1 MB orders, none finished in 24 s | A caveat in the docs | Fixed: all finish in 6 s |
+| 9 | SIGHUP killed `hst connect` without offsets, after its orders were placed | A gap in the docs | Fixed |
+| 10 | The library's default `retention_size` deleted confirmed records long before its `retention_age` | The table of defaults | Fixed: no size limit |
+| 11 | Two documented commands were unsafe: one wrote a token with mode 0644, and one resent all input after `final_offset=unknown`, which shell arithmetic reads as 0 | Reading the examples | Fixed |
+
+These documented risks remain with default settings: a restored block-level snapshot can give a final offset that is too low; a node
+deletes orders after 24 h unless it has an archive directory; and every local user can trade through a bridge on loopback.
+
+### Reviews of test changes
+
+| Change | Verdict |
+|---|---|
+| 0e7dad7, `crash_matrix` | As strict: the same faults, durations, load and expectations, with 1 s more between the terminal faults |
+| 0e7dad7, `paused_source` | Weaker. With the background moves starting 0.1 s before the pause, the paused node was the target of no handoff, against 8 before, at a fifth of the move rate. Two staged classes now require 100 in each target state |
+| 344f6b9, the simulator's checker | As strict as the promises need: it excuses only a missing confirmation of a committed handoff whose target crashed. That includes a crash after the target confirmed |
+| 57ef428, `check_log_size` | The check counted `directory-view.toml` as part of the log, and failed a soak by its few hundred bytes. That file now has its own limit. Another model reviewed this change |
+
+With its full class sizes, `paused_source` also still failed its phase check: 46 to 59 of 100 handoffs were `offering`. The `voted_abort`
+class became late for the attempt window at the moment when they were due, so it now starts 0.2 s later.
+At a load average of 60 the full file then had only 85 handoffs `released`. At a load average of 10 it passed.
+
+### Runs of the second audit
+
+All have 4 clients. Other work kept the 8 cores at a load average of 25 to 70. Two earlier soaks were stopped unchecked, after 3 minutes
+and 25 s, to take the fix of finding 8 and the change to `check_log_size`.
+
+| Commit | Application | Seed | Seconds | Liveness timeout | Connections | Final offsets checked | Moved | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 9cd26ec | Both | 21 | 60 | 8 s | 1,691 | 174 | 1,883 | None |
+| 9cd26ec | `orders` | 22 | 240 | 8 s | 9,243 | 534 | 6,592 | None |
+| 2ff545f | `echo` | 33 | 1,800 | 30 s | 39,059 | 1,187 | 29,786 | 1 `check_log_size` |
+| 2ff545f | `orders` | 33 | 1,800 | 30 s | 40,582 | 1,828 | 34,899 | 2 `check_resource_growth` |
+| 51cde5b | `echo` | 41 | 120 | 8 s | 3,874 | 197 | 5,003 | 1 `check_survival` |
+| 51cde5b | `orders` | 41 | 120 | 8 s | 4,123 | 232 | 4,657 | 2 `check_survival` |
+
+No run had a lost, duplicated or reordered byte, a lost FIN, a wrong offset or two owners. In the soak, descriptors stayed at 11, and p99
+of `ctl move` among connected parties was 0.81 and 0.86 s. **The last four runs did not pass.** Their violations are open, and no check
+was changed for them.
+
+- **Memory is not flat.** The four long-lived nodes grew by 0.57, 0.71, 1.08 and 1.44 MiB, against a limit of 1 MiB, and their minima rose
+  throughout. The growth follows the retained log. In a separate experiment, 15,200 further short connections added 1,080 and 1,076 KiB to
+  an admission node and a gateway with 4 GiB of retention, but 80 and -236 KiB with 1 MiB. That is about 73 bytes for each ownership
+  until its segment expires, presumably in the index for final offsets. The soak's logs reached their retention size late or never.
+- **One of 7,921 log samples** was 384 KiB above retention plus the spare segment. The log had been exactly at that limit. The likely cause
+  is a new spare being written before the oldest segment is removed; that is not confirmed.
+- **Three connections failed after their owner was paused** for 7.5 to 7.7 s of an 8 s liveness timeout. Survival is promised only up to
+  two thirds of it, and their final offsets were exact. The owner resumed and logged queued packets as the client timed out, which
+  `check_survival` takes as proof that the connection outlived the pause. This is a defect of the check: it should require output
+  at the client after the fault.
