@@ -104,7 +104,7 @@ TEST_F(MonitoringTest, SortedTracesFollowAConnectionAcrossNodes) {
   std::vector<std::string> machines;
   for (const std::string& line : lines) {
     const auto record = nlohmann::json::parse(line);
-    if (record["connection"] != id || record["machine"] == "connection") continue;
+    if (record.value("connection", "") != id || record.at("machine") == "connection") continue;
     const std::string machine = record.value("node", "") + ' ' + record.value("machine", "");
     if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
   }
