@@ -23,3 +23,14 @@ handoffs in 2 s need about a million datagrams/s, each sent and received twice.
 That was a real defect and is capped at 1 s now, but the hang remained. The cause was a FIN that reached the frozen source after
 STATE had left: the source's commit acknowledged it, and if the forwarded copy was lost, the target never saw it. 13,000 simulator seeds
 had missed that window of a millisecond, so the simulator now often ends the stream just after the client consents.
+
+**The threshold is a trade-off.** Three alternating runs of the unpaced drain on 32 cores, after the choice above:
+
+| Late after 5 RTT plus | Drain | p99 background latency |
+|---|---|---|
+| 125 ms | 2.5, 2.9, 3.4 s | 0.5 to 1.0 s |
+| 300 ms | 4.2, 4.7, 5.2 s | 1.3 to 1.9 s |
+
+With 300 ms the bulk finishes no sooner, and overload leaves stragglers. With 125 ms, four sources on a busy 8-core machine missed the 2 s
+promise in `lossy_drain`, which 300 ms kept in later runs; those runs were not alternated. The promise ranks above the target, so 300 ms
+stays. A threshold relative to the source's shortest recent handoff might serve both, and is untried.
