@@ -42,6 +42,9 @@ The checker began by accepting no abnormal ending without a crash or a long outa
 All the mixes stay, and a seed costs about 5 ms of CPU. Accepted endings are listed per cause, because accepting any failure
 in a run with faults would have hidden the first bug.
 
+"Counting expiry as a vote" survived 100,000 seeds of the current fault mix: it needs both servers to miss the client's commit for a whole
+liveness timeout. A scripted case catches it.
+
 ## What only long sweeps found
 
 No seed gave a wrong byte or offset. About one in 100,000 ended a connection that should have survived.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: test-mutations.sh [HST_SIM_OPTION...]
 # Introduces one bug at a time into a copy of the source in build/mutations, and requires that a simulator seed
-# fails for each.
+# or a scripted case fails for each.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,10 +17,13 @@ missed_count=0
 ulimit -c 0
 
 build_simulator() {
-  cmake --build build/release --target hst_sim >build.log || { cat build.log && exit 1; }
+  cmake --build build/release --target hst_sim simulation_test >build.log || { cat build.log && exit 1; }
 }
 
-run_seeds() { build/release/hst_sim --seeds 1-10000 --max-failures 1 "${options[@]}" >seeds.log 2>&1; }
+run_simulations() {
+  build/release/hst_sim --seeds 1-10000 --max-failures 1 "${options[@]}" >seeds.log 2>&1 &&
+    build/release/tests/simulation/simulation_test 2>&1 | sed -n '/FAILED/p' >seeds.log
+}
 
 # check_mutation DESCRIPTION FILE OLD_TEXT NEW_TEXT
 check_mutation() {
@@ -33,7 +36,7 @@ check_mutation() {
   fi
   printf '%s\n' "${original/"$old_text"/"$new_text"}" >"$file"
   build_simulator
-  if run_seeds; then
+  if run_simulations; then
     echo "MISSED $description"
     missed_count=$((missed_count + 1))
   else
@@ -43,7 +46,7 @@ check_mutation() {
 }
 
 build_simulator
-if ! run_seeds; then
+if ! run_simulations; then
   cat seeds.log
   echo "the unmodified source must pass first" >&2
   exit 1
@@ -52,7 +55,7 @@ fi
 check_mutation "acknowledging before the sync" endpoint/connection.cpp \
   '!context_.config.defer_acknowledgement' 'true'
 check_mutation "delivering after the freeze request" endpoint/server_connection.cpp \
-  'Access::kSendOnly' 'Access::kFull'
+  '? Access::kSendOnly' '? Access::kFull'
 check_mutation "resuming on a timeout" handoff/source.cpp \
   'Trigger::kCancel, describe_timeout()' 'Trigger::kAbortOutcome, describe_timeout()'
 check_mutation "a source that votes twice" handoff/source.cpp \

@@ -202,6 +202,18 @@ TEST(HandoffTest, OwnerCompletesAfterALostCloseAndARebinding) {
   EXPECT_EQ(history.get_stream(Side::kServer).closed->cause, CloseCause::kCompleted);
 }
 
+TEST(HandoffTest, ExpiryAtTheTargetDoesNotSecondTheSourcesAbortVote) {
+  Testbed bed;
+  ConnectionHistory& history = bed.establish_connection(make_order_workload(2, 1s));
+  bed.freeze_connection(history);
+  history.allow_failure();
+  // The source votes to abort, and neither server hears that the client has committed.
+  bed.get_network().cut_link(bed.target.get_index(), bed.source.get_index(), 1s);
+  bed.get_network().cut_link(bed.client.get_index(), kAnyHost, 40s);
+  bed.run_for(35s);
+  EXPECT_EQ(history.get_attempts().back().source_outcome, HandoffOutcome::kUnknown);
+}
+
 TEST(HandoffTest, FollowsARebindingAtEveryStep) {
   test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
     testbed.get_network().rebind_port(testbed.client.get_index());
