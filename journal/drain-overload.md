@@ -34,3 +34,14 @@ had missed that window of a millisecond, so the simulator now often ends the str
 With 300 ms the bulk finishes no sooner, and overload leaves stragglers. With 125 ms, four sources on a busy 8-core machine missed the 2 s
 promise in `lossy_drain`, which 300 ms kept in later runs; those runs were not alternated. The promise ranks above the target, so 300 ms
 stays. A threshold relative to the source's shortest recent handoff might serve both, and is untried.
+
+## Effects on tests
+
+- **`paused_source` (`bf511f6`).** Late attempts filled the window just before the pause, so too few were in `offering`, and the class
+  `voted_abort` now starts 0.2 s later. A model that did not write that change read it: the faults, their durations and the earlier
+  expectations are unchanged, and two expectations are new. The schedule avoids a real cost: late attempts can delay others by up to 1 s.
+- **`RecoversALossPromptlyAfterSecondsOfQueueingDelay`.** Its first drafts failed even with the cap, once because a long cut let a
+  keepalive restart the probe timer, so its timing changed before the first commit. The committed test fails without the 1 s cap.
+- **`DrainCompletesWithAnOverflowingSocketBuffer`** counted 0 of 148 moves when a node saw its drain mark before the request. Copying the
+  earlier count gave 107. The drain now counts all of the node's moves since the mark. The test is unchanged.
+- **`fetch_content_test`** runs alone, because it compiled on every core while a dissector test exceeded its timeout. No timeout changed.
