@@ -100,6 +100,12 @@ def truncate_last_order(record):
     record.faults.pop(0)
 
 
+def time_out_during_pause(record):
+    """bob's gateway resumes after 29 s and logs his queued order, but he gets no reply in time."""
+    set_fields("faults", 0, kind="pause", end_time=33)(record)
+    set_fields("deliveries", 4, time=33.1)(record)
+
+
 def combine_edits(*edits):
     return lambda record: [edit(record) for edit in edits]
 
@@ -152,6 +158,13 @@ PLANTED_VIOLATIONS = {
         "drained node": set_fields("faults", 0, kind="kill_drained"),
         "short pause": set_fields("faults", 0, kind="pause", end_time=19),
         "crash that it outlived": set_fields("faults", 0, start_time=0, end_time=1),
+        "pause of 19.5 s": set_fields("faults", 0, kind="pause", end_time=23.5),
+        "output after a long pause": combine_edits(
+            time_out_during_pause, set_fields("sessions", 1, last_output_time=33.2)
+        ),
+        "logged after the client's deadline": combine_edits(
+            time_out_during_pause, set_fields("deliveries", 4, time=34.6)
+        ),
     },
     "check_handoff_duration": {"2% slow": set_fields("commands", 1, duration_s=2.1)},
     "check_move_target": {"other gateway": set_fields("deliveries", 2, node="gateway-3")},
@@ -189,6 +202,9 @@ class ChecksTest(unittest.TestCase):
 
     def test_rejected_order_passes(self):
         self.assertEqual(list_failed_checks("orders", truncate_last_order), [])
+
+    def test_timeout_during_long_pause_passes(self):
+        self.assertEqual(list_failed_checks("orders", time_out_during_pause), [])
 
     def test_every_check_has_a_planted_violation(self):
         names = {check.__name__ for check in SESSION_CHECKS + RUN_CHECKS}

@@ -14,6 +14,7 @@ NODES = ADMISSIONS + GATEWAYS
 # These are never restarted, so a leak accumulates in them for the whole run.
 LONG_LIVED_NODES = ["admission-0", "gateway-0"]
 
+SURVIVABLE_FRACTION = 2 / 3  # Of the liveness timeout: the longest outage that must end no connection.
 RESTART_KINDS = ("kill", "write_error", "drain_and_kill", "terminate")
 CUT_DIRECTIONS = ("both", "inbound", "outbound")
 # (kind, variant, whether it outlasts the liveness timeout)

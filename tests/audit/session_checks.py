@@ -8,10 +8,12 @@ from collections.abc import Callable, Iterator
 
 from .applications import APPLICATIONS, parse_orders
 from .history import History
+from .plan import SURVIVABLE_FRACTION
 from .record import Fault
 
 EOF_GRACE_PERIOD_S = 5
 MAX_HANDOFFS_BEFORE_EOF = 5
+QUEUED_INPUT_DELAY_S = 0.5
 
 
 def check_logged_input(history: History) -> Iterator[str]:
@@ -107,10 +109,19 @@ def check_single_owner(history: History) -> Iterator[str]:
 
 
 def can_end_connection(fault: Fault, history: History) -> bool:
-    if history.deliveries and history.deliveries[-1].time > fault.end_time:
-        return False  # The connection outlived the fault.
-    is_long = fault.end_time - fault.start_time > 0.6 * history.settings.liveness_timeout_s
-    return fault.kind == "kill" or is_long and fault.kind in ("pause", "cut_clients", "cut_all")
+    """Returns whether `fault` is a crash or a long outage that the connection did not outlive."""
+    last_delivery_time = history.deliveries[-1].time if history.deliveries else 0
+    liveness_s = history.settings.liveness_timeout_s
+    is_long = fault.end_time - fault.start_time > SURVIVABLE_FRACTION * liveness_s
+    is_long_outage = is_long and fault.kind in ("pause", "cut_clients", "cut_all")
+    if last_delivery_time <= fault.end_time:
+        return fault.kind == "kill" or is_long_outage
+    # An owner can log queued input while its client times out. The connection outlived the outage if the
+    # client got output after it, or if logging continued beyond the client's latest possible deadline.
+    session = history.session
+    has_later_output = session.last_output_time > fault.end_time and session.behavior != "blocked_stdout"
+    deadline = max(fault.end_time, fault.start_time + liveness_s) + QUEUED_INPUT_DELAY_S
+    return is_long_outage and not has_later_output and last_delivery_time <= deadline
 
 
 def check_survival(history: History) -> Iterator[str]:
