@@ -2,12 +2,14 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <cstring>
 
 #include "apps/common/errors.h"
 #include "apps/common/logging.h"
 #include "apps/common/standard_error.h"
+#include "apps/connect/socket_owner.h"
 
 namespace hst {
 namespace {
@@ -31,10 +33,18 @@ OwnedDescriptor create_listening_socket(const SocketAddress& address) {
   return result;
 }
 
+// Empty if the socket at `peer` belongs to a user who can read this process's credentials anyway.
+std::optional<std::string> get_refusal_reason(const SocketAddress& peer, const SocketAddress& local_address) {
+  const std::optional<uid_t> user = find_socket_owner(peer, local_address);
+  if (!user) return "its user is unknown, because its socket is closed or sock_diag is unavailable";
+  if (*user == geteuid() || *user == 0) return std::nullopt;
+  return fmt::format("it belongs to user {}, and the bridge to user {}", *user, geteuid());
+}
+
 }  // namespace
 
-BridgeListener::BridgeListener(VenueClient& client, const SocketAddress& address)
-    : client_(client), socket_(create_listening_socket(address)) {
+BridgeListener::BridgeListener(VenueClient& client, const SocketAddress& address, bool allows_other_users)
+    : client_(client), socket_(create_listening_socket(address)), allows_other_users_(allows_other_users) {
   watch_socket();
 }
 
@@ -82,11 +92,17 @@ void BridgeListener::accept_connection() {
         client_.get_loop().add_timer(read_clock() + kAcceptRetryInterval, [this] { watch_socket(); });
     return;
   }
-  const std::string peer = to_string(from_sockaddr(*address));
+  const SocketAddress peer_address = from_sockaddr(*address);
+  const std::string peer = to_string(peer_address);
   const std::uint64_t bridge_id = ++last_bridge_id_;
   try {
     bridges_.try_emplace(bridge_id, client_, std::move(connection),
                          [=, this](const BridgeResult& result) { finish_bridge(bridge_id, peer, result); });
+    if (!allows_other_users_) {
+      // The bridge has read and sent nothing yet. Its abort resets the socket and reports the offsets.
+      if (const auto reason = get_refusal_reason(peer_address, get_local_address()))
+        return bridges_.at(bridge_id).abort("refused without --allow-other-users: " + *reason);
+    }
     log_info("TCP connection accepted", {{"peer", peer}});
   } catch (const Error& error) {
     log_error("TCP connection refused", {{"peer", peer}, {"cause", error.what()}});

@@ -10,8 +10,9 @@ namespace hst {
 // Accepts TCP connections, gives each a Bridge, and logs its result.
 class BridgeListener {
  public:
-  // Throws Error if `address` cannot be bound.
-  BridgeListener(VenueClient& client, const SocketAddress& address);
+  // Unless `allows_other_users`, a TCP peer must belong to this process's user or to root. Throws Error if
+  // `address` cannot be bound.
+  BridgeListener(VenueClient& client, const SocketAddress& address, bool allows_other_users);
   ~BridgeListener();
   BridgeListener(const BridgeListener&) = delete;
   BridgeListener& operator=(const BridgeListener&) = delete;
@@ -30,6 +31,7 @@ class BridgeListener {
 
   VenueClient& client_;
   OwnedDescriptor socket_;
+  bool allows_other_users_;
   TimerId retry_timer_;
   TimerId print_timer_;
   // These bypass the log, which drops lines: a gateway crash fails many connections whose offsets are all

@@ -34,6 +34,7 @@ struct ConnectOptions {
   std::string account;
   std::filesystem::path token_path;
   std::optional<SocketAddress> listen_address;
+  bool allows_other_users = false;
   bool allows_remote_peers = false;
   std::optional<Duration> final_offset_timeout;
 };
@@ -109,8 +110,8 @@ bool is_loopback(const SocketAddress& address) {
   return text.starts_with("127.") || text.starts_with("[::1]");
 }
 
-int run_listener(VenueClient& client, const SocketAddress& address) {
-  BridgeListener listener(client, address);
+int run_listener(VenueClient& client, const SocketAddress& address, bool allows_other_users) {
+  BridgeListener listener(client, address, allows_other_users);
   const TerminationHandler termination(client.get_loop(),
                                        [&](const std::string& reason) { listener.shut_down(reason); });
   fmt::print("listening on {}\n", to_string(listener.get_local_address()));
@@ -144,8 +145,9 @@ int run_connect(const ConnectOptions& options) {
     return options.token_path.empty() ? issue_token(cluster, options.account, kTokenValidity)
                                       : read_token_file(options.token_path);
   });
-  return options.listen_address ? run_listener(client, *options.listen_address)
-                                : run_on_standard_streams(client);
+  if (!options.listen_address) return run_on_standard_streams(client);
+  return run_listener(client, *options.listen_address,
+                      options.allows_other_users || options.allows_remote_peers);
 }
 
 }  // namespace
@@ -164,8 +166,10 @@ Command make_connect_command() {
                   {"--token-file", &options->token_path, "Log on with this token from \"hst token\" instead"},
                   {"--listen", parse_listen_address,
                    "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
+                  {"--allow-other-users", &options->allows_other_users,
+                   "Let every local user trade as this account through --listen"},
                   {"--allow-remote-peers", &options->allows_remote_peers,
-                   "Let --listen use an address that is not loopback"},
+                   "Let --listen use an address that is not loopback; implies --allow-other-users"},
                   {"--final-offset-timeout", &options->final_offset_timeout,
                    "How long to ask for the final offset after a failure (default: the cluster file's "
                    "setting, or 60s)"}},

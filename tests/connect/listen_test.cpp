@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <future>
@@ -31,6 +33,7 @@ class TcpClient {
     EXPECT_EQ(recv(socket_.get(), response.data(), response.size(), MSG_WAITALL), std::ssize(text));
     return response;
   }
+  void send_text(std::string_view text) { send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL); }
   void finish_sending() { shutdown(socket_.get(), SHUT_WR); }
   void reset_connection() {
     const linger option{.l_onoff = 1, .l_linger = 0};
@@ -49,17 +52,37 @@ class TcpClient {
   OwnedDescriptor socket_;
 };
 
+SocketAddress wait_for_address(RunningProgram& bridge) {
+  EXPECT_TRUE(wait_until([&] { return bridge.read_output().ends_with('\n'); })) << bridge.read_errors();
+  const std::string output = bridge.read_output();
+  const std::string line = output.substr(0, output.find('\n'));
+  return parse_address(line.substr(line.rfind(' ') + 1));
+}
+
+// Requires root. A socket belongs to the file system user of the thread that creates it.
+TcpClient connect_as_other_user(const SocketAddress& address) {
+  setfsuid(65534);
+  TcpClient client(address);
+  setfsuid(0);
+  return client;
+}
+
 struct ListenTest : testing::Test {
-  void SetUp() override {
-    ASSERT_TRUE(wait_until([&] { return bridge.read_output().ends_with('\n'); })) << bridge.read_errors();
-    std::string line = bridge.read_output();
-    line.pop_back();
-    address = parse_address(line.substr(line.rfind(' ') + 1));
+  void pause_bridge() {
+    bridge.get_process().send_signal(SIGSTOP);
+    siginfo_t info{};
+    ASSERT_EQ(waitid(P_PID, bridge.get_process().get_pid(), &info, WSTOPPED), 0);
+  }
+
+  void expect_refusal(const std::string& reason) {
+    EXPECT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
+    EXPECT_THAT(bridge.read_errors(), testing::AllOf(HasSubstr(reason), HasSubstr("final_offset=0")));
+    EXPECT_EQ(cluster.read_log("gateway-0"), "");
   }
 
   EchoCluster cluster{{"--liveness-timeout", "3s"}};
   RunningProgram bridge{cluster.make_connect_arguments({"--listen", "127.0.0.1:0"})};
-  SocketAddress address;
+  SocketAddress address = wait_for_address(bridge);
 };
 
 TEST_F(ListenTest, ConnectionsAreIndependentSurviveAMoveAndEndWithEof) {
@@ -80,6 +103,37 @@ TEST(ListenAddressTest, AddressThatIsNotLoopbackIsRefusedBeforeAnySocketIsOpened
       run_program({"connect", "--cluster", "absent.toml", "--account", "alice", "--listen", "0.0.0.0:0"});
   EXPECT_EQ(result.exit_status, 2);
   EXPECT_THAT(result.errors, HasSubstr("--allow-remote-peers"));
+}
+
+TEST_F(ListenTest, OtherUserIsResetUnlessAllowed) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create another user's socket";
+  pause_bridge();
+  TcpClient client = connect_as_other_user(address);
+  client.send_text("order");
+  bridge.get_process().send_signal(SIGCONT);
+  EXPECT_EQ(client.wait_for_end(), ECONNRESET);
+  expect_refusal("it belongs to user 65534");
+
+  for (const char* option : {"--allow-other-users", "--allow-remote-peers"}) {
+    RunningProgram shared_bridge{cluster.make_connect_arguments({"--listen", "127.0.0.1:0", option})};
+    EXPECT_EQ(connect_as_other_user(wait_for_address(shared_bridge)).exchange_text("order"), "order")
+        << option;
+  }
+}
+
+TEST_F(ListenTest, PeerThatClosedBeforeTheAcceptIsRefused) {
+  pause_bridge();
+  TcpClient(address).send_text("order");
+  bridge.get_process().send_signal(SIGCONT);
+  expect_refusal("its user is unknown");
+}
+
+TEST_F(ListenTest, PeerThatHalfClosedBeforeTheAcceptIsServed) {
+  pause_bridge();
+  TcpClient client(address);
+  client.finish_sending();
+  bridge.get_process().send_signal(SIGCONT);
+  EXPECT_EQ(client.wait_for_end(), 0);
 }
 
 TEST_F(ListenTest, GatewayCrashBecomesAReset) {
