@@ -104,19 +104,18 @@ int print_log(const LogArguments& arguments) {
 
 Command make_log_command() {
   const auto arguments = std::make_shared<LogArguments>();
-  return {
-      .name = "log",
-      .summary = "Read a node's delivery log",
-      .details =
-          "Prints one line for each byte range that the node consumed. Run it on the node's machine; the "
-          "node\n"
-          "may be running. If the log is damaged, it prints the intact records and exits with status 1.\n\n"
-          "Example:\n  hst log --cluster cluster.toml --name gateway-0 --account alice",
-      .options = {{"--cluster", &arguments->cluster_file, "Cluster file", Presence::kRequired},
-                  {"--name", &arguments->name, "Node whose log to read", Presence::kRequired},
-                  {"--account", &arguments->account, "Only the records of this account"},
-                  {"--raw", &arguments->is_raw, "Write only the payload bytes"}},
-      .run = [arguments] { return print_log(*arguments); }};
+  return {.name = "log",
+          .summary = "Read a node's delivery log",
+          .details =
+              "Prints one line for each byte range that the node consumed. Run it on the node's machine.\n"
+              "The node may be running. If the log is damaged, it prints the intact records and exits with\n"
+              "status 1.\n\n"
+              "Example:\n  hst log --cluster cluster.toml --name gateway-0 --account alice",
+          .options = {{"--cluster", &arguments->cluster_file, "Cluster file", Presence::kRequired},
+                      {"--name", &arguments->name, "Node whose log to read", Presence::kRequired},
+                      {"--account", &arguments->account, "Only the records of this account"},
+                      {"--raw", &arguments->is_raw, "Write only the payload bytes"}},
+          .run = [arguments] { return print_log(*arguments); }};
 }
 
 }  // namespace hst

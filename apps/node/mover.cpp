@@ -15,12 +15,6 @@ void run_callbacks(std::vector<Mover::Callback>& callbacks, Session& session, co
   for (const Mover::Callback& callback : std::exchange(callbacks, {})) callback(session, result);
 }
 
-// A target that answers this node may still be unreachable for the client.
-MovePlan make_retry_plan(MovePlan plan, const std::string& failed_target) {
-  plan.avoided_target = failed_target;
-  return plan;
-}
-
 }  // namespace
 
 Mover::Mover(const Context& context, Targets& targets, node_results::NodeResultsWriter* results)
@@ -61,7 +55,8 @@ void Mover::start_attempts() {
   limiter_.advance_time(context_.loop.get_time());
   for (; !queue_.empty() && limiter_.allows_attempt(); queue_.pop_front()) {
     const auto entry = requests_.find(queue_.front());
-    if (entry != requests_.end()) start_attempt(*context_.sessions.find_session(entry->first), entry->second);
+    if (entry != requests_.end())
+      process_request(*context_.sessions.find_session(entry->first), entry->second);
   }
   if (!queue_.empty()) limiter_timer_.set_deadline(limiter_.get_deadline());
 }
@@ -133,7 +128,7 @@ void Mover::queue_request(ConnectionHandle handle, Request& request) {
   queue_.push_back(handle);
 }
 
-void Mover::start_attempt(Session& session, Request& request) {
+void Mover::process_request(Session& session, Request& request) {
   if (is_expired(request)) {
     return finish_request(
         session, MoveFailed{request.plan->is_cancelled ? "the move was cancelled" : request.failure_reason});
@@ -141,29 +136,37 @@ void Mover::start_attempt(Session& session, Request& request) {
   request.stage = Stage::kWaiting;
   if (session.phase != SessionPhase::kActive) {
     request.failure_reason = "the connection is arriving or closing";
-  } else if (const ClusterNode* gateway =
-                 request.attempt_count == 0
-                     ? targets_.find_available(session.state.account, *request.plan)
-                     : targets_.find_available(session.state.account,
-                                               make_retry_plan(*request.plan, request.target.name))) {
-    request.target = gateway->to_handoff_target();
-    if (const Status status = context_.endpoint.start_handoff(session.handle, request.target);
-        status != Status::kOk) {
-      request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
-      return;
-    }
-    const TimePoint now = context_.loop.get_time();
-    request.stage = Stage::kAttempting;
-    ++request.attempt_count;
-    // In the iteration of the activation, the previous hop's source has no confirmation yet.
-    if (!request.plan->avoided_target.empty() && now == request.scheduled_time) request.is_overlapped = true;
-    limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt);
+  } else if (const ClusterNode* gateway = select_target(session, request)) {
+    start_attempt(session, request, *gateway);
   } else if (const ClusterNode* unavailable = targets_.find_eligible(session.state.account, *request.plan)) {
     request.failure_reason = targets_.describe_unavailability(*unavailable);
   } else {
     request.outcome = RequestOutcome::kRefused;
     finish_request(session, MoveFailed{"no other gateway is allowed and without a drain mark"});
   }
+}
+
+const ClusterNode* Mover::select_target(const Session& session, const Request& request) const {
+  if (request.attempt_count == 0) return targets_.find_available(session.state.account, *request.plan);
+  // A target that answers this node may still be unreachable for the client.
+  MovePlan retry_plan = *request.plan;
+  retry_plan.avoided_target = request.target.name;
+  return targets_.find_available(session.state.account, retry_plan);
+}
+
+void Mover::start_attempt(const Session& session, Request& request, const ClusterNode& gateway) {
+  request.target = gateway.to_handoff_target();
+  if (const Status status = context_.endpoint.start_handoff(session.handle, request.target);
+      status != Status::kOk) {
+    request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  request.stage = Stage::kAttempting;
+  ++request.attempt_count;
+  // In the iteration of the activation, the previous hop's source has no confirmation yet.
+  if (!request.plan->avoided_target.empty() && now == request.scheduled_time) request.is_overlapped = true;
+  limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt);
 }
 
 void Mover::check_requests() {

@@ -5,6 +5,7 @@
 
 #include "apps/node/attempt_limiter.h"
 #include "apps/node/targets.h"
+#include "apps/node/timer.h"
 
 namespace hst::node {
 
@@ -68,7 +69,11 @@ class Mover {
 
   bool is_expired(const Request& request) const;
   void queue_request(ConnectionHandle handle, Request& request);
-  void start_attempt(Session& session, Request& request);
+  // Starts an attempt for a queued request, makes the request wait, or finishes it.
+  void process_request(Session& session, Request& request);
+  // Returns null if no gateway is available.
+  const ClusterNode* select_target(const Session& session, const Request& request) const;
+  void start_attempt(const Session& session, Request& request, const ClusterNode& gateway);
   void check_requests();
   void check_request(Session& session, Request& request);
   void check_attempt(Session& session, Request& request);

@@ -93,26 +93,12 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
 }
 
 void Node::run_until_stopped() {
-  // free() returns only the top of the heap to the kernel, so a node would keep the memory of its largest
-  // burst.
-  Timer trim_timer{loop_, [&trim_timer] {
-                     malloc_trim(0);
-                     trim_timer.set_timeout(kHeapTrimInterval);
-                   }};
-  trim_timer.set_timeout(kHeapTrimInterval);
+  trim_timer_.set_timeout(kHeapTrimInterval);
   flush_results();
   run_loop(kNever, [this] { return drainer_.is_shutting_down(); });
-  const TimePoint start_time = read_clock();
-  run_loop(start_time + kMinShutdownDrainTime, [this] { return sessions_.is_empty(); });
-  run_loop(start_time + MovePolicy{}.timeout, [this] {
-    return sessions_.is_empty() || (!mover_.has_attempts() && targets_.find_available({}, {}) == nullptr);
-  });
-
-  constexpr std::string_view kReason = "the node is shutting down";
+  wait_for_shutdown_drain();
   const std::uint64_t unmoved_count = sample_metrics().connection_count;
-  for (const Session& session : sessions_.get_sessions()) endpoint_.close(session.handle, kReason);
-  control_server_.close_connections(kReason);
-  run_loop(read_clock() + kCloseTimeout, [this] { return endpoint_.is_quiescent(); });
+  close_connections();
   flush_results();
   if (log_) log_->close();
   if (unmoved_count > 0 && drainer_.is_shutting_down()) {
@@ -120,6 +106,21 @@ void Node::run_until_stopped() {
                 fmt::format("{} closed connections that no gateway took: {}", self_.name, unmoved_count));
   }
   log_info("node stopped", {{"connection_count", unmoved_count}});
+}
+
+void Node::wait_for_shutdown_drain() {
+  const TimePoint start_time = read_clock();
+  run_loop(start_time + kMinShutdownDrainTime, [this] { return sessions_.is_empty(); });
+  run_loop(start_time + MovePolicy{}.timeout, [this] {
+    return sessions_.is_empty() || (!mover_.has_attempts() && targets_.find_available({}, {}) == nullptr);
+  });
+}
+
+void Node::close_connections() {
+  constexpr std::string_view kReason = "the node is shutting down";
+  for (const Session& session : sessions_.get_sessions()) endpoint_.close(session.handle, kReason);
+  control_server_.close_connections(kReason);
+  run_loop(read_clock() + kCloseTimeout, [this] { return endpoint_.is_quiescent(); });
 }
 
 std::unique_ptr<Role> Node::create_role() {
@@ -258,6 +259,12 @@ MetricsSample Node::sample_metrics() const {
           .cpu_time = std::chrono::seconds{usage.ru_utime.tv_sec + usage.ru_stime.tv_sec} +
                       std::chrono::microseconds{usage.ru_utime.tv_usec + usage.ru_stime.tv_usec},
           .peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
+}
+
+// free() returns only the top of the heap to the kernel, so a node would keep its peak memory.
+void Node::trim_heap() {
+  malloc_trim(0);
+  trim_timer_.set_timeout(kHeapTrimInterval);
 }
 
 void Node::flush_results() {

@@ -2,6 +2,7 @@
 
 #include "apps/common/signal_watcher.h"
 #include "apps/node/control_server.h"
+#include "apps/node/link_opener.h"
 #include "apps/node/metrics_server.h"
 #include "apps/node/recorder.h"
 
@@ -27,6 +28,8 @@ class Node {
   void run_until_stopped();
 
  private:
+  void wait_for_shutdown_drain();
+  void close_connections();
   std::unique_ptr<Role> create_role();
   Session& add_session(ConnectionHandle handle, SessionPhase phase);
   bool is_full() const { return sessions_.get_count() >= cluster_.settings.endpoint.max_connections; }
@@ -42,6 +45,7 @@ class Node {
   // Runs the loop until `is_done` holds, `deadline` passes or SIGINT arrives.
   void run_loop(TimePoint deadline, const std::function<bool()>& is_done);
   MetricsSample sample_metrics() const;
+  void trim_heap();
   void flush_results();
 
   const ClusterConfig& cluster_;
@@ -61,11 +65,13 @@ class Node {
                    directory_, sessions_,         metrics_, random_generator_};
   Recorder recorder_{context_, log_.get()};
   Targets targets_{context_};
+  LinkOpener link_opener_{context_};
   Mover mover_{context_, targets_, results_.get()};
   Drainer drainer_{context_, mover_, targets_};
   std::unique_ptr<Role> role_ = create_role();
   ControlServer control_server_{context_, *role_, targets_, mover_, drainer_};
   Timer results_timer_{loop_, [this] { flush_results(); }};
+  Timer trim_timer_{loop_, [this] { trim_heap(); }};
   std::optional<MetricsServer> metrics_server_;
   std::size_t offered_session_count_ = 0;
   bool is_interrupted_ = false;

@@ -8,8 +8,8 @@ namespace hst::node {
 // Consumes terminals' bytes and records each range in the delivery log.
 //
 // consume() acknowledges at once, and replies and frozen state are queued at once. That is safe because the
-// EventLoop sends nothing between an event handler and the batch callback, which ends with commit_records(),
-// and because a failed commit ends the process.
+// EventLoop sends nothing that depends on a consumed byte before the batch callback, which ends with
+// commit_records(), and because a failed commit ends the process.
 class Recorder {
  public:
   // `log` is null if the log is disabled.

@@ -3,7 +3,6 @@
 #include <unordered_map>
 
 #include "apps/node/context.h"
-#include "apps/node/timer.h"
 
 namespace hst::node {
 
@@ -19,11 +18,10 @@ struct MovePlan {
   bool is_cancelled = false;
 };
 
-// This node's knowledge of the gateways: which ones can take a connection now. It also opens the peer links
-// to them ahead of need.
+// This node's knowledge of the gateways: which ones can take a connection now.
 class Targets {
  public:
-  explicit Targets(const Context& context);
+  explicit Targets(const Context& context) : context_(context) {}
 
   // Both return the highest-ranked other gateway that `plan` allows, or null. An available gateway is one
   // that is not silent and has not refused recently.
@@ -43,13 +41,9 @@ class Targets {
   const ClusterNode* find_target(std::string_view account, const MovePlan& plan,
                                  const Placement::GatewayFilter& filter) const;
   const Refusal* find_refusal(const std::string& name) const;
-  void open_next_link();
 
   Context context_;
   std::unordered_map<std::string, Refusal> refusals_;
-  std::vector<HandoffTarget> unopened_links_;  // The rest of the current pass over the gateways.
-  Duration link_interval_{};
-  Timer link_timer_;
 };
 
 }  // namespace hst::node

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "apps/node/context.h"
+#include "apps/node/timer.h"
+
+namespace hst::node {
+
+// Opens the peer links to all gateways in advance, so that a handoff needs no handshake.
+class LinkOpener {
+ public:
+  explicit LinkOpener(const Context& context);
+
+ private:
+  void open_next_link();
+
+  Context context_;
+  std::vector<HandoffTarget> unopened_links_;  // The rest of the current pass over the gateways.
+  Duration link_interval_{};
+  Timer link_timer_;
+};
+
+}  // namespace hst::node
