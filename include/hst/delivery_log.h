@@ -16,10 +16,10 @@ class LogFileSystem;
 struct DeliveryLogConfig {
   // Segment files start small and grow to this size: 4 KiB to 1 GiB.
   std::uint64_t segment_size = std::uint64_t{16} << 20;
-  // The oldest segment is removed while the segments in use exceed `retention_size` bytes, or its last commit
-  // is older than `retention_age`. The segment being written is never removed.
+  // The oldest segment is removed while get_retained_size() exceeds `retention_size` bytes, or its last
+  // commit is older than `retention_age`. The segment being written is never removed.
   std::uint64_t retention_size = UINT64_MAX;
-  Duration retention_age = std::chrono::hours(7 * 24);
+  Duration retention_age = Duration::max();
   // If set, retention moves segments into this directory, which replay_delivery_log() can read. It must be on
   // the log's file system and belong to this log alone. A custom LogFileSystem decides this itself.
   std::string archive_directory;
@@ -61,7 +61,7 @@ class DeliveryLog final : public DeliveryStore {
   void close();
 
   bool has_uncommitted_records() const;
-  // The size of the segments in use, in bytes.
+  // The size of the segments in use and of the space for the index file, in bytes.
   std::uint64_t get_retained_size() const;
   // For the operator: why an earlier incarnation is answered with kUnknown. Empty after an ordinary crash.
   const std::vector<std::string>& get_recovery_warnings() const;

@@ -114,10 +114,11 @@ void MemoryDisk::lose_power() {
 }
 
 void MemoryDisk::corrupt_random_file(Corruption corruption) {
-  if (entries_.empty()) return;
-  const auto [name, inode] = *std::next(entries_.begin(), static_cast<long>(random_() % entries_.size()));
+  Entries candidates = entries_;
+  std::erase_if(candidates, [](const auto& entry) { return entry.second->cached.bytes.empty(); });
+  if (candidates.empty()) return;
+  const auto [name, inode] = *std::next(candidates.begin(), static_cast<long>(random_() % candidates.size()));
   Bytes& bytes = inode->cached.bytes;
-  if (bytes.empty()) return;
   const std::size_t offset = random_() % bytes.size();
   switch (corruption) {
     case Corruption::kFlipBit:

@@ -53,7 +53,7 @@ class MemoryDisk final : public LogFileSystem {
   // The remaining faults require that no log is open.
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power();
-  // Damages a random position of a random file, if there is one.
+  // Damages a random position of a random non-empty file, if there is one.
   void corrupt_random_file(Corruption corruption);
   void erase_files() { restore_snapshot({}); }
   void restore_snapshot(const Snapshot& snapshot, RestoreMode mode = RestoreMode::kCopy);

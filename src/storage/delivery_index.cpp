@@ -1,30 +1,99 @@
 #include "storage/delivery_index.h"
 
+#include "hst/error.h"
+
 namespace hst::storage {
+namespace {
+
+constexpr std::size_t kBlockEntryCount = IndexFile::kBlockEntryCount;
+
+}  // namespace
 
 void DeliveryIndex::add_record(const DeliveryRecord& record, std::uint64_t position) {
   if (record.begin_offset == record.end_offset) return;
-  Delivery& delivery = deliveries_[{record.connection, record.epoch}];
-  delivery = {std::max(delivery.end_offset, record.end_offset), position};
+  merge_delivery({record.connection, record.epoch}, record.end_offset, position);
 }
 
 void DeliveryIndex::remove_prefix(std::uint64_t position) {
-  first_position_ = position;
-  // Pruning only after the map has doubled keeps its cost constant per ownership.
-  if (deliveries_.size() <= 2 * size_after_pruning_) return;
-  absl::erase_if(deliveries_, [&](const auto& entry) { return entry.second.position < first_position_; });
-  size_after_pruning_ = deliveries_.size();
+  first_position_ = std::max(first_position_, position);
+  if (file_) file_->remove_prefix(first_position_);
 }
 
 DeliveryAnswer DeliveryIndex::find_delivery(const OwnershipId& ownership,
-                                            DeliveryStore::ObservedPositions positions) const {
+                                            DeliveryStore::ObservedPositions positions) {
   if (std::max(positions.first, positions.last) > end_position_) return {DeliveryState::kUnknown};
-  const auto entry = deliveries_.find({ownership.connection, ownership.epoch});
-  if (entry == deliveries_.end() || entry->second.position < first_position_) {
+  if (file_) merge_search_results();
+  const OwnershipKey key{ownership.connection, ownership.epoch};
+  if (requires_search(key, positions.first)) {
+    file_->request_search(key, positions.first);
+    return {DeliveryState::kPending};
+  }
+  const auto entry = deliveries_.find(key);
+  if (entry == deliveries_.end() || !is_retained(entry->second)) {
     return {positions.first < first_position_ ? DeliveryState::kUnknown : DeliveryState::kNothing};
   }
   if (entry->second.position >= end_position_) return {DeliveryState::kPending};
   return {DeliveryState::kDelivered, entry->second.end_offset};
+}
+
+void DeliveryIndex::evict_idle_entries() {
+  // Waiting for growth by half keeps the cost constant per ownership, and lets memory shrink after a burst.
+  if (deliveries_.size() < size_after_eviction_ + std::max(kBlockEntryCount, size_after_eviction_ / 2))
+    return;
+  absl::erase_if(deliveries_,
+                 [&](const auto& entry) { return entry.second.is_idle && !is_retained(entry.second); });
+  std::vector<IndexFile::Entry> idle_entries;
+  for (auto& [key, delivery] : deliveries_) {
+    // A running search does not see new blocks, so its older result would replace the evicted entry.
+    if (delivery.is_idle && !file_->is_searching_for(key))
+      idle_entries.push_back({key.first, key.second, delivery.end_offset, delivery.position});
+    delivery.is_idle = true;
+  }
+  for (std::span rest = idle_entries; rest.size() >= kBlockEntryCount;
+       rest = rest.subspan(kBlockEntryCount)) {
+    const auto block = rest.first<kBlockEntryCount>();
+    try {
+      file_->write_block(block);
+    } catch (const Error&) {
+      break;  // On a full disk the entries stay in memory, until a later eviction.
+    }
+    for (const IndexFile::Entry& entry : block) deliveries_.erase({entry.connection, entry.epoch});
+  }
+  deliveries_.rehash(0);
+  size_after_eviction_ = deliveries_.size();
+}
+
+std::uint64_t DeliveryIndex::get_max_file_size() const {
+  return file_ ? file_->get_size_after(deliveries_.size() / kBlockEntryCount) : 0;
+}
+
+void DeliveryIndex::merge_delivery(const OwnershipKey& key, StreamOffset end_offset, std::uint64_t position) {
+  Delivery& delivery = deliveries_[key];
+  delivery = {std::max(delivery.end_offset, end_offset), std::max(delivery.position, position)};
+}
+
+void DeliveryIndex::merge_search_results() {
+  const std::optional<IndexFile::Search> search = file_->take_finished_search();
+  if (!search) return;
+  remove_prefix(search->damage_end_position);
+  for (const IndexFile::Entry& entry : search->entries) {
+    merge_delivery({entry.connection, entry.epoch}, entry.end_offset, entry.position);
+  }
+  for (const OwnershipKey& key : search->keys) {
+    if (Delivery& delivery = deliveries_[key]; !delivery.has_record())
+      delivery = {{}, search->start_position};
+  }
+}
+
+bool DeliveryIndex::requires_search(const OwnershipKey& key, std::uint64_t start_position) const {
+  if (!file_ || start_position >= file_->get_end_position()) return false;
+  const auto entry = deliveries_.find(key);
+  return entry == deliveries_.end() ||
+         (!entry->second.has_record() && start_position < entry->second.position);
+}
+
+bool DeliveryIndex::is_retained(const Delivery& delivery) const {
+  return delivery.has_record() && delivery.position >= first_position_;
 }
 
 }  // namespace hst::storage

@@ -3,12 +3,17 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "hst/delivery_log.h"
+#include "storage/index_file.h"
 
 namespace hst::storage {
 
 // The last delivery of each ownership in one incarnation's retained batches.
 class DeliveryIndex {
  public:
+  // Keeps every entry in memory: for an earlier incarnation, which does not grow.
+  DeliveryIndex() = default;
+  explicit DeliveryIndex(LogFileSystem& file_system) : file_(std::make_unique<IndexFile>(file_system)) {}
+
   // `position` is that of the record's batch.
   void add_record(const DeliveryRecord& record, std::uint64_t position);
   // The batches before `position` are durable.
@@ -17,19 +22,35 @@ class DeliveryIndex {
   void remove_prefix(std::uint64_t position);
   bool is_empty() const { return first_position_ >= end_position_; }
 
-  DeliveryAnswer find_delivery(const OwnershipId& ownership,
-                               DeliveryStore::ObservedPositions positions) const;
+  // Answers kPending while the file is searched.
+  DeliveryAnswer find_delivery(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions);
+
+  // Once memory has grown enough, moves the entries that were idle since the previous eviction to the file.
+  void evict_idle_entries();
+  // The most that the file can have after the next eviction, in bytes.
+  std::uint64_t get_max_file_size() const;
 
  private:
   struct Delivery {
+    // Otherwise this is the result of a search: the ownership has no record from `position` on.
+    bool has_record() const { return end_offset != StreamOffset{}; }
+
     StreamOffset end_offset;
     std::uint64_t position = 0;
+    bool is_idle = false;
   };
 
-  absl::flat_hash_map<std::pair<ConnectionId, Epoch>, Delivery> deliveries_;
+  void merge_delivery(const OwnershipKey& key, StreamOffset end_offset, std::uint64_t position);
+  void merge_search_results();
+  bool requires_search(const OwnershipKey& key, std::uint64_t start_position) const;
+  bool is_retained(const Delivery& delivery) const;
+
+  // An entry here is at least as new as those of the same key in `file_`.
+  absl::flat_hash_map<OwnershipKey, Delivery> deliveries_;
+  std::unique_ptr<IndexFile> file_;
   std::uint64_t first_position_ = 0;
   std::uint64_t end_position_ = 0;
-  std::size_t size_after_pruning_ = 0;
+  std::size_t size_after_eviction_ = 0;
 };
 
 }  // namespace hst::storage

@@ -55,7 +55,8 @@ class DeliveryLog::Implementation {
       : file_system_(file_system),
         config_(validate_config(config)),
         directory_lock_(file_system.lock_directory()),
-        incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)) {
+        incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
+        current_index_(file_system) {
     const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(file_system_.list_files());
     const LogSummary log = recover_segments(skip_old_segments(numbers));
 
@@ -70,6 +71,7 @@ class DeliveryLog::Implementation {
     for (const std::uint64_t number : log.unused_segment_numbers) {
       file_system_.remove_file(storage::get_segment_name(number));
     }
+    writer_->start_preparing_spare(removal_task_);
   }
 
   void append(const DeliveryRecord& record) {
@@ -80,7 +82,7 @@ class DeliveryLog::Implementation {
           fmt::format("delivery log: invalid record: begin_offset={} end_offset={} payload_size={}",
                       record.begin_offset.get_value(), record.end_offset.get_value(), record.payload.size()));
     }
-    if (batch_.get_padded_size() + record.payload.size() > config_.segment_size) commit();
+    if (batch_.get_padded_size() + record.payload.size() > get_max_segment_size(config_)) commit();
     batch_.append_record(record);
     current_index_.add_record(record, get_position());
   }
@@ -88,7 +90,11 @@ class DeliveryLog::Implementation {
   void commit() {
     throw_if_stopped();
     if (!batch_.is_empty()) commit_batch(BatchKind::kRecords);
-    stop_on_failure([&] { apply_retention(); });
+    stop_on_failure([&] {
+      if (!is_removal_running()) apply_retention();
+      // The index file may grow only into space that retention has freed.
+      if (!is_removal_running()) current_index_.evict_idle_entries();
+    });
   }
 
   void close() {
@@ -97,7 +103,7 @@ class DeliveryLog::Implementation {
     stop_reason_ = std::make_exception_ptr(Error(ErrorKind::kStorage, "delivery log: close() was called"));
   }
 
-  DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) const {
+  DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) {
     if (ownership.incarnation == incarnation_) return current_index_.find_delivery(ownership, positions);
     const auto entry = earlier_indexes_.find(ownership.incarnation);
     if (entry == earlier_indexes_.end()) return {DeliveryState::kUnknown};
@@ -106,7 +112,9 @@ class DeliveryLog::Implementation {
 
   bool has_uncommitted_records() const { return !batch_.is_empty(); }
   std::uint64_t get_retained_size() const {
-    return finished_size_ + (writer_ ? writer_->get_segment_size() : 0);
+    return finished_size_ + current_index_.get_max_file_size() +
+           (writer_ ? writer_->get_segment_size()
+                    : storage::SegmentWriter::get_first_segment_size(get_max_segment_size(config_)));
   }
   const std::vector<std::string>& get_recovery_warnings() const { return recovery_warnings_; }
   Incarnation get_incarnation() const { return incarnation_; }
@@ -171,7 +179,11 @@ class DeliveryLog::Implementation {
 
   void commit_batch(BatchKind kind) {
     stop_on_failure([&] {
-      if (const auto segment = writer_->commit_batch(kind, batch_)) add_finished_segment(*segment);
+      const std::optional<SegmentSummary> finished_segment = writer_->commit_batch(kind, batch_);
+      if (!finished_segment) return;
+      add_finished_segment(*finished_segment);
+      apply_retention();
+      writer_->start_preparing_spare(removal_task_);
     });
     current_index_.set_end_position(get_position());
   }
@@ -198,15 +210,16 @@ class DeliveryLog::Implementation {
   bool is_oldest_segment_expired() const {
     return !finished_segments_.empty() &&
            (get_retained_size() > config_.retention_size ||
-            finished_segments_.front().last_write_time < file_system_.get_time() - config_.retention_age);
+            file_system_.get_time() - finished_segments_.front().last_write_time > config_.retention_age);
+  }
+
+  bool is_removal_running() const {
+    return removal_task_.valid() && removal_task_.wait_for(Duration::zero()) != std::future_status::ready;
   }
 
   void apply_retention() {
     if (!is_oldest_segment_expired()) return;
-    if (removal_task_.valid()) {
-      if (removal_task_.wait_for(Duration::zero()) != std::future_status::ready) return;
-      removal_task_.get();
-    }
+    if (removal_task_.valid()) removal_task_.get();
     removal_task_ =
         file_system_.start_task([this, numbers = take_expired_segments()] { expire_segments(numbers); });
   }
@@ -247,7 +260,7 @@ class DeliveryLog::Implementation {
   std::uint64_t finished_size_ = 0;
   BatchBuffer batch_;
   std::optional<storage::SegmentWriter> writer_;  // Empty during recovery.
-  std::future<void> removal_task_;
+  std::shared_future<void> removal_task_;
   std::exception_ptr stop_reason_;
 };
 

@@ -28,10 +28,6 @@ FillerSector make_filler(std::uint64_t salt, std::uint64_t offset) {
   return filler;
 }
 
-std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed = 0) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
 // Both headers start with the checksum of their remaining bytes.
 std::uint64_t compute_header_checksum(ByteView header, std::uint64_t seed = 0) {
   return compute_checksum(header.subspan(sizeof(std::uint64_t)), seed);
@@ -43,6 +39,10 @@ void store_value(const Value& value, MutableByteView output) {
 }
 
 }  // namespace
+
+std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
 
 std::string get_segment_name(std::uint64_t number) { return fmt::format("{:012}.segment", number); }
 

@@ -80,6 +80,8 @@ constexpr std::uint64_t get_batch_size(const BatchHeader& header) {
   return round_up_to_sector(sizeof(BatchHeader) + header.body_size);
 }
 
+std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed = 0);
+
 std::string get_segment_name(std::uint64_t number);
 // In ascending order. Other files are ignored.
 std::vector<std::uint64_t> parse_segment_numbers(const std::vector<std::string>& names);

@@ -23,8 +23,10 @@ SegmentWriter::SegmentWriter(LogFileSystem& file_system, Incarnation incarnation
     : file_system_(file_system),
       incarnation_(incarnation),
       max_segment_size_(round_up_to_sector(max_segment_size)),
-      active_(create_segment(first_number, std::min(kFirstSegmentSize, max_segment_size_))) {
-  start_preparing_spare();
+      active_(create_segment(first_number, get_first_segment_size(max_segment_size))) {}
+
+std::uint64_t SegmentWriter::get_first_segment_size(std::uint64_t max_segment_size) {
+  return std::min(kFirstSegmentSize, round_up_to_sector(max_segment_size));
 }
 
 std::optional<SegmentSummary> SegmentWriter::commit_batch(BatchKind kind, BatchBuffer& batch) {
@@ -36,7 +38,6 @@ std::optional<SegmentSummary> SegmentWriter::commit_batch(BatchKind kind, BatchB
   }
   write_batch(kind, batch);
   ++position_;
-  if (finished_segment) start_preparing_spare();
   return finished_segment;
 }
 
@@ -63,10 +64,11 @@ SegmentSummary SegmentWriter::rotate_segment(std::uint64_t min_size) {
   return finished_segment;
 }
 
-void SegmentWriter::start_preparing_spare() {
+void SegmentWriter::start_preparing_spare(std::shared_future<void> removal_task) {
   const std::uint64_t number = active_.header.number + 1;
   const std::uint64_t size = std::min(active_.header.size * kGrowthFactor, max_segment_size_);
-  spare_task_ = file_system_.start_task([this, number, size] {
+  spare_task_ = file_system_.start_task([this, number, size, removal_task = std::move(removal_task)] {
+    if (removal_task.valid()) removal_task.wait();
     try {
       spare_ = create_segment(number, size);
     } catch (const Error&) {

@@ -10,6 +10,11 @@ class SegmentWriter {
   SegmentWriter(LogFileSystem& file_system, Incarnation incarnation, std::uint64_t first_number,
                 std::uint64_t max_segment_size);
 
+  static std::uint64_t get_first_segment_size(std::uint64_t max_segment_size);
+
+  // Must follow the construction and each finished segment. The spare is written on another thread, after
+  // `removal_task`, if valid, has freed the space for it.
+  void start_preparing_spare(std::shared_future<void> removal_task);
   // Makes `batch` durable and clears it. Returns the segment that was finished to make space, if any.
   std::optional<SegmentSummary> commit_batch(BatchKind kind, BatchBuffer& batch);
   // The number of durable batches.
@@ -24,7 +29,6 @@ class SegmentWriter {
 
   void write_batch(BatchKind kind, BatchBuffer& batch);
   SegmentSummary rotate_segment(std::uint64_t min_size);
-  void start_preparing_spare();
   SegmentFile create_segment(std::uint64_t number, std::uint64_t size) const;
 
   LogFileSystem& file_system_;

@@ -68,7 +68,7 @@ TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
   const std::uint64_t late_position = log->get_position();
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     EXPECT_LE(log->get_retained_size(), config.retention_size);
-    EXPECT_EQ(disk.list_files().size(), 5);
+    EXPECT_THAT(disk.list_files(), testing::Contains(testing::EndsWith(".segment")).Times(5));
     EXPECT_EQ(find_delivery(1, incarnation, {.first = early_position}), kUnknownAnswer);
     EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100));
     EXPECT_EQ(find_delivery(3, incarnation, {.first = late_position}), kNothingAnswer);
@@ -123,7 +123,11 @@ TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
   EXPECT_EQ(harness.find_delivery(2, incarnation), make_delivered_answer(text.size()));
   EXPECT_EQ(replay_text(harness.disk).text, "old" + text);
 
-  harness.now += 2 * harness.config.retention_age;
+  harness.now += std::chrono::years{10};
+  harness.restart_log();
+  EXPECT_EQ(replay_text(harness.disk).text, "old" + text);
+
+  harness.config.retention_age = 1h;
   harness.restart_log();
   EXPECT_EQ(replay_text(harness.disk).text, "");
 }

@@ -1,0 +1,188 @@
+// The log's memory and disk usage while ownerships accumulate.
+#include <malloc.h>
+
+#include <thread>
+
+#include "storage/posix_file_system.h"
+#include "tests/storage/log_harness.h"
+#include "tests/support/temporary_directory.h"
+
+namespace hst {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Connection N delivers N bytes.
+void commit_ownerships(DeliveryLog& log, std::uint64_t first_connection, std::uint64_t last_connection) {
+  for (std::uint64_t connection = first_connection; connection <= last_connection; ++connection) {
+    log.append({ConnectionId{connection}, Epoch{1}, StreamOffset{}, StreamOffset{connection}});
+    if (connection % 500 == 0) log.commit();
+  }
+  log.commit();
+}
+
+DeliveryAnswer wait_for_answer(DeliveryLog& log, std::uint64_t connection) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  DeliveryAnswer answer = kPendingAnswer;
+  while (answer == kPendingAnswer && std::chrono::steady_clock::now() < deadline) {
+    answer = log.find_delivery(make_ownership(connection, log.get_incarnation()), {});
+  }
+  return answer;
+}
+
+struct IndexFileTest : testing::Test, LogHarness {
+  IndexFileTest() { config.segment_size = 64 << 10; }
+
+  std::size_t get_index_size() const { return disk.take_snapshot().at("index").bytes.size(); }
+  std::size_t get_directory_size() const {
+    std::size_t size = 0;
+    for (const auto& [name, image] : disk.take_snapshot()) size += image.bytes.size();
+    return size;
+  }
+};
+
+TEST_F(IndexFileTest, EvictedOwnershipsKeepTheirAnswers) {
+  const Incarnation incarnation = restart_log();
+  commit_ownerships(*log, 1, 6000);
+  ASSERT_GT(get_index_size(), 0);
+  for (std::uint64_t connection = 1; connection <= 6000; ++connection) {
+    ASSERT_EQ(wait_for_answer(*log, connection), make_delivered_answer(connection));
+  }
+  EXPECT_EQ(find_delivery(7000, incarnation, {.first = log->get_position()}), kNothingAnswer);
+  EXPECT_EQ(find_delivery(7000, incarnation), kPendingAnswer);
+  EXPECT_EQ(find_delivery(7000, incarnation), kNothingAnswer);
+}
+
+TEST_F(IndexFileTest, SearchFromLatePositionDoesNotAnswerForEarlierOne) {
+  const Incarnation incarnation = restart_log();
+  commit_ownerships(*log, 1, 20'000);
+  const std::uint64_t position = log->get_position();
+  commit_ownerships(*log, 20'001, 40'000);
+  ASSERT_EQ(find_delivery(1, incarnation, {.first = position}), kPendingAnswer);
+  ASSERT_EQ(find_delivery(1, incarnation, {.first = position}), kNothingAnswer);
+  EXPECT_EQ(wait_for_answer(*log, 1), make_delivered_answer(1));
+}
+
+TEST_F(IndexFileTest, NewestOfSeveralEvictedEntriesAnswers) {
+  restart_log();
+  for (std::uint64_t round = 1; round <= 3; ++round) {
+    commit_text(1, "ab");
+    commit_ownerships(*log, round * 100'000, round * 100'000 + 20'000);
+  }
+  EXPECT_EQ(wait_for_answer(*log, 1), make_delivered_answer(6));
+}
+
+TEST_F(IndexFileTest, SearchResultDoesNotReplaceLaterRecord) {
+  const Incarnation incarnation = restart_log();
+  commit_ownerships(*log, 2, 20'000);
+  ASSERT_EQ(find_delivery(1, incarnation), kPendingAnswer);
+  commit_text(1, "ab");
+  commit_ownerships(*log, 20'001, 40'000);
+  EXPECT_EQ(wait_for_answer(*log, 1), make_delivered_answer(2));
+}
+
+TEST_F(IndexFileTest, FullDiskKeepsEntriesInMemory) {
+  config.segment_size = 1 << 20;
+  const Incarnation incarnation = restart_log();
+  disk.set_full(true);
+  commit_ownerships(*log, 1, 6000);
+  EXPECT_EQ(get_index_size(), 0);
+  for (std::uint64_t connection = 1; connection <= 6000; ++connection) {
+    ASSERT_EQ(find_delivery(connection, incarnation), make_delivered_answer(connection));
+  }
+}
+
+TEST_F(IndexFileTest, RetentionSizeIncludesIndexFile) {
+  config.retention_size = 8 * config.segment_size;
+  restart_log();
+  for (std::uint64_t connection = 1; connection < 100'000; connection += 500) {
+    commit_ownerships(*log, connection, connection + 499);
+    ASSERT_LE(get_directory_size(), config.retention_size + config.segment_size);
+  }
+  EXPECT_GT(get_index_size(), 0);
+  EXPECT_EQ(wait_for_answer(*log, 1), kUnknownAnswer);
+  EXPECT_EQ(wait_for_answer(*log, 96'000), make_delivered_answer(96'000));
+}
+
+struct ResourceBoundTest : testing::Test {
+  TemporaryDirectory root;
+  const std::string directory = root.get_path() / "log";
+};
+
+TEST_F(ResourceBoundTest, MemoryDoesNotGrowWithOwnerships) {
+  const auto get_heap_size = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  DeliveryLog log(directory);
+  commit_ownerships(log, 1, 10'000);
+  const std::size_t early_size = get_heap_size();
+  commit_ownerships(log, 10'001, 100'000);
+  EXPECT_LT(get_heap_size(), early_size + (1 << 20));
+  EXPECT_EQ(wait_for_answer(log, 1), make_delivered_answer(1));
+}
+
+TEST_F(ResourceBoundTest, DamagedIndexFileNeverTurnsDeliveryIntoNothing) {
+  DeliveryLog log(directory);
+  commit_ownerships(log, 1, 10'000);
+  const std::uintmax_t size = std::filesystem::file_size(directory + "/index");
+  std::filesystem::resize_file(directory + "/index", 0);
+  std::filesystem::resize_file(directory + "/index", size);
+  for (std::uint64_t connection = 1; connection <= 1000; ++connection) {
+    ASSERT_THAT(wait_for_answer(log, connection),
+                testing::AnyOf(kUnknownAnswer, make_delivered_answer(connection)));
+  }
+  EXPECT_EQ(wait_for_answer(log, 1), kUnknownAnswer);
+  EXPECT_EQ(wait_for_answer(log, 10'000), make_delivered_answer(10'000));
+}
+
+// Delays each expiry, and records the directory's size whenever a segment is complete.
+class SlowExpiryFileSystem final : public LogFileSystem {
+ public:
+  explicit SlowExpiryFileSystem(const std::string& path) : base_(make_posix_file_system(path, {})) {}
+
+  std::uint64_t get_max_size() const { return max_size_; }
+
+  void expire_file(const std::string& name) override {
+    std::this_thread::sleep_for(20ms);
+    base_->expire_file(name);
+  }
+  void rename_file(const std::string& old_name, const std::string& new_name) override {
+    std::uint64_t size = 0;
+    for (const std::string& name : list_files()) {
+      if (const auto file = open_file(name)) size += file->get_status().size;
+    }
+    max_size_ = std::max(max_size_, size);
+    base_->rename_file(old_name, new_name);
+  }
+
+  std::unique_ptr<LogFile> lock_directory() override { return base_->lock_directory(); }
+  bool is_locked() const override { return base_->is_locked(); }
+  std::string get_path() const override { return base_->get_path(); }
+  std::vector<std::string> list_files() const override { return base_->list_files(); }
+  std::unique_ptr<LogFile> open_file(const std::string& name) override { return base_->open_file(name); }
+  std::unique_ptr<LogFile> create_file(const std::string& name) override { return base_->create_file(name); }
+  void remove_file(const std::string& name) override { base_->remove_file(name); }
+  void sync_directory() override { base_->sync_directory(); }
+  std::future<void> start_task(std::function<void()> task) override { return base_->start_task(task); }
+  SystemTime get_time() const override { return base_->get_time(); }
+  std::uint64_t generate_random() override { return base_->generate_random(); }
+
+ private:
+  std::unique_ptr<LogFileSystem> base_;
+  std::uint64_t max_size_ = 0;
+};
+
+TEST_F(ResourceBoundTest, DirectoryNeverExceedsRetentionSizeAndOneSpare) {
+  constexpr std::uint64_t kSegmentSize = 256 << 10;
+  SlowExpiryFileSystem file_system(directory);
+  const std::string payload(30'000, 'x');
+  for (int start_count = 0; start_count < 5; ++start_count) {
+    DeliveryLog log(file_system, {.retention_size = 4 * kSegmentSize});
+    for (std::uint64_t connection = 1; connection <= 50; ++connection) {
+      log.append(make_record(connection, 0, payload));
+      log.commit();
+    }
+  }
+  EXPECT_EQ(file_system.get_max_size(), 5 * kSegmentSize);
+}
+
+}  // namespace
+}  // namespace hst
