@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <memory>
+#include <optional>
 #include <thread>
 
 #include "apps/directory/directory_store.h"
@@ -21,28 +22,27 @@ class Directory {
             std::function<void()> change_callback);
 
   // Valid until the next change: keep node names across callbacks, not pointers.
-  const Placement& get_placement() const { return view_->placement; }
+  const Placement& get_placement() const { return placement_; }
   // Changes only this view, until the store's marks or overrides are next written. For
   // UpdateDirectoryRequest.
   void apply_change(const DirectoryChange& change);
 
  private:
-  struct View {
-    DirectoryState stored_state;
-    Placement placement;
-    std::function<void()> change_callback;
-    bool is_restored = false;  // From the view file, which then overrules the first stored state.
+  bool is_view_file_newer() const;
+  void restore_view();
+  void handle_stored_state(const DirectoryState& state);
+  void set_state(DirectoryState state);
+  // Writes `state` to the view file, or removes that file for nullopt.
+  void save_view(std::optional<DirectoryState> state);
 
-    void handle_stored_state(const DirectoryState& state);
-    void set_state(DirectoryState state);
-  };
-
-  void restore_view(const ClusterConfig& cluster);
-
+  std::filesystem::path directory_file_;
   std::filesystem::path view_file_;  // Empty with etcd, which every node shares.
+  std::function<void()> change_callback_;
+  DirectoryState stored_state_;
+  Placement placement_;
+  bool is_restored_ = false;  // From the view file, until the first stored state arrives.
   std::future<void> last_save_;
   std::unique_ptr<DirectoryStore> store_;
-  std::shared_ptr<View> view_;  // Posted updates hold weak references, as they may outlive this object.
   std::jthread watcher_;
 };
 

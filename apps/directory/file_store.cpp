@@ -83,6 +83,7 @@ void FileStore::watch_state(const std::stop_token& stop, const StateCallback& ca
   bool has_failed = false;
   std::optional<FileVersion> members_version;
   std::vector<ClusterNode> members;
+  std::optional<std::pair<FileVersion, std::vector<ClusterNode>>> reported_inputs;
   do {
     // The versions are read first, so that a write during the load causes another load.
     const std::pair versions{get_file_version(cluster_file_), get_file_version(directory_file_)};
@@ -92,9 +93,13 @@ void FileStore::watch_state(const std::stop_token& stop, const StateCallback& ca
     try {
       if (members_version != versions.first) members = load_cluster_file(cluster_file_).nodes;
       members_version = versions.first;
+      // An edit of the cluster file's settings is no directory change.
+      const std::pair inputs{versions.second, members};
+      if (reported_inputs == inputs) continue;
       DirectoryState state = load_directory_file(directory_file_);
       state.members = members;
       callback(std::move(state));
+      reported_inputs = inputs;
     } catch (const std::exception& error) {
       has_failed = true;
       if (has_changed)

@@ -14,13 +14,17 @@ class FileStoreTest : public testing::Test {
   bool wait_for_mark(std::string_view name, bool is_marked, Duration timeout = kTestTimeout) {
     return run_until(loop, [&] { return view.get_placement().has_drain_mark(name) == is_marked; }, timeout);
   }
+  bool has_mark_after_restart(std::string_view name) {
+    return Directory{loop, cluster, view_file, {}}.get_placement().has_drain_mark(name);
+  }
 
   TemporaryDirectory directory;
+  std::filesystem::path view_file = directory.get_path() / "view.toml";
   ClusterConfig cluster = write_cluster_file(directory.get_path() / "cluster.toml", make_gateways(3), "");
   std::unique_ptr<DirectoryStore> store = open_directory_store(cluster);
   EventLoop loop;
   int change_count = 0;
-  Directory view{loop, cluster, directory.get_path() / "view.toml", [this] { ++change_count; }};
+  Directory view{loop, cluster, view_file, [this] { ++change_count; }};
 };
 
 TEST_F(FileStoreTest, SavedChangeReachesTheView) {
@@ -50,6 +54,40 @@ TEST_F(FileStoreTest, MembershipChangeKeepsDirectlyAppliedMarks) {
   write_cluster_file(cluster.path, make_gateways(4), "");
   ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().find_node("gateway-3") != nullptr; }));
   EXPECT_TRUE(view.get_placement().has_drain_mark("gateway-1"));
+}
+
+TEST_F(FileStoreTest, SettingsChangeKeepsDirectlyAppliedMarks) {
+  store->save_change({.drain_marks = {{"gateway-0", true}}});
+  ASSERT_TRUE(wait_for_mark("gateway-0", true));
+  view.apply_change({.drain_marks = {{"gateway-1", true}}});
+  write_cluster_file(cluster.path, make_gateways(3), "liveness_timeout = '20s'\n");
+  EXPECT_FALSE(wait_for_mark("gateway-1", false, std::chrono::seconds{1}));
+}
+
+TEST_F(FileStoreTest, MarksThatTheStoreOverruledDoNotReturnAfterARestart) {
+  store->save_change({.drain_marks = {{"gateway-0", true}}});
+  ASSERT_TRUE(wait_for_mark("gateway-0", true));
+  view.apply_change({.drain_marks = {{"gateway-1", true}}});
+  ASSERT_TRUE(wait_until([&] { return has_mark_after_restart("gateway-1"); }));
+  remove(cluster.directory_file);
+  ASSERT_TRUE(wait_for_mark("gateway-1", false));
+  EXPECT_TRUE(wait_until([&] { return !has_mark_after_restart("gateway-1"); }));
+}
+
+TEST_F(FileStoreTest, RepairedDirectoryFileOverrulesTheRestoredView) {
+  directory.write_file("directory.toml", "draind = []");
+  const auto path = directory.write_file("restored.toml", "drained = 'gateway-1'");
+  last_write_time(path, last_write_time(path) - std::chrono::hours{1});
+  last_write_time(cluster.directory_file, last_write_time(path) - std::chrono::hours{1});
+  const Directory restored{loop, cluster, path, {}};
+  ASSERT_TRUE(restored.get_placement().has_drain_mark("gateway-1"));
+  directory.write_file("directory.toml", "drained = []");
+  EXPECT_TRUE(run_until(loop, [&] { return !restored.get_placement().has_drain_mark("gateway-1"); }));
+}
+
+TEST_F(FileStoreTest, InvalidViewFileDoesNotPreventAStart) {
+  directory.write_file("view.toml", "drained = ['gateway-1'");
+  EXPECT_FALSE(has_mark_after_restart("gateway-1"));
 }
 
 TEST(FileStoreWatchTest, RetriesUnchangedFilesAfterTransientFailure) {
