@@ -214,6 +214,30 @@ TEST(HandoffTest, ExpiryAtTheTargetDoesNotSecondTheSourcesAbortVote) {
   EXPECT_EQ(history.get_attempts().back().source_outcome, HandoffOutcome::kUnknown);
 }
 
+TEST(PathValidationTest, OneChallengeSufficesIfEitherResponseIsLost) {
+  // The client's datagrams are a keepalive and the two responses.
+  for (const int lost_index : {1, 2}) {
+    SCOPED_TRACE(lost_index);
+    Testbed testbed;
+    const ConnectionHistory& history = testbed.establish_connection({.server = {.end_time = TimePoint{20s}}});
+    testbed.run_for(1s);
+    testbed.get_network().rebind_port(testbed.client.get_index());
+    int datagram_count = 0;
+    SocketAddress new_address;
+    testbed.get_network().set_filter([&](const Datagram& datagram) {
+      if (datagram.sender != testbed.client.get_index()) return true;
+      new_address = datagram.source;
+      return datagram_count++ != lost_index;
+    });
+    testbed.wait_until([&] { return datagram_count > 0; });
+    testbed.run_for(5 * kRtt);  // Less than the time to the next keepalive.
+    const ConnectionHandle handle = history.get_ownerships().back().handle;
+    EXPECT_EQ(testbed.source.get_endpoint().get_info(handle).value().peer_address, new_address);
+    EXPECT_EQ(datagram_count, 3);
+    testbed.expect_exact_streams(history);
+  }
+}
+
 TEST(HandoffTest, FollowsARebindingAtEveryStep) {
   test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
     testbed.get_network().rebind_port(testbed.client.get_index());
