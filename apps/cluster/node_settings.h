@@ -29,7 +29,8 @@ struct NodeSettings {
   bool should_verify_order_bodies = false;
 
   bool is_log_enabled = true;  // The key is "log".
-  Duration log_retention = std::chrono::hours{24};
+  // Both are unlimited, because the log is the only record of the placed orders.
+  Duration log_retention = Duration::max();
   std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
   std::size_t log_segment_size = std::size_t{64} << 20;
   // The shortest time from one commit to the next. 1 ms saves a third of the CPU at 3,333 orders/s. It is

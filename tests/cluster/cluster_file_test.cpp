@@ -22,6 +22,8 @@ TEST(ClusterFileTest, DefaultsFollowTheAddressAndTheFileLocation) {
   EXPECT_EQ(cluster.get_node("gateway-0"), expected);
   EXPECT_EQ(cluster.credentials_directory, directory.get_path() / "credentials");
   EXPECT_TRUE(cluster.settings.is_log_enabled);
+  EXPECT_EQ(cluster.settings.log_retention, Duration::max());
+  EXPECT_EQ(cluster.settings.log_retention_size, UINT64_MAX);
   EXPECT_THAT(get_error_message([&] { cluster.get_node("gatway-0"); }),
               HasSubstr(R"(did you mean "gateway-0")"));
 }
