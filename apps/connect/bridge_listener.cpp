@@ -125,7 +125,8 @@ void BridgeListener::print_failures() {
   constexpr std::chrono::milliseconds kPrintInterval{100};
   while (!unprinted_failures_.empty() &&
          (is_stderr_writable() || unprinted_failures_.size() > kMaxUnprintedCount)) {
-    fmt::print(stderr, "hst connect: {}\n", unprinted_failures_.front());
+    // fmt::print would throw on a write error, which would end every other connection.
+    std::fprintf(stderr, "hst connect: %s\n", unprinted_failures_.front().c_str());
     unprinted_failures_.pop_front();
   }
   client_.get_loop().cancel_timer(print_timer_);

@@ -52,7 +52,7 @@ class TcpClient {
   OwnedDescriptor socket_;
 };
 
-SocketAddress wait_for_address(RunningProgram& bridge) {
+SocketAddress wait_for_address(const RunningProgram& bridge) {
   EXPECT_TRUE(wait_until([&] { return bridge.read_output().ends_with('\n'); })) << bridge.read_errors();
   const std::string output = bridge.read_output();
   const std::string line = output.substr(0, output.find('\n'));
@@ -168,6 +168,20 @@ TEST_F(ListenTest, TcpResetAbortsOnlyItsOwnConnection) {
   first.reset_connection();
   EXPECT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=5") != std::string::npos; }));
   EXPECT_EQ(second.exchange_text("second"), "second");
+}
+
+TEST_F(ListenTest, UnwritableStderrEndsNoOtherConnection) {
+  const RunningProgram program{prepend_arguments({"-c", R"(exec "$0" "$@" 2>/dev/full)", HST_PROGRAM_PATH},
+                                                 cluster.make_connect_arguments({"--listen", "127.0.0.1:0"})),
+                               {},
+                               "sh"};
+  address = wait_for_address(program);
+  TcpClient first(address);
+  TcpClient second(address);
+  EXPECT_EQ(first.exchange_text("order"), "order");
+  first.reset_connection();
+  for (int count = 0; count < 20 && !HasFailure(); ++count)
+    EXPECT_EQ(second.exchange_text("second"), "second");
 }
 
 TEST_F(ListenTest, AddressInUseNamesTheAddress) {
