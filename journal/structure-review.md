@@ -55,3 +55,55 @@ To show that the library's behaviour did not change, `hst_sim --seed N --trace` 
 - The layer check omits `tests`, which may use any layer.
 - No switch was removed. `key_exchange_group` and `HST_USE_IPSEC_MB` were the candidates: the first serves sites that may use
   only P-256, and the second processors other than x86-64.
+
+## Second review
+
+Another model reviewed the code after the speed work. It read `src/{endpoint, handoff, stream}`, the event loop and its driver,
+the main public headers, `apps/node`, the bridge and every page of the manual. The rest was only scanned by scripts, or read in part.
+
+The library needed no restructuring, and its hot path was not touched. A scan for six or more repeated lines found 46 pairs,
+all alike only in shape, such as lists of fields. Outside the tests, nine top-level functions exceed 42 lines; the two longest, with 62
+and 56, are tables of subcommands and of benchmark cases.
+
+| Finding | Change |
+|---|---|
+| `Targets` both selected gateways and opened peer links | `LinkOpener` |
+| `Mover::start_attempt` also handled expiry, and chose the target in a conditional operator inside an `else if` | `process_request`, `select_target`, `start_attempt` |
+| `Node::run_until_stopped` held a timer that captured itself, and every step of the shutdown | `trim_heap`, `wait_for_shutdown_drain`, `close_connections` |
+| `Recorder`'s safety argument said that nothing is sent before the commit, but votes and some STATE messages are | Corrected |
+| The architecture page skipped three steps of an order, and did not lead from a control request to `start_handoff` | A table of the node's parts, and the steps |
+
+`ClusterController::send_requests` (45 lines) stays whole, because its parts share three counters.
+
+### Input files
+
+A cluster file and a scenario were rewritten in 54 ways, as editors and people save or type them. Twenty gave the same result. The
+other 34 are invalid TOML, or have a missing or impossible value, such as a node name outside ASCII or `"ORDERS"`. Each of those ended
+with status 2 and a message with the file, line and cause. None was misread.
+
+### Defaults
+
+**Retention.** A node deleted confirmed orders after 24 h. Retention also runs at the start, so a node that had been down for a
+weekend deleted its last day's orders before it served.
+
+| Option | Result |
+|---|---|
+| A longer default | Not built. It only postpones the loss. |
+| An archive directory by default | Not built. It fills the same disk, and `hst log` would not show the archived orders. |
+| No retention unless it is set | Chosen. A nearly full disk drains the node, which costs availability but no order. It needed a log index whose memory does not depend on retention. |
+
+**The TCP bridge.** A socket of user 65534 traded through root's bridge, over IPv4, IPv6 and an IPv4-mapped address. That defeats the
+token file's mode 0600. All three are now reset.
+
+| Option | Result |
+|---|---|
+| A Unix socket, or a password in the stream | Not built. An unmodified FIX client can use neither. |
+| The peer's user from `/proc/net/tcp` | Not built. Each lookup would read the list of all sockets. |
+| The peer's user from one `sock_diag` request | Chosen. |
+
+A socket that its process has closed can report user 0, so a peer could pass as root by closing right after its write. The bridge
+therefore requires an inode; without that condition, `PeerThatClosedBeforeTheAcceptIsRefused` fails. The cost is that the bridge's own
+user is refused in that case too, with `final_offset=0` on stderr. A half-close is not affected.
+
+A restored block-level snapshot can still give a final offset that is too low. Without a replica, the node cannot distinguish it from a
+power loss.
