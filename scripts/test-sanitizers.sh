@@ -36,6 +36,8 @@ rm -rf "$report_directory"
 mkdir -p "$report_directory"
 trap 'find "$report_directory" -type f -exec cat {} +' EXIT
 export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
+# With both sanitizers, GCC's UBSan writes its report to stderr, and only this summary to the file.
+UBSAN_OPTIONS+=:print_summary=1
 
 run_tests asan "${asan_tests[@]}"
 cmake --build build/asan --target hst_sim
