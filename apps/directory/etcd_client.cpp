@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <httplib.h>
+#include <openssl/err.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -26,6 +27,34 @@ constexpr int kHttpsPort = 443;
   throw Error(ErrorKind::kSystem, fmt::format("etcd: {}", problem));
 }
 
+// A verification callback. Like a DNS name, an IP address may be the common name of a certificate that has no
+// alternative names.
+int accept_address_as_common_name(int is_valid, X509_STORE_CTX* chain) {
+  X509* certificate = X509_STORE_CTX_get0_cert(chain);
+  if (is_valid == 1 || X509_STORE_CTX_get_error(chain) != X509_V_ERR_IP_ADDRESS_MISMATCH ||
+      X509_get_ext_by_NID(certificate, NID_subject_alt_name, -1) != -1) {
+    return is_valid;
+  }
+  const auto* ssl =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  return X509_check_host(certificate, SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name), 0,
+                         X509_CHECK_FLAG_NO_WILDCARDS, nullptr) == 1;
+}
+
+// Makes OpenSSL fail the handshake unless the server has a valid certificate for `host`.
+void require_server_certificate(SSL_CTX* context, const std::filesystem::path& authority_file,
+                                const std::string& host) {
+  const int load_result = authority_file.empty() ? SSL_CTX_set_default_verify_paths(context)
+                                                 : SSL_CTX_load_verify_file(context, authority_file.c_str());
+  if (load_result != 1) throw_etcd_error("cannot use authority_file=" + authority_file.string());
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(context);
+  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) != 1 &&
+      X509_VERIFY_PARAM_set1_host(parameters, host.data(), host.size()) != 1) {
+    throw_etcd_error(fmt::format("invalid host name {:?}", host));
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, accept_address_as_common_name);
+}
+
 std::unique_ptr<httplib::ClientImpl> create_tls_client(const EtcdConfig& config, const std::string& host,
                                                        int port) {
   auto client = std::make_unique<httplib::SSLClient>(host, port, config.certificate_file.string(),
@@ -38,12 +67,12 @@ std::unique_ptr<httplib::ClientImpl> create_tls_client(const EtcdConfig& config,
     throw_etcd_error(fmt::format("cannot use certificate_file={} and key_file={}",
                                  config.certificate_file.string(), config.key_file.string()));
   }
-  // Its own check accepts a matching common name even if the certificate lists only other DNS names.
-  const bool is_dns_name =
-      host.find(':') == std::string::npos && host.find_first_not_of("0123456789.") != std::string::npos;
-  if (is_dns_name && X509_VERIFY_PARAM_set1_host(SSL_CTX_get0_param(context), host.data(), host.size()) != 1)
-    throw_etcd_error(fmt::format("invalid host name {:?}", host));
-  client->set_ca_cert_path(config.authority_file);
+  // Its own check lets the common name overrule the alternative names, and reads 16 bytes of a 4-byte
+  // address.
+  client->enable_server_certificate_verification(false);
+  static_assert(std::string_view{CPPHTTPLIB_VERSION} < "0.31",
+                "later versions would disable OpenSSL's check too");
+  require_server_certificate(context, config.authority_file, host);
   return client;
 }
 
@@ -69,8 +98,12 @@ std::unique_ptr<httplib::ClientImpl> create_http_client(const EtcdConfig& config
 }
 
 std::string describe_failure(const std::string& endpoint, const httplib::Result& result) {
-  if (!result) return fmt::format("{}: request failed ({})", endpoint, to_string(result.error()));
-  return fmt::format("{}: HTTP status {}: {:.200}", endpoint, result->status, result->body);
+  if (result) return fmt::format("{}: HTTP status {}: {:.200}", endpoint, result->status, result->body);
+  const char* tls_error =
+      result.error() == httplib::Error::SSLConnection ? ERR_reason_error_string(ERR_peek_error()) : nullptr;
+  ERR_clear_error();
+  return fmt::format("{}: request failed ({})", endpoint,
+                     tls_error != nullptr ? tls_error : to_string(result.error()));
 }
 
 // The gateway encodes bytes as Base64 and 64-bit integers as strings, and omits empty and zero fields.

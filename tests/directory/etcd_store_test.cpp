@@ -16,6 +16,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::chrono::hours kValidity{1};
+constexpr const char* kVerificationError = "certificate verify failed";
 
 // Runs a real etcd that requires client certificates.
 class EtcdStoreTest : public testing::Test {
@@ -168,20 +169,29 @@ TEST_F(EtcdStoreTest, SendsIntermediateCertificate) {
 
 TEST_F(EtcdStoreTest, ConnectsToIpv6AddressWithHexadecimalDigits) {
   etcd.reset();
-  server_file = issue_with_extension(write_authority_key(), "::ffff:7f00:1", "subjectAltName=IP:127.0.0.1");
+  server_file =
+      issue_with_extension(write_authority_key(), "server", "subjectAltName=IP:127.0.0.1,IP:::ffff:7f00:1");
   start_etcd("data");
   EXPECT_EQ(get_snapshot_error("[::ffff:7f00:1]"), "no error");
 }
 
+TEST_F(EtcdStoreTest, RejectsCertificateForAnotherIpAddress) {
+  EXPECT_THAT(get_snapshot_error("[::ffff:7f00:1]"), testing::HasSubstr(kVerificationError));
+  etcd.reset();
+  server_file = issue_with_extension(write_authority_key(), "::ffff:7f00:1", "subjectAltName=IP:127.0.0.1");
+  start_etcd("data");
+  EXPECT_THAT(get_snapshot_error("[::ffff:7f00:1]"), testing::HasSubstr(kVerificationError));
+}
+
 TEST_F(EtcdStoreTest, IgnoresCommonNameOfCertificateWithDnsNames) {
   for (const auto& [dns_name, expected_error] :
-       {std::pair{"localhost", "no error"}, std::pair{"other.invalid", "[Vv]erification"}}) {
+       {std::pair{"localhost", "no error"}, std::pair{"other.invalid", kVerificationError}}) {
     etcd.reset();
     std::filesystem::remove(server_file);
     server_file = issue_with_extension(write_authority_key(), "localhost",
                                        fmt::format("subjectAltName=IP:127.0.0.1,DNS:{}", dns_name));
     start_etcd("data");
-    EXPECT_THAT(get_snapshot_error("localhost"), testing::ContainsRegex(expected_error));
+    EXPECT_THAT(get_snapshot_error("localhost"), testing::HasSubstr(expected_error));
   }
 }
 
@@ -196,7 +206,7 @@ TEST_F(EtcdStoreTest, RejectsServerOfAnotherAuthority) {
   config.authority_file =
       directory.write_file("other.pem", create_authority("other", kValidity).certificate_pem);
   EXPECT_THAT(get_error_message([&] { EtcdClient{config}.read_snapshot(); }),
-              testing::ContainsRegex("[Vv]erification"));
+              testing::HasSubstr(kVerificationError));
 }
 
 }  // namespace
