@@ -161,6 +161,13 @@ class DeliveryLog::Implementation {
       index.remove_prefix(summary.first_position);
       if (!summary.is_complete) earlier_indexes_.erase(summary.incarnation);
     }
+    // A first segment without batches is not a spare if its skipped predecessor has an end marker.
+    if (!finished_segments_.empty() && std::erase(log.unused_segment_numbers, numbers.front()) > 0) {
+      const FileStatus status =
+          file_system_.open_file(storage::get_segment_name(numbers.front()))->get_status();
+      add_finished_segment(
+          {.number = numbers.front(), .size = status.size, .last_write_time = status.change_time});
+    }
     for (const SegmentSummary& segment : log.segments) add_finished_segment(segment);
     recovery_warnings_ = log.damage;
     std::ranges::copy(log.staleness_warnings, std::back_inserter(recovery_warnings_));

@@ -107,6 +107,25 @@ TEST_F(DeliveryLogTest, RejectsInvalidUse) {
   EXPECT_THAT([&] { append_text(1, "a"); }, match_error("close()"));
 }
 
+TEST(RecoverySizeTest, CrashDuringRotationLeavesNoDamageForAnyRecoverySize) {
+  for (std::uint64_t operation_count = 0; operation_count < 30; ++operation_count) {
+    for (std::uint64_t segment_count = 1; segment_count < 8; ++segment_count) {
+      LogHarness harness;
+      harness.restart_log();
+      harness.disk.crash_after(operation_count);
+      EXPECT_THROW(harness.commit_each_byte(1, std::string(30, 'x')), Error);
+      harness.log.reset();
+      harness.disk.clear_faults();
+      harness.restart_log();
+      harness.commit_each_byte(2, std::string(20, 'y'));
+      harness.config.recovery_size = segment_count * harness.config.segment_size;
+      harness.restart_log();
+      EXPECT_THAT(replay_text(harness.disk).damage, testing::IsEmpty())
+          << "operation_count=" << operation_count << " segment_count=" << segment_count;
+    }
+  }
+}
+
 TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
   LogHarness harness;
   harness.config.recovery_size = harness.config.segment_size;
