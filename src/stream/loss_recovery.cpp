@@ -10,9 +10,9 @@ constexpr Duration kMinReorderingWindow = 250us;
 
 }  // namespace
 
-void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range) {
+void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class) {
   const auto size = static_cast<std::uint32_t>(range.get_size());
-  packets_.push_back({number, now, range.begin, size, true});
+  packets_.push_back({number, now, range.begin, size, size_class, true});
   bytes_in_flight_ += size + kPacketOverhead;
   congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, rtt_);
 }
@@ -31,6 +31,7 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
     for (; packet != packets_.end() && packet->number < end; ++packet) {
       if (!packet->is_in_flight) continue;
       remove_from_flight(*packet, /*is_lost=*/false);
+      black_hole_detector_.handle_sacked(packet->number, packet->size_class);
       buffer.mark_received(packet->get_range());
       if (latest == nullptr || packet > latest) latest = packet;
     }
@@ -54,6 +55,7 @@ void LossRecovery::detect_losses(TimePoint now, SendBuffer& buffer) {
     if (!packet.is_in_flight) continue;
     if (now < get_loss_deadline()) break;
     remove_from_flight(packet, /*is_lost=*/true);
+    black_hole_detector_.handle_lost(packet.number, packet.size_class);
     buffer.mark_lost(packet.get_range());
     congestion_.handle_lost(packet.size + kPacketOverhead);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "stream/congestion_controller.h"
+#include "stream/mtu_search.h"
 #include "stream/send_buffer.h"
 
 namespace hst::core {
@@ -11,13 +12,14 @@ class LossRecovery {
   explicit LossRecovery(const PathEstimate& estimate)
       : rtt_(estimate.rtt), congestion_(estimate.congestion_window), loss_rate_(estimate.loss_rate) {}
 
-  void handle_sent(TimePoint now, PacketNumber number, OffsetRange range);
+  void handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class);
   // Returns whether a packet was SACKed for the first time. `frame` may be null.
   bool handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
                    SendBuffer& buffer);
   void detect_losses(TimePoint now, SendBuffer& buffer);
   // A missing packet of the peer suggests loss in both directions, though not enough for redundant copies.
   void handle_incoming_gap() { loss_rate_ = std::max(loss_rate_, kSuspectedLossRate); }
+  bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
 
   // When detect_losses will next find a loss.
   TimePoint get_loss_deadline() const;
@@ -37,6 +39,7 @@ class LossRecovery {
     TimePoint time;
     StreamOffset offset;
     std::uint32_t size;
+    SizeClass size_class;
     bool is_in_flight;
 
     OffsetRange get_range() const { return {offset, offset + size}; }
@@ -51,6 +54,7 @@ class LossRecovery {
   PacketNumber sacked_end_;
   RttEstimator rtt_;
   CongestionController congestion_;
+  BlackHoleDetector black_hole_detector_;
   std::uint16_t loss_rate_;  // A moving average, in units of 1/65536.
 };
 

@@ -5,12 +5,41 @@
 
 namespace hst::core {
 
+// A packet's size: at most kBaseDatagramSize, between that and the confirmed size, or the confirmed size.
+enum class SizeClass : std::uint8_t { kBase, kLarge, kFull };
+
+// Notices that the path has begun to drop large packets. Small ones still arrive, so no timeout reveals it.
+class BlackHoleDetector {
+ public:
+  void handle_sacked(PacketNumber number, SizeClass size_class) {
+    if (size_class == SizeClass::kFull && number >= full_sacked_end_) {
+      full_sacked_end_ = number + 1;
+      loss_count_ = 0;
+    }
+  }
+  void handle_lost(PacketNumber number, SizeClass size_class) {
+    if (size_class != SizeClass::kBase && number >= full_sacked_end_) ++loss_count_;
+  }
+  // Returns true once for each detection.
+  bool poll_detection() { return loss_count_ >= kLossThreshold && std::exchange(loss_count_, 0) > 0; }
+
+ private:
+  static constexpr int kLossThreshold = 6;
+
+  PacketNumber full_sacked_end_;
+  int loss_count_ = 0;
+};
+
 // Finds the largest datagram that the path carries, by trying the limit first and then bisecting.
 class MtuSearch {
  public:
   explicit MtuSearch(std::size_t limit) : limit_(limit), candidate_(limit) {}
 
   std::size_t get_datagram_size() const { return confirmed_; }
+  SizeClass classify_size(std::size_t size) const {
+    if (size <= kBaseDatagramSize) return SizeClass::kBase;
+    return size < confirmed_ ? SizeClass::kLarge : SizeClass::kFull;
+  }
 
   bool is_probe_due(TimePoint now) const {
     return candidate_ >= confirmed_ + kMinGain && now >= next_probe_time_;

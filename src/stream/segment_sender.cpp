@@ -92,6 +92,7 @@ TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
 void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
   if (unreported_ranges_) packet.frames.write_tagged(RangeQueryFrame{});
   if (now < get_send_time(buffer)) return;
+  if (recovery_.poll_black_hole()) mtu_.handle_black_hole();
   if (is_probe_due_) {
     probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount);
     if (probe_count_ == kBlackHoleProbeCount && recovery_.get_bytes_in_flight() > 0) mtu_.handle_black_hole();
@@ -122,7 +123,7 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
   buffer.mark_sent(range);
-  recovery_.handle_sent(now, packet.header.number, range);
+  recovery_.handle_sent(now, packet.header.number, range, mtu_.classify_size(packet.get_size()));
 }
 
 OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::size_t max_size) {

@@ -160,6 +160,30 @@ TEST(PerformanceTest, BulkTransferRecoversAfterThePathDelayGrows) {
   EXPECT_GE(measure_rates(testbed, history, Side::kClient).delivered, 0.85);
 }
 
+// New orders fit the lower MTU and keep being SACKed. Only the retransmission, which joins many, does not.
+TEST(PerformanceTest, BusyConnectionRecoversAfterThePathMtuFalls) {
+  constexpr std::size_t kLowerMtu = 1300;
+  Testbed testbed;
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1'000'000, 3ms));
+  LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
+  const auto cut_link = [&](Duration duration) {
+    link.loss_probability = 1;
+    testbed.run_for(duration);
+    link.loss_probability = 0;
+  };
+  testbed.start_capture();
+  cut_link(4s);  // The backlog starts the MTU search.
+  testbed.run_for(3s);
+  ASSERT_TRUE(std::ranges::any_of(testbed.captured_datagrams, [&](const Datagram& datagram) {
+    return datagram.bytes.size() > kLowerMtu;
+  }));
+  link.mtu = kLowerMtu;
+  cut_link(100ms);
+  const std::uint64_t written_offset = history.get_stream(Side::kClient).written_offset;
+  testbed.run_for(1s);
+  EXPECT_GE(history.get_stream(Side::kServer).consumed_offset, written_offset);
+}
+
 TEST(PerformanceTest, PartialMessagesThatFillTheBufferBudgetStillComplete) {
   constexpr std::size_t kMessageSize = 500'000;
   TestbedConfig config;
