@@ -65,6 +65,7 @@ void ControlServer::report_finished_operations() {
   if (drain_requesters_.empty()) return;
   if (const std::optional<ControlReply::Body> result = get_drain_result()) {
     for (const Requester& requester : std::exchange(drain_requesters_, {})) send_reply(requester, *result);
+    drainer_.reset_moved_count();
   }
 }
 
@@ -102,8 +103,7 @@ void ControlServer::send_reply(const Requester& requester, ControlReply::Body bo
 void ControlServer::report_progress() {
   report_finished_operations();
   for (const RunningMove& move : moves_) send_reply(move.requester, move.operation->get_counts());
-  for (const Requester& requester : drain_requesters_)
-    send_reply(requester, drainer_.get_operation().get_counts());
+  for (const Requester& requester : drain_requesters_) send_reply(requester, drainer_.get_counts());
   if (!moves_.empty() || !drain_requesters_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
 }
 
@@ -121,12 +121,13 @@ std::optional<ControlReply::Body> ControlServer::get_drain_result() const {
   const MoveOperation& operation = drainer_.get_operation();
   const bool is_drained = get_node_state() == NodeState::kDrained;
   if (!is_drained && !operation.is_finished()) return std::nullopt;
-  MoveProgress result = operation.get_result();
-  if (is_drained) {
-    // A connection that was listed has left since, or went to another gateway than the policy names.
-    return MoveProgress{
-        .is_finished = true, .selected_count = result.selected_count, .moved_count = result.moved_count};
-  }
+  MoveProgress result = drainer_.get_counts();
+  result.is_finished = true;
+  // A connection that the operation lists has left since, or went to another gateway than the policy names.
+  if (is_drained) return result;
+  MoveProgress operation_result = operation.get_result();
+  result.unmoved_count = operation_result.unmoved_count;
+  result.unmoved = std::move(operation_result.unmoved);
   if (result.unmoved_count > 0 && !context_.sessions.is_empty()) return result;
   if (context_.loop.get_time() < operation.get_plan().deadline) return std::nullopt;
   return RequestFailed{
@@ -160,7 +161,7 @@ ControlReply::Body ControlServer::handle_request(const Requester& requester, con
   if (!drainer_.is_shutting_down()) drainer_.start_drain(request.policy);
   drain_requesters_.push_back(requester);
   progress_timer_.set_timeout(kControlProgressInterval);
-  return drainer_.get_operation().get_counts();
+  return drainer_.get_counts();
 }
 
 ControlReply::Body ControlServer::handle_request(const Requester&, const UndrainRequest&) {

@@ -6,7 +6,6 @@ namespace hst::node {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::seconds{1};
-constexpr Duration kMaxRequestDelay = std::chrono::seconds{10};
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 // A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
 constexpr std::uintmax_t kReservedSegmentCount = 4;
@@ -29,11 +28,9 @@ void Drainer::start_drain(const MovePolicy& policy) {
   // An admission node hands off or rejects each of its sessions anyway.
   const auto is_selected = [this](const Session&) { return context_.self.role == NodeRole::kGateway; };
   policy_ = policy;
-  const std::unique_ptr<MoveOperation> earlier = std::move(operation_);
+  if (!is_draining()) reset_moved_count();
   operation_ = std::make_unique<MoveOperation>(context_.loop, mover_,
                                                make_fixed_schedule(context_, is_selected, policy_), policy_);
-  if (earlier && context_.loop.get_time() < std::exchange(late_request_deadline_, {}))
-    operation_->continue_operation(*earlier);
   retry_timer_.set_timeout(kRetryInterval);
 }
 
@@ -52,9 +49,12 @@ void Drainer::follow_drain_mark() {
   const bool has_drain_mark = context_.directory.get_placement().has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();
-  if (is_draining()) return;
-  start_drain({});
-  late_request_deadline_ = context_.loop.get_time() + kMaxRequestDelay;
+  if (!is_draining()) start_drain({});
+}
+
+MoveProgress Drainer::get_counts() const {
+  const std::uint64_t moved_count = mover_.get_moved_count() - initial_moved_count_;
+  return {.selected_count = moved_count + context_.sessions.get_count(), .moved_count = moved_count};
 }
 
 std::string_view Drainer::get_refusal_reason() const {

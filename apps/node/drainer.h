@@ -22,6 +22,10 @@ class Drainer {
   bool is_shutting_down() const { return is_shutting_down_; }
   // Requires is_draining().
   const MoveOperation& get_operation() const { return *operation_; }
+  // A drain mark, the request that set it and each retry have their own operation, so this
+  // counts all moves since the node stopped serving, or since reset_moved_count().
+  MoveProgress get_counts() const;
+  void reset_moved_count() { initial_moved_count_ = mover_.get_moved_count(); }
   // Why the node takes no handoff now; empty if it does.
   std::string_view get_refusal_reason() const;
 
@@ -37,8 +41,7 @@ class Drainer {
   std::unique_ptr<MoveOperation> operation_;
   bool has_drain_mark_ = false;
   bool is_shutting_down_ = false;
-  // Until then, a drain request continues the drain that its own mark has started.
-  TimePoint late_request_deadline_;
+  std::uint64_t initial_moved_count_ = 0;
   TimePoint refusal_end_time_;
   Timer retry_timer_;
   Timer disk_timer_;

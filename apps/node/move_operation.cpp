@@ -17,24 +17,17 @@ MoveOperation::MoveOperation(EventLoop& loop, Mover& mover, std::unique_ptr<Move
       schedule_(std::move(schedule)),
       plan_(std::make_shared<MovePlan>(std::move(plan))),
       timer_(loop, [this] { request_due_moves(); }) {
-  results_->initial_mover_count = mover.get_moved_count();
   plan_->targets = {policy.targets.begin(), policy.targets.end()};
   plan_->deadline = schedule_->get_end_time() + policy.timeout;
   request_due_moves();
 }
 
 bool MoveOperation::is_finished() const {
-  if (earlier_results_ && earlier_results_->pending_count > 0) return false;
   return results_->pending_count == 0 && (plan_->is_cancelled || schedule_->get_next_time() == kNever);
 }
 
 MoveProgress MoveOperation::get_counts() const {
-  const std::uint64_t moved_count = earlier_results_
-                                        ? mover_.get_moved_count() - earlier_results_->initial_mover_count
-                                        : results_->moved_count;
-  return {.selected_count =
-              std::max<std::uint64_t>(schedule_->get_selected_count(), moved_count + results_->unmoved_count),
-          .moved_count = moved_count};
+  return {.selected_count = schedule_->get_selected_count(), .moved_count = results_->moved_count};
 }
 
 MoveProgress MoveOperation::get_result() const {

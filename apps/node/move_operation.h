@@ -16,8 +16,6 @@ class MoveOperation {
 
   // Makes no further request and ends those in progress.
   void cancel_moves() { plan_->is_cancelled = true; }
-  // Also waits for the requests of `earlier`, and counts every move of the node since its start.
-  void continue_operation(const MoveOperation& earlier) { earlier_results_ = earlier.results_; }
   const MovePlan& get_plan() const { return *plan_; }
   bool is_finished() const;
   // An intermediate and the final reply.
@@ -29,7 +27,6 @@ class MoveOperation {
   struct Results {
     void add_result(const Session& session, const MovePlan& plan, const MoveResult& result);
 
-    std::uint64_t initial_mover_count = 0;
     std::uint64_t pending_count = 0;
     std::uint64_t moved_count = 0;
     std::uint64_t unmoved_count = 0;
@@ -43,7 +40,6 @@ class MoveOperation {
   std::unique_ptr<MoveSchedule> schedule_;
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
-  std::shared_ptr<const Results> earlier_results_;
   Timer timer_;
 };
 
