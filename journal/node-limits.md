@@ -33,9 +33,12 @@ stderr before each line and counts the line as suppressed if it is not writable.
 
 ## Memory after a burst
 
-glibc kept freed heap, so a node's resident memory rose in steps. The node now calls `malloc_trim` once a minute. After 200 logons and a 4 MiB echo, one call took the
+glibc kept freed heap, so a node's resident memory rose in steps. The node now calls `malloc_trim`, at first once a minute. After 200 logons and a 4 MiB echo, one call took the
 admission node from 9,652 to 2,720 KiB and the gateway from 6,496 to 5,996 KiB; both start at about 2,000 (one run). The first interval was 10 s. A separate program with a 60 MB heap in
 4,000 free fragments then showed 20 ms of CPU for the first call and 5 ms for each later one, during which a node would answer no order.
+
+With one minute, the third audit saw resident memory alternate by 1.5 MiB on a gateway and by 8 MiB on an admission node. The interval is now 5,000 times the CPU time of the
+previous call, between 2 s and one minute: a small heap is trimmed often, and a large one about as seldom as before.
 
 ## Whether the tests can fail
 

@@ -21,8 +21,10 @@ constexpr std::size_t kAdmissionBufferSize = std::size_t{64} << 10;
 constexpr std::size_t kReservedConnectionCount = 64;
 constexpr std::string_view kFullReason = "the node has reached max_connections";
 constexpr Duration kResultsInterval = std::chrono::milliseconds{250};
-// Trimming a large, fragmented heap stalls the loop for milliseconds.
-constexpr Duration kHeapTrimInterval = std::chrono::minutes{1};
+// Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
+constexpr double kHeapTrimCpuShare = 0.0002;
+constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
+constexpr Duration kMaxHeapTrimInterval = std::chrono::minutes{1};
 // After SIGTERM, a node waits at least this long for a gateway that is restarting or briefly silent.
 constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
 // How long an exiting node waits for its peers to confirm that their connections are closed.
@@ -93,7 +95,7 @@ Node::Node(const ClusterConfig& cluster, const NodeOptions& options)
 }
 
 void Node::run_until_stopped() {
-  trim_timer_.set_timeout(kHeapTrimInterval);
+  trim_timer_.set_timeout(kMinHeapTrimInterval);
   flush_results();
   run_loop(kNever, [this] { return drainer_.is_shutting_down(); });
   wait_for_shutdown_drain();
@@ -263,8 +265,11 @@ MetricsSample Node::sample_metrics() const {
 
 // free() returns only the top of the heap to the kernel, so a node would keep its peak memory.
 void Node::trim_heap() {
+  const std::clock_t start_time = std::clock();
   malloc_trim(0);
-  trim_timer_.set_timeout(kHeapTrimInterval);
+  const double cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+  trim_timer_.set_timeout(
+      std::clamp(from_seconds(cpu_seconds / kHeapTrimCpuShare), kMinHeapTrimInterval, kMaxHeapTrimInterval));
 }
 
 void Node::flush_results() {
