@@ -54,8 +54,9 @@ void Admission::handle_logon(Session& session, const venue::LogonRequest& reques
   recorder_.consume_logon(session, message_size);
 
   const TimePoint now = context_.loop.get_time();
-  const auto plan =
-      std::make_shared<MovePlan>(MovePlan{.deadline = now + context_.settings.endpoint.liveness_timeout});
+  // A frozen connection can be neither rejected nor aborted.
+  const auto plan = std::make_shared<MovePlan>(
+      MovePlan{.deadline = now + context_.settings.endpoint.liveness_timeout, .waits_while_frozen = true});
   mover_.request_move(session, plan, now, [this](Session& unmoved_session, const MoveResult& result) {
     const auto* failure = std::get_if<MoveFailed>(&result);
     if (failure == nullptr) return;

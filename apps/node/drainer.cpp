@@ -23,12 +23,14 @@ Drainer::Drainer(const Context& context, Mover& mover, const Targets& targets)
 }
 
 void Drainer::start_drain(const MovePolicy& policy) {
-  log_info("drain started");
+  if (!is_draining()) {
+    log_info("drain started");
+    reset_moved_count();
+  }
 
   // An admission node hands off or rejects each of its sessions anyway.
   const auto is_selected = [this](const Session&) { return context_.self.role == NodeRole::kGateway; };
   policy_ = policy;
-  if (!is_draining()) reset_moved_count();
   operation_ = std::make_unique<MoveOperation>(context_.loop, mover_,
                                                make_fixed_schedule(context_, is_selected, policy_), policy_);
   retry_timer_.set_timeout(kRetryInterval);

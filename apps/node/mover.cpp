@@ -195,6 +195,7 @@ void Mover::check_attempt(Session& session, Request& request) {
   const bool is_target_silent = targets_.is_silent(request.target);
   if (is_expired(request)) {
     context_.endpoint.cancel_handoff(session.handle);
+    if (request.plan->waits_while_frozen && session.phase == SessionPhase::kFrozen) return;
     const std::string reason = fmt::format(
         "{}: {}", request.target.name,
         is_target_silent ? "the node does not answer" : "the handoff did not finish within the timeout");

@@ -15,6 +15,7 @@ struct MovePlan {
   bool allows_fallback = true;  // If false, only the account's placement is eligible.
   std::uint64_t hop_count = 1;
   TimePoint deadline;
+  bool waits_while_frozen = false;  // At the deadline, report no result before the outcome of the vote.
   bool is_cancelled = false;
 };
 

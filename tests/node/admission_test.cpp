@@ -1,4 +1,5 @@
 #include <csignal>
+#include <thread>
 
 #include "tests/node/node_fixture.h"
 
@@ -132,6 +133,17 @@ TEST_F(AdmissionTest, LogonIsRejectedIfEveryGatewayHasADrainMark) {
   start_cluster(1);
   send_request("admission-0", UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}}}});
   EXPECT_THAT(wait_for_close_reason(start_logon("alice")), HasSubstr("no gateway accepted the connection"));
+}
+
+TEST_F(AdmissionTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
+  start_cluster(1, "liveness_timeout = '3s'\nvote_timeout = '1h'");
+  const Terminal& terminal = start_logon("alice");
+  run_loop_until([&] { return terminal.has_probed_target; });
+  // The gateway answers the probe, and a keepalive that makes its peer link outlast the deadline.
+  std::this_thread::sleep_for(1200ms);
+  nodes_.at("gateway-0").get_process().send_signal(SIGSTOP);
+  EXPECT_THAT(wait_for_close_reason(terminal), HasSubstr("no gateway accepted the connection"));
+  EXPECT_EQ(read_metric("admission-0", "hst_freeze_duration_seconds_count"), 1);
 }
 
 TEST_F(AdmissionTest, DrainedAdmissionNodeAbortsNewConnections) {

@@ -31,6 +31,7 @@ void Terminal::set_reading(bool is_reading) {
 }
 
 void Terminal::handle_event(const Event& event) {
+  has_probed_target |= std::holds_alternative<HandoffPreparing>(event.details);
   std::visit(
       Overloaded{[&](const Readable&) { read_messages(); }, [&](const Writable&) { write_bytes({}); },
                  [&](const Closed& details) { closed = details; },

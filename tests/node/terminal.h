@@ -28,6 +28,7 @@ class Terminal {
   std::size_t get_unread_size() const { return endpoint_.peek(handle_).size(); }
   bool has_all_replies() const { return is_logged_on && unanswered_orders_.empty(); }
 
+  bool has_probed_target = false;
   bool is_logged_on = false;
   std::string rejection_reason;
   std::uint32_t answered_count = 0;
