@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
 #include "apps/directory/directory.h"
 #include "tests/directory/gateways.h"
@@ -94,16 +93,16 @@ TEST(FileStoreWatchTest, RetriesUnchangedFilesAfterTransientFailure) {
   const TemporaryDirectory directory;
   const auto store =
       open_directory_store(write_cluster_file(directory.get_path() / "cluster.toml", make_gateways(1), ""));
-  rlimit original_limit{};
-  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
-  const rlimit exhausted_limit{0, original_limit.rlim_max};
-  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  // The load fails with ELOOP until the link is removed. stat() fails before and after, so it shows no
+  // change.
+  const std::filesystem::path link = directory.get_path() / "directory.toml";
+  create_symlink(link, link);
   std::atomic<bool> has_state = false;
   const std::jthread watcher([&](const std::stop_token& stop) {
     store->watch_state(stop, [&](const DirectoryState&) { has_state = true; });
   });
   EXPECT_FALSE(wait_until([&] { return has_state.load(); }, std::chrono::seconds{1}));
-  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  remove(link);
   EXPECT_TRUE(wait_until([&] { return has_state.load(); }));
 }
 
