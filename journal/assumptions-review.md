@@ -55,3 +55,58 @@ disk, exactly when the node must answer "unknown".
 - Epoch secrets are not erased from freed memory. A certificate is checked only at the handshake, so a peer link outlasts its expiry.
 - A log directory that already exists is assumed to be durable in its parent. A crash between `mkdir` and the parent's sync, a restart and
   then a power loss could lose it on a file system that does not order metadata.
+
+## Second review
+
+A model that had not written the code read the changes to `src`, `include` and `apps` from 75569aa to f82a3da, and again `src/endpoint`,
+`src/handoff`, the key schedule, the packet cipher and the TLS handshake. It found no way to lose or duplicate a byte, reuse a nonce or get
+a wrong final offset.
+
+**Sources.** poll(2), inode(7), fsync(2), statvfs(3), malloc_trim(3), pthread_sigmask(3) and SSL_CTX_set_verify(3). The kernel's `pipe_poll`
+and its page on multigrain timestamps. The source of fmt's `print` and of cpp-httplib. The etcd requests had not changed.
+
+### Defects
+
+Each test failed without its fix.
+
+| Assumption | Fact | Fix | Test |
+|---|---|---|---|
+| cpp-httplib verifies an IP address | It compares 16 bytes with a 4-byte alternative name, which ASan reported, and lets the common name overrule the alternative names | OpenSSL alone verifies, during the handshake | `EtcdStoreTest` |
+| A stderr that `poll` reports is writable | It reports a closed pipe too, and `fmt::print` throws on a write error. One failed TCP connection then ended the bridge and all its others | `fprintf` | `ListenTest` |
+| The cluster file changes only with its members | An edit of its settings reapplied the directory file. Where that is not shared, a drained node returned to service | Report only changed members or a changed directory file | `FileStoreTest` |
+| The newer of the view and the directory file is current | A deleted directory file has no time, and `mv` keeps an old one, so replaced marks returned at a restart | Remove the view when the store replaces it | `FileStoreTest` |
+| The first stored state predates the restored view | If the directory file was invalid at the start, its repair was ignored | Compare the times again | `FileStoreTest` |
+| The view file is valid | An invalid one prevented the start | Warn and ignore it | `FileStoreTest` |
+| An empty first segment is a spare | At the `recovery_size` boundary it can follow a crash during rotation. Recovery removed it, and replay then reported damage | Leave it to retention | `RecoverySizeTest` |
+| `log_path` collects every sanitizer report | Combined with ASan, GCC 12's UBSan writes only to stderr, so the script could miss a node's report | `print_summary=1` | A throwaway program with an overflow |
+
+**Option rejected.** Adding OpenSSL's address check to cpp-httplib's is less code, but leaves the over-read for a certificate with both IPv4
+and IPv6 names. The price of the chosen fix is a `static_assert` on cpp-httplib below 0.31: that version changed how the verification mode
+is set, and the current one resets it when its own check is off.
+
+The second PATH_RESPONSE now has `PathValidationTest`, which fails with a single response.
+
+### Confirmed
+
+| Area | Checked |
+|---|---|
+| Sending before the group commit | Votes between servers carry no offset. STATE leaves early only if its ACK and bytes were already in a packet, which followed a commit. Status replies and CLOSE never leave early. Early packets use the link's one packet counter |
+| Keys | A retired channel is moved with its counter and never copied. A repeated CLOSE, verdict or PATH_RESPONSE is a new packet with a new nonce. A packet whose data was not kept can be replayed, but it renews no liveness and its frames are idempotent |
+| Index file | A throwaway test compared about 70,000 answers with a map, on real files and threads, with appends during searches and with retention. All agreed, also under TSan. Its first version limited the number of pending queries, which depends on speed and failed under TSan; the second required that every query is answered |
+| Timestamps | The kernel's coarse clock and `fdatasync` can only make ctime earlier, so neither looks like a restore |
+
+### Sanitizers
+
+| Build | Runs | Reports |
+|---|---|---|
+| ASan and UBSan, f82a3da | The 20 test directories of `test-sanitizers.sh --all`, 200 simulator seeds, and the scenario below with `detect_stack_use_after_return` | The over-read above, before its fix. One false report: UBSan's vptr check needs a pipe, and `FileStoreWatchTest` had set the descriptor limit to 0. It now uses a symbolic link loop, and still fails without the retry |
+| TSan, cfb724d | The script's 8 test directories and the scenario | None |
+
+The scenario ran 200 terminals for 20 s at up to 10% loss, with about 570 handoffs between gateways, a drain, a cut, two pauses and two
+kills. It passed in both builds. The builds and tests were started separately, not through the script.
+
+### Remaining weaknesses
+
+- While the memory budget is full, a client that stops inside a large order keeps the one exemption, and other orders above 64 KiB wait for it.
+- A node saves its directory view after it has answered `hst ctl`, so a crash in between loses that change.
+- A client whose address changed with every packet would get a new challenge for each of its two responses, without end.
