@@ -165,6 +165,9 @@ PLANTED_VIOLATIONS = {
         "logged after the client's deadline": combine_edits(
             time_out_during_pause, set_fields("deliveries", 4, time=34.6)
         ),
+        "queued input logged after the owner's deadline": combine_edits(
+            set_fields("faults", 0, kind="pause", end_time=44), set_fields("deliveries", 4, time=44.1)
+        ),
     },
     "check_handoff_duration": {"2% slow": set_fields("commands", 1, duration_s=2.1)},
     "check_move_target": {"other gateway": set_fields("deliveries", 2, node="gateway-3")},

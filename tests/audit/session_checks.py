@@ -120,7 +120,7 @@ def can_end_connection(fault: Fault, history: History) -> bool:
     # client got output after it, or if logging continued beyond the client's latest possible deadline.
     session = history.session
     has_later_output = session.last_output_time > fault.end_time and session.behavior != "blocked_stdout"
-    deadline = max(fault.end_time, fault.start_time + liveness_s) + QUEUED_INPUT_DELAY_S
+    deadline = fault.start_time + liveness_s + QUEUED_INPUT_DELAY_S
     return is_long_outage and not has_later_output and last_delivery_time <= deadline
 
 
