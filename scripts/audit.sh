@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: audit.sh [--soak] [--seed N] [--duration SECONDS] [--liveness-timeout SECONDS] [--clients N]
+# Usage: audit.sh [--soak] [--seed N] [--duration SECONDS] [--liveness-timeout SECONDS] [--clients N] [--survivable]
 # Audits the echo and the orders application under random faults; see docs/audit.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."

@@ -24,6 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--duration", type=float, default=120, metavar="SECONDS")
     run.add_argument("--liveness-timeout", type=float, default=30, metavar="SECONDS")
     run.add_argument("--clients", type=int, default=8, help="concurrent `hst connect` processes")
+    run.add_argument("--survivable", action="store_true", help="inject only faults that end no connection")
     run.add_argument(
         "--output-directory",
         type=Path,
@@ -41,6 +42,7 @@ def create_record(arguments: argparse.Namespace, directory: Path) -> Record:
         arguments.duration,
         arguments.liveness_timeout,
         arguments.clients,
+        arguments.survivable,
     )
     record = Record(directory, settings)
     (directory / "streams").mkdir(parents=True)

@@ -15,7 +15,8 @@ NODES = ADMISSIONS + GATEWAYS
 LONG_LIVED_NODES = ["admission-0", "gateway-0"]
 
 SURVIVABLE_FRACTION = 2 / 3  # Of the liveness timeout: the longest outage that must end no connection.
-RESTART_KINDS = ("kill", "write_error", "drain_and_kill", "terminate")
+CRASH_KINDS = ("kill", "write_error")
+RESTART_KINDS = (*CRASH_KINDS, "drain_and_kill", "terminate")
 CUT_DIRECTIONS = ("both", "inbound", "outbound")
 # (kind, variant, whether it outlasts the liveness timeout)
 FAULT_TYPES = [
@@ -72,7 +73,11 @@ def plan_faults(settings: Settings) -> list[PlannedFault]:
     at_s = 1.0
     while True:
         kind, variant, is_long = next(fault_types)
-        if is_long:
+        if settings.is_survivable and kind in CRASH_KINDS:
+            continue
+        if is_long and settings.is_survivable:
+            duration_s = liveness_s * SURVIVABLE_FRACTION * generator.uniform(0.9, 0.99)
+        elif is_long:
             duration_s = liveness_s * generator.uniform(0.9, 1.3)
         elif kind in RESTART_KINDS:
             duration_s = generator.choice([0, generator.uniform(0, 3)])

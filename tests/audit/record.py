@@ -21,6 +21,7 @@ class Settings:
     duration_s: float
     liveness_timeout_s: float
     client_count: int
+    is_survivable: bool = False  # No fault may end a connection, so none can excuse a failure.
     retention_size: int = 16 << 20
 
     def create_generator(self, purpose: str) -> random.Random:
