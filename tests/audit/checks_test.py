@@ -169,6 +169,13 @@ PLANTED_VIOLATIONS = {
             set_fields("faults", 0, kind="pause", end_time=44), set_fields("deliveries", 4, time=44.1)
         ),
     },
+    "check_progress": {
+        "stall during another node's pause": combine_edits(
+            set_fields("sessions", 0, behavior="continuous"),
+            set_fields("deliveries", 2, node="gateway-1", epoch=3, time=13),
+            set_fields("faults", 1, kind="pause", start_time=2, end_time=13),
+        ),
+    },
     "check_handoff_duration": {"2% slow": set_fields("commands", 1, duration_s=2.1)},
     "check_move_target": {"other gateway": set_fields("deliveries", 2, node="gateway-3")},
     "check_log_attribution": {"wrong account": set_fields("deliveries", 0, account="carol")},

@@ -45,7 +45,10 @@ class Cluster:
             lines += [f'{key} = "{host}:{port}"' for port, key in keys]
         self.directory.mkdir()
         (self.directory / "cluster.toml").write_text("\n".join(lines) + "\n")
-        result = await self.program.run("init", "--directory", self.directory)
+        await self.run_init()
+
+    async def run_init(self, *options: str) -> None:
+        result = await self.program.run("init", "--directory", self.directory, *options)
         if result.exit_status != 0:
             raise RuntimeError(f"hst init failed: {result.stderr}")
 

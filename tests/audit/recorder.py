@@ -10,11 +10,13 @@ from .cluster import Cluster
 from .injector import FaultInjector
 from .log_reader import LogReader
 from .network import format_scenario
+from .path_changes import write_through_path_changes
 from .plan import GATEWAYS, NODES, PlannedFault, cycle_shuffled, plan_faults
 from .program import Program
 from .races import CLOSING_ACCOUNTS, race_half_closes, race_signals, race_truncated_orders
 from .record import Record, Session
 from .resources import sample_resources
+from .rotation import rotate_credentials
 from .traffic import BULK_BEHAVIORS, Traffic
 
 SAMPLE_INTERVAL_S = 2
@@ -74,6 +76,8 @@ class Recorder:
             *(race_half_closes(self.cluster, account, self.end_time) for account in CLOSING_ACCOUNTS),
             race_signals(self.cluster, self.end_time),
             race_truncated_orders(self.cluster, self.end_time),
+            write_through_path_changes(self.cluster, start_time),
+            rotate_credentials(self.cluster, self.end_time),
             *map(self.repeat_sessions, range(self.settings.client_count)),
             *map(self.repeat_moves, itertools.count(), account_lists),
             *(injector.apply_faults(faults, start_time) for injector in injectors),

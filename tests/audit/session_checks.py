@@ -14,6 +14,8 @@ from .record import Fault
 EOF_GRACE_PERIOD_S = 5
 MAX_HANDOFFS_BEFORE_EOF = 5
 QUEUED_INPUT_DELAY_S = 0.5
+MAX_STALL_S = 10
+OUTAGE_KINDS = ("pause", "cut_clients", "cut_all")
 
 
 def check_logged_input(history: History) -> Iterator[str]:
@@ -113,7 +115,7 @@ def can_end_connection(fault: Fault, history: History) -> bool:
     last_delivery_time = history.deliveries[-1].time if history.deliveries else 0
     liveness_s = history.settings.liveness_timeout_s
     is_long = fault.end_time - fault.start_time > SURVIVABLE_FRACTION * liveness_s
-    is_long_outage = is_long and fault.kind in ("pause", "cut_clients", "cut_all")
+    is_long_outage = is_long and fault.kind in OUTAGE_KINDS
     if last_delivery_time <= fault.end_time:
         return fault.kind == "kill" or is_long_outage
     # An owner can log queued input while its client times out. The connection outlived the outage if the
@@ -131,6 +133,20 @@ def check_survival(history: History) -> Iterator[str]:
     if session.exit_status == 1 and not was_stopped and session.behavior != "truncated":
         if not any(can_end_connection(fault, history) for fault in history.faults):
             yield f"failed without a crash or a long outage: {session.stderr!r}"
+
+
+def check_progress(history: History) -> Iterator[str]:
+    """P1, P4: while a continuously writing client and its owner are connected, the owner logs input."""
+    if history.session.behavior != "continuous":
+        return
+    for previous, current in itertools.pairwise(history.deliveries):
+        outage_s = sum(
+            max(0, min(fault.end_time, current.time) - max(fault.start_time, previous.time))
+            for fault in history.faults
+            if fault.node == current.node and fault.kind in OUTAGE_KINDS
+        )
+        if current.epoch == previous.epoch and current.time - previous.time - outage_s > MAX_STALL_S:
+            yield f"nothing was logged for {current.time - previous.time:.1f} s before {current}"
 
 
 def check_truncated_order(history: History) -> Iterator[str]:
@@ -157,5 +173,6 @@ SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [
     check_final_offset_known,
     check_single_owner,
     check_survival,
+    check_progress,
     check_truncated_order,
 ]
