@@ -107,3 +107,10 @@ user is refused in that case too, with `final_offset=0` on stderr. A half-close 
 
 A restored block-level snapshot can still give a final offset that is too low. Without a replica, the node cannot distinguish it from a
 power loss.
+
+### Changed tests
+
+| Commit | Verdict |
+|---|---|
+| `109706c`, `check_survival` | Stricter for outages of up to two thirds of the liveness timeout. But it accepted an owner that logs queued input after a 40 s pause, which the earlier check rejected. `e55e48d` rejects that case again. |
+| `ab3dce4`, the directory's retry test | As strict as before: it fails when the retry is removed. |
