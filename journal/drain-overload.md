@@ -33,7 +33,22 @@ had missed that window of a millisecond, so the simulator now often ends the str
 
 With 300 ms the bulk finishes no sooner, and overload leaves stragglers. With 125 ms, four sources on a busy 8-core machine missed the 2 s
 promise in `lossy_drain`, which 300 ms kept in later runs; those runs were not alternated. The promise ranks above the target, so 300 ms
-stays. A threshold relative to the source's shortest recent handoff might serve both, and is untried.
+stays for paced moves.
+
+**An unpaced drain has its own threshold.** Three alternating runs of each variant on 32 cores, of which the first had much steal time:
+
+| Variant | Drain, s | p99 handoff duration, s |
+|---|---|---|
+| Late after 5 RTT + 300 ms | 5.56, 5.07, 5.12 | 3.76, 2.87, 2.90 |
+| Late after 5 RTT + 100 ms (chosen) | 3.56, 2.25, 2.35 | 2.72, 1.96, 2.00 |
+| The same, with a window that starts at 24 and can fall to 16 | 3.33, 2.61, 2.61 | 3.05, 2.11, 2.26 |
+| 300 ms, and an attempt counts for its first 500 ms | 4.17, 2.74, 2.87 | 3.10, 2.28, 2.16 |
+| 300 ms, and repeat intervals that grow three times as fast | 5.38, 5.44, 4.71 | 3.29, 2.63, 2.48 |
+
+At the peak, proxies used 8 cores, terminals 8 to 9 and nodes 9 to 12, with single threads at 80 to 90%.
+
+The first version applied 100 ms to every unpaced move, and failed `paused_source`: silent clients filled the window sooner, so only 33 of 100
+other handoffs had started. The lower threshold therefore applies only to an unpaced drain, beside which a node has no other requests.
 
 ## Effects on tests
 

@@ -2,10 +2,11 @@
 
 namespace hst::node {
 
-void AttemptLimiter::add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt) {
+void AttemptLimiter::add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt,
+                                 bool is_unpaced_drain) {
   if (now - std::exchange(last_start_time_, now) > kOverduePeriod) window_ = kInitialWindow;
-  // PREPARE, PROBE and the commit take one client round trip each. The rest allows for loss and short queues.
-  const TimePoint due_time = now + 5 * client_rtt + std::chrono::milliseconds{300};
+  // PREPARE, PROBE and the commit take one client round trip each. Two more allow for loss.
+  const TimePoint due_time = now + 5 * client_rtt + (is_unpaced_drain ? kDrainDelayLimit : kDelayLimit);
   attempts_[handle] = {now + kNewPeriod, now + kYoungPeriod, due_time, due_time + kOverduePeriod};
   phases_[kNew].emplace(now + kNewPeriod, handle);
 }

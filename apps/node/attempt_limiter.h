@@ -21,9 +21,14 @@ class AttemptLimiter {
   static constexpr std::size_t kMinWindow = 32;
   static constexpr Duration kYoungPeriod = std::chrono::milliseconds{100};
   static constexpr Duration kOverduePeriod = std::chrono::seconds{1};
+  // The queueing delay after which an attempt is overdue. An unpaced drain has no rate to keep and no other
+  // requests to delay, so it yields sooner.
+  static constexpr Duration kDelayLimit = std::chrono::milliseconds{300};
+  static constexpr Duration kDrainDelayLimit = std::chrono::milliseconds{100};
 
   // Requires that `handle` has no attempt.
-  void add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt);
+  void add_attempt(ConnectionHandle handle, TimePoint now, Duration client_rtt,
+                   bool is_unpaced_drain = false);
   // Does nothing if `handle` has no attempt.
   void remove_attempt(ConnectionHandle handle);
   // Like remove_attempt, for a confirmed handoff, whose duration adjusts the window.

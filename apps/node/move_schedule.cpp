@@ -34,7 +34,7 @@ class FixedSchedule final : public MoveSchedule {
       : sessions_(context.sessions),
         handles_(select_in_random_order(context, filter)),
         start_time_(context.loop.get_time()),
-        is_burst_(policy.rate == 0 && policy.duration == Duration{}) {
+        is_burst_(is_burst(policy)) {
     const double count =
         std::floor(fraction * static_cast<double>(handles_.size()) + draw_rounding_offset(context));
     handles_.resize(std::min(handles_.size(), static_cast<std::size_t>(count)));

@@ -21,6 +21,8 @@ class MoveSchedule {
   virtual const Session* take_step() = 0;
 };
 
+inline bool is_burst(const MovePolicy& policy) { return policy.rate == 0 && policy.duration == Duration{}; }
+
 // Moves a random `fraction` of the sessions that pass `filter` now, once each, at the pace of `policy`.
 // Without a pace, the moves are spread over a fraction of a second.
 std::unique_ptr<MoveSchedule> make_fixed_schedule(const Context& context, const SessionFilter& filter,

@@ -166,7 +166,8 @@ void Mover::start_attempt(const Session& session, Request& request, const Cluste
   ++request.attempt_count;
   // In the iteration of the activation, the previous hop's source has no confirmation yet.
   if (!request.plan->avoided_target.empty() && now == request.scheduled_time) request.is_overlapped = true;
-  limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt);
+  limiter_.add_attempt(session.handle, now, context_.endpoint.get_info(session.handle)->smoothed_rtt,
+                       request.plan->is_unpaced_drain);
 }
 
 void Mover::check_requests() {

@@ -16,6 +16,7 @@ struct MovePlan {
   std::uint64_t hop_count = 1;
   TimePoint deadline;
   bool waits_while_frozen = false;  // At the deadline, report no result before the outcome of the vote.
+  bool is_unpaced_drain = false;
   bool is_cancelled = false;
 };
 

@@ -12,12 +12,12 @@ using namespace std::chrono_literals;
 class AttemptLimiterTest : public testing::Test {
  protected:
   // Starts all attempts that the limiter allows within 30 ms.
-  std::vector<ConnectionHandle> start_attempts(Duration client_rtt = 30ms) {
+  std::vector<ConnectionHandle> start_attempts(Duration client_rtt = 30ms, bool is_unpaced_drain = false) {
     std::vector<ConnectionHandle> handles;
     for (const TimePoint end_time = now_ + 30ms; now_ < end_time; now_ += AttemptLimiter::kNewPeriod) {
       limiter_.advance_time(now_);
       while (limiter_.allows_attempt())
-        limiter_.add_attempt(handles.emplace_back(++handle_count_), now_, client_rtt);
+        limiter_.add_attempt(handles.emplace_back(++handle_count_), now_, client_rtt, is_unpaced_drain);
     }
     return handles;
   }
@@ -57,6 +57,14 @@ TEST_F(AttemptLimiterTest, DistantClientsLeaveTheWindowBeforeTheyComplete) {
   EXPECT_EQ(start_attempts(230ms).size(), AttemptLimiter::kInitialWindow);
   now_ += AttemptLimiter::kYoungPeriod;
   EXPECT_EQ(start_attempts(230ms).size(), AttemptLimiter::kInitialWindow);
+}
+
+TEST_F(AttemptLimiterTest, OnlyAnUnpacedDrainYieldsToAShortQueue) {
+  start_attempts();
+  now_ += 250ms;
+  EXPECT_EQ(start_attempts(1ms, /*is_unpaced_drain=*/true).size(), AttemptLimiter::kInitialWindow);
+  now_ += AttemptLimiter::kDrainDelayLimit;
+  EXPECT_EQ(start_attempts().size(), 0);
 }
 
 TEST_F(AttemptLimiterTest, SilentClientsFillTheWindowOnlyForTheOverduePeriod) {
