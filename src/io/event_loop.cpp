@@ -34,7 +34,11 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   timers.run_due_timers(wakeup_time);
   tasks.dispatch_events();
   if (batch_callback) {
-    tasks.send_votes();
+    const TimePoint hold_end = tasks.send_votes();
+    for (TimePoint end = hold_end; end > wakeup_time; end = std::min(hold_end, tasks.send_votes())) {
+      poller.poll_descriptors(std::max(Duration{}, end - read_clock()), wakeup_time);
+      tasks.dispatch_events();
+    }
     batch_callback();
   }
   tasks.send_datagrams();

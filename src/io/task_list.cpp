@@ -25,10 +25,12 @@ void TaskList::dispatch_events() {
   }
 }
 
-void TaskList::send_votes() {
+TimePoint TaskList::send_votes() {
+  TimePoint deadline;
   for (Task* task : tasks_) {
-    if (task) task->send_votes();
+    if (task) deadline = std::max(deadline, task->send_votes());
   }
+  return deadline;
 }
 
 void TaskList::send_datagrams() {

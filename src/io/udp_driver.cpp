@@ -67,8 +67,9 @@ class UdpDriver::Implementation final : public io::Task {
     return true;
   }
 
-  void send_votes() override {
+  TimePoint send_votes() override {
     if (!sender_.is_blocked()) send_batch(&Endpoint::poll_vote_transmit);
+    return endpoint_.get_vote_deadline();
   }
 
   void send_datagrams() override {
