@@ -75,7 +75,6 @@ class Endpoint {
   // Optional: like poll_transmit, but only for handoff votes, and for the state of a frozen connection whose
   // ACK and written bytes have all been sent. These may leave before the application's group commit.
   std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
-  TimePoint get_vote_deadline() const;
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
   // `callback` runs inside any call that gives an endpoint without waiting events or datagrams some, so a

@@ -15,7 +15,6 @@ class Dispatcher {
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
-  TimePoint get_vote_deadline() const { return peer_links_.get_vote_deadline(); }
   std::optional<Transmit> poll_vote_transmit(MutableByteView buffer) {
     return count_transmit(peer_links_.poll_vote_transmit(buffer));
   }

@@ -42,8 +42,6 @@ std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
   return implementation_->poll_transmit(buffer);
 }
 
-TimePoint Endpoint::get_vote_deadline() const { return implementation_->get_vote_deadline(); }
-
 std::optional<Transmit> Endpoint::poll_vote_transmit(MutableByteView buffer) {
   return implementation_->poll_vote_transmit(buffer);
 }

@@ -4,16 +4,6 @@
 
 namespace hst::core {
 
-namespace {
-
-bool requests_vote(const PeerMessage::Body& body) {
-  const auto* message = std::get_if<VerdictMessage>(&body);
-  return message != nullptr ? message->verdict == Verdict::kCommitVote
-                            : std::holds_alternative<StateMessage>(body);
-}
-
-}  // namespace
-
 // At a source, both lanes to one target. At a target, one link from a source.
 struct PeerLinks::Peer {
   bool is_target = false;
@@ -44,16 +34,13 @@ class PeerLinks::Port final : public PeerPort {
     const ByteView message = encode_peer_message({attempt_, body}, links_.message_buffer_);
     if (link->write(message).size < message.size()) link->abort("the peer link's send buffer is full");
     if (std::holds_alternative<StateMessage>(body)) links_.links_with_votes_.insert(link->get_handle());
-    if (requests_vote(body)) links_.await_vote(attempt_, link->get_stream().get_rtt());
   }
 
   void send_datagram(const PeerMessage::Body& body) override {
     Connection* link = links_.schedule_connection(peer_->control_link);
     if (link == nullptr) return;
     link->send_datagram(encode_peer_message({attempt_, body}, links_.message_buffer_));
-    static const bool early = getenv("X_EARLY");
-    if (early || std::holds_alternative<VerdictMessage>(body))
-      links_.links_with_votes_.insert(peer_->control_link);
+    if (std::holds_alternative<VerdictMessage>(body)) links_.links_with_votes_.insert(peer_->control_link);
     if (std::holds_alternative<ChunkMessage>(body)) ++links_.context_.statistics.frames_forwarded;
   }
 
@@ -121,12 +108,6 @@ std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
   return std::nullopt;
 }
 
-void PeerLinks::await_vote(const ConnectionEpoch& attempt, Duration) {
-  static const Duration hold = std::chrono::microseconds(getenv("X_HOLD") ? atoi(getenv("X_HOLD")) : 0);
-  awaited_attempt_ = attempt;
-  vote_deadline_ = context_.now + hold;
-}
-
 void PeerLinks::dispatch_all() {
   while (!context_.link_events.empty()) {
     handle_event(context_.link_events.front());
@@ -173,8 +154,6 @@ void PeerLinks::read_messages(const std::shared_ptr<Peer>& peer, Connection& lin
 
 void PeerLinks::dispatch_message(const std::shared_ptr<Peer>& peer, const PeerMessage& message,
                                  bool is_datagram) {
-  if (message.attempt == awaited_attempt_ && std::holds_alternative<VerdictMessage>(message.body))
-    vote_deadline_ = {};
   if (peer->is_target) {
     const auto attempt = peer->attempts.find(message.attempt);
     if (attempt != peer->attempts.end())

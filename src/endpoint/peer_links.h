@@ -21,7 +21,6 @@ class PeerLinks {
                                       ConnectionHandle source);
   // See Endpoint.
   std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
-  TimePoint get_vote_deadline() const { return vote_deadline_; }
   // Handles the context's link events and link datagrams.
   void dispatch_pending() {
     if (!context_.link_events.empty() || !context_.link_datagrams.empty()) dispatch_all();
@@ -41,7 +40,6 @@ class PeerLinks {
   // Schedules and returns the connection, or null if the handle is no longer valid.
   Connection* schedule_connection(ConnectionHandle handle);
 
-  void await_vote(const ConnectionEpoch& attempt, Duration link_rtt);
   void dispatch_all();
   void handle_event(const Event& event);
   void read_messages(const std::shared_ptr<Peer>& peer, Connection& link);
@@ -55,8 +53,6 @@ class PeerLinks {
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   absl::flat_hash_map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
   absl::btree_set<ConnectionHandle> links_with_votes_;
-  ConnectionEpoch awaited_attempt_;
-  TimePoint vote_deadline_;
   Bytes message_buffer_;
 };
 

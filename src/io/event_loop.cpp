@@ -34,11 +34,7 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   timers.run_due_timers(wakeup_time);
   tasks.dispatch_events();
   if (batch_callback) {
-    const TimePoint hold_end = tasks.send_votes();
-    for (TimePoint end = hold_end; end > wakeup_time; end = std::min(hold_end, tasks.send_votes())) {
-      poller.poll_descriptors(std::max(Duration{}, end - read_clock()), wakeup_time);
-      tasks.dispatch_events();
-    }
+    tasks.send_votes();
     batch_callback();
   }
   tasks.send_datagrams();

@@ -25,12 +25,10 @@ void TaskList::dispatch_events() {
   }
 }
 
-TimePoint TaskList::send_votes() {
-  TimePoint deadline;
+void TaskList::send_votes() {
   for (Task* task : tasks_) {
-    if (task) deadline = std::max(deadline, task->send_votes());
+    if (task) task->send_votes();
   }
-  return deadline;
 }
 
 void TaskList::send_datagrams() {

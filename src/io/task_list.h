@@ -3,8 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "hst/types.h"
-
 namespace hst::io {
 
 // A driver, as the loop sees it.
@@ -13,7 +11,7 @@ class Task {
   // Runs the handler for one event, which may destroy the task. Returns false if there was none.
   virtual bool dispatch_event() = 0;
   // These run no application handler.
-  virtual TimePoint send_votes() = 0;
+  virtual void send_votes() = 0;
   virtual void send_datagrams() = 0;
 
  protected:
@@ -33,7 +31,7 @@ class TaskList {
   bool is_empty() const { return tasks_.empty(); }
 
   void dispatch_events();
-  TimePoint send_votes();
+  void send_votes();
   // Empties the list.
   void send_datagrams();
 

@@ -67,9 +67,8 @@ class UdpDriver::Implementation final : public io::Task {
     return true;
   }
 
-  TimePoint send_votes() override {
+  void send_votes() override {
     if (!sender_.is_blocked()) send_batch(&Endpoint::poll_vote_transmit);
-    return endpoint_.get_vote_deadline();
   }
 
   void send_datagrams() override {
