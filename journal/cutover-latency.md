@@ -22,3 +22,18 @@ Only a sync on another thread could remove the first wait ([log-sync.md](log-syn
 **Wrong guess.** Runs with a p99 of 5 to 20 ms suggested a timer or pacing. Printing each worst order's time showed all eight
 terminals late at one instant that was unrelated to their cutovers, in the runs in which a sleeping probe thread also overslept: stalls of
 the virtual machine. Eight windows overlap, so one such stall in 15 s sets the p99.
+
+## Waiting for the vote before the sync
+
+Commit 0265828 has two further ideas. A node that has sent STATE or its vote polls for up to 0.7 ms before it starts a sync, so that the
+answer does not arrive during one. And forwarded bytes leave before the sync, as votes do. Median and range of six alternating runs:
+
+| Design | p50, ms | p99, ms |
+|---|---|---|
+| Neither (kept) | 2.00 (1.97-2.09) | 3.39 (2.82-5.54) |
+| Early forwarding | 2.05 (1.97-2.13) | 3.51 (2.93-3.83) |
+| Waiting for the vote | 2.27 (2.11-2.36) | 4.01 (3.21-4.59) |
+| Both | 2.29 (2.18-2.42) | 3.79 (3.39-4.69) |
+
+Timestamps in the nodes showed no gain from waiting: the median hop took 0.3 ms either way, of which 0.15 ms is the link, though most samples were
+logons. The wait probably loses because it delays the orders of the other connections that are moving.
