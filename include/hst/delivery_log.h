@@ -69,6 +69,7 @@ class DeliveryLog final : public DeliveryStore {
   Incarnation get_incarnation() const override;
   std::uint64_t get_position() const override;
   DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) override;
+  void commit_pending_records() override;
 
  private:
   class Implementation;

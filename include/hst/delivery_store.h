@@ -29,7 +29,7 @@ struct DeliveryAnswer {
 };
 
 // The durable record of every byte range that a server consumed. DeliveryLog implements it; so can an
-// application's own database. The Endpoint's thread calls it, so no method may block.
+// application's own database. The Endpoint's thread calls it, so only commit_pending_records() may block.
 class DeliveryStore {
  public:
   // The values of get_position() that an owner reported to its client.
@@ -45,6 +45,8 @@ class DeliveryStore {
   virtual std::uint64_t get_position() const = 0;
   // `positions` come from the client: they may affect this answer, never the store's state.
   virtual DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) = 0;
+  // Without defer_acknowledgement, each poll_transmit() calls this first, so that no ACK precedes its record.
+  virtual void commit_pending_records() {}
 };
 
 }  // namespace hst

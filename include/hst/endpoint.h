@@ -70,7 +70,8 @@ class Endpoint {
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   std::optional<Event> poll_event();
-  // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes.
+  // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. Throws Error if the
+  // delivery store cannot commit.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   // Optional: like poll_transmit, but only for handoff votes, and for the state of a frozen connection whose
   // ACK and written bytes have all been sent. These may leave before the application's group commit.

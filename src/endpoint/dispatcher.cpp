@@ -118,6 +118,8 @@ std::optional<Event> Dispatcher::poll_event() {
 std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
+  if (context_.config.delivery_store != nullptr && !context_.config.defer_acknowledgement)
+    context_.config.delivery_store->commit_pending_records();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
     const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)
                                                                : poll_cleartext_datagram(buffer);

@@ -280,6 +280,9 @@ DeliveryLog::~DeliveryLog() = default;
 
 void DeliveryLog::append(const DeliveryRecord& record) { implementation_->append(record); }
 void DeliveryLog::commit() { implementation_->commit(); }
+void DeliveryLog::commit_pending_records() {
+  if (has_uncommitted_records()) commit();
+}
 void DeliveryLog::close() { implementation_->close(); }
 bool DeliveryLog::has_uncommitted_records() const { return implementation_->has_uncommitted_records(); }
 std::uint64_t DeliveryLog::get_retained_size() const { return implementation_->get_retained_size(); }

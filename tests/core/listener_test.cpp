@@ -75,12 +75,31 @@ TEST_F(ListenerTest, HandshakeDeferredAtConnectionLimitCompletesOnlyFromValidate
   EXPECT_EQ(server.get_statistics().connection_count, 1U);
 }
 
+struct EmptyStore final : DeliveryStore {
+  Incarnation get_incarnation() const override { return Incarnation{1}; }
+  std::uint64_t get_position() const override { return 0; }
+  DeliveryAnswer find_delivery(const OwnershipId&, ObservedPositions) override { return {}; }
+  void commit_pending_records() override { ++commit_count; }
+
+  int commit_count = 0;
+};
+
+TEST_F(ListenerTest, StoreCommitsBeforeTransmissionUnlessAcknowledgementIsDeferred) {
+  for (const bool is_deferred : {false, true}) {
+    EmptyStore store;
+    Endpoint server({.credentials = issue_server_credentials(),
+                     .delivery_store = &store,
+                     .status_secret = Secret{1},
+                     .defer_acknowledgement = is_deferred},
+                    {});
+    Bytes buffer(kMaxDatagramSize);
+    server.poll_transmit(buffer);
+    EXPECT_EQ(store.commit_count, is_deferred ? 0 : 1);
+  }
+}
+
 TEST_F(ListenerTest, ServerWithDeliveryStoreRequiresStatusSecret) {
-  struct EmptyStore final : DeliveryStore {
-    Incarnation get_incarnation() const override { return Incarnation{1}; }
-    std::uint64_t get_position() const override { return 0; }
-    DeliveryAnswer find_delivery(const OwnershipId&, ObservedPositions) override { return {}; }
-  } store;
+  EmptyStore store;
   EndpointConfig config{.credentials = issue_server_credentials(), .delivery_store = &store};
   EXPECT_THROW(Endpoint(config, {}), Error);
   config.status_secret = Secret{1};
