@@ -18,6 +18,7 @@ class Gateway final : public Role {
   void start_session(Session& session) override;
   void serve_session(Session& session) override;
   void pause_reading(TimePoint end_time) override { limiter_.pause_until(end_time); }
+  void release_buffer() override { output_ = Bytes{}; }
 
  private:
   void run_turn(Session& session, std::uint64_t max_order_count);

@@ -265,6 +265,8 @@ MetricsSample Node::sample_metrics() const {
 
 // free() returns only the top of the heap to the kernel, so a node would keep its peak memory.
 void Node::trim_heap() {
+  role_->release_buffer();
+  recorder_.release_buffer();
   const std::clock_t start_time = std::clock();
   malloc_trim(0);
   const double cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;

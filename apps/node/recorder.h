@@ -21,6 +21,7 @@ class Recorder {
   void consume_bytes(const Session& session, ByteView bytes);
   // Throws Error.
   void commit_records();
+  void release_buffer() { payload_ = Bytes{}; }
   // The end of the last commit's log_commit_interval.
   TimePoint get_next_commit_time() const { return next_commit_time_; }
 

@@ -14,6 +14,8 @@ class Role {
   virtual void serve_session(Session& session) = 0;
   // Reads no terminal's input until `end_time`.
   virtual void pause_reading(TimePoint end_time) = 0;
+  // Frees the capacity that a large turn has left.
+  virtual void release_buffer() {}
 };
 
 // Closes `session` after its written bytes, and logs `message` (a string literal) with `reason`.

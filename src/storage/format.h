@@ -102,6 +102,7 @@ class BatchBuffer {
   std::uint64_t get_padded_size() const { return round_up_to_sector(bytes_.size()); }
   // Returns the sectors to write at `offset`, with the size and checksums of `header` filled in.
   ByteView encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset);
+  void shrink_to_fit() { bytes_.shrink_to_fit(); }
   void clear() { bytes_.resize(sizeof(BatchHeader)); }
 
  private:

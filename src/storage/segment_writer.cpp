@@ -13,6 +13,8 @@ constexpr std::uint64_t kFirstSegmentSize = 64 << 10;
 constexpr std::uint64_t kGrowthFactor = 4;
 // Prewriting syncs after each chunk, so that a commit never queues behind more than this at the device.
 constexpr std::uint64_t kPrewriteChunkSize = 256 << 10;
+// The buffer must not keep the capacity of its largest batch forever.
+constexpr std::uint64_t kBatchesPerShrink = 256;
 // A segment gets its real name only when it is whole and durable.
 constexpr const char* kTemporaryName = "preparing";
 
@@ -37,7 +39,7 @@ std::optional<SegmentSummary> SegmentWriter::commit_batch(BatchKind kind, BatchB
     finished_segment = rotate_segment(kSectorSize + required_size);
   }
   write_batch(kind, batch);
-  ++position_;
+  if (++position_ % kBatchesPerShrink == 0) batch.shrink_to_fit();
   return finished_segment;
 }
 
