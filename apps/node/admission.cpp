@@ -3,6 +3,14 @@
 #include "apps/venue/token.h"
 
 namespace hst::node {
+namespace {
+
+// Outlasts the longest outage that a connection survives, plus two gateways that the client cannot reach.
+Duration get_handoff_timeout(const EndpointConfig& config) {
+  return std::max(config.liveness_timeout, config.liveness_timeout * 2 / 3 + 2 * config.prepare_timeout);
+}
+
+}  // namespace
 
 void Admission::start_session(Session& session) {
   set_timer(session, context_.loop.get_time() + context_.settings.logon_timeout,
@@ -55,8 +63,8 @@ void Admission::handle_logon(Session& session, const venue::LogonRequest& reques
 
   const TimePoint now = context_.loop.get_time();
   // A frozen connection can be neither rejected nor aborted.
-  const auto plan = std::make_shared<MovePlan>(
-      MovePlan{.deadline = now + context_.settings.endpoint.liveness_timeout, .waits_while_frozen = true});
+  const auto plan = std::make_shared<MovePlan>(MovePlan{
+      .deadline = now + get_handoff_timeout(context_.settings.endpoint), .waits_while_frozen = true});
   mover_.request_move(session, plan, now, [this](Session& unmoved_session, const MoveResult& result) {
     const auto* failure = std::get_if<MoveFailed>(&result);
     if (failure == nullptr) return;

@@ -136,12 +136,17 @@ TEST_F(AdmissionTest, LogonIsRejectedIfEveryGatewayHasADrainMark) {
 }
 
 TEST_F(AdmissionTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
-  start_cluster(1, "liveness_timeout = '3s'\nvote_timeout = '1h'");
+  start_cluster(1, "liveness_timeout = '12s'\nprepare_timeout = '2s'\nvote_timeout = '1h'");
+  auto& gateway = nodes_.at("gateway-0").get_process();
+  // A late answer to the offer makes the peer link outlast the logon's deadline.
+  gateway.send_signal(SIGSTOP);
   const Terminal& terminal = start_logon("alice");
+  run_loop_until([&] { return terminal.get_info().saved_offset != StreamOffset{}; });
+  std::this_thread::sleep_for(500ms);
+  gateway.send_signal(SIGCONT);
   run_loop_until([&] { return terminal.has_probed_target; });
-  // The gateway answers the probe, and a keepalive that makes its peer link outlast the deadline.
-  std::this_thread::sleep_for(1200ms);
-  nodes_.at("gateway-0").get_process().send_signal(SIGSTOP);
+  std::this_thread::sleep_for(500ms);  // The gateway answers the probe.
+  gateway.send_signal(SIGSTOP);
   EXPECT_THAT(wait_for_close_reason(terminal), HasSubstr("no gateway accepted the connection"));
   EXPECT_EQ(read_metric("admission-0", "hst_freeze_duration_seconds_count"), 1);
 }
