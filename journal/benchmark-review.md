@@ -47,3 +47,18 @@ definition, and can the generator or the proxy set the result?
 Only HST gets more expensive in overload. The likely cause, not confirmed: once the socket's queue exceeds the 10 ms probe margin, every
 client probes, and the server answers each probe. Slower probes would lengthen loss recovery. Ignoring a probe that arrived before the
 last ACK left needs arrival times from the socket, and was not tried.
+
+## Runs that were repeated for steal time
+
+In the first measurement of `e9cecb8`, the host withheld 200 to 360 s of CPU time from three of six groups of cases. Those were repeated on another VM,
+except `handoff_duration` and `bulk_handoff`, which were valid and as before. The discarded medians:
+
+| Case | HST | Compared with |
+|---|---|---|
+| `drain` | No result: a run ended with a failed connection | The output did not say whether it was HST's or `baseline`'s. Run separately, `baseline` failed so in one of three runs and HST in none of six |
+| `handoff_cpu` | 167 us (155-290) | |
+| `handoff_rate` | 15,800/s | `raw_udp` was invalid |
+| `logon_rate` | 1,930/s | 2,200/s |
+| `bulk` | 5.78 Gbit/s | 6.07 Gbit/s |
+| `wire_overhead` | 31.4 bytes, 1.47 datagrams | |
+| `order_cpu`, `order_rate_skewed` | Invalid | Invalid |
