@@ -30,7 +30,7 @@ inside a documented limit. With 0.5 s of lost acknowledgements before the crash 
 | 4 | SIGTERM with no other gateway closed live connections and exited with status 0 | A gap in the docs | Fixed: status 1 |
 | 5 | A full stderr pipe blocked the event loop, so a healthy node's connections timed out | By accident: a probe did not read the bridge's stderr | Fixed |
 | 6 | Memory grew by 2.3 and 2.9 MiB in two of the soak's four long-lived nodes | Soak, seed 3 | Fixed: nodes return freed memory |
-| 7 | A logon that waits for its gateway when its admission node starts to drain fails instead of trying another. No byte is in doubt | Reading the failures of seed 7 | Open |
+| 7 | A logon that waits for its gateway when its admission node starts to drain fails instead of trying another. No byte is in doubt | Reading the failures of seed 7 | The third audit could not reproduce it |
 
 The growth in finding 6 came in steps, the largest after pauses of 30 s, and was flat between them. After a burst of 200 logons, an idle
 admission node stayed at 9.9 MB, and `malloc_trim(0)` reduced it to 2.7 MB (a gateway: 7.6 to 5.3; both start at 2.0). So most of it is
@@ -94,8 +94,8 @@ earlier check accepts. `check_end_of_stream` therefore counts its handoffs, and 
 | 10 | The library's default `retention_size` deleted confirmed records long before its `retention_age` | The table of defaults | Fixed: no size limit |
 | 11 | Two documented commands were unsafe: one wrote a token with mode 0644, and one resent all input after `final_offset=unknown`, which shell arithmetic reads as 0 | Reading the examples | Fixed |
 
-These documented risks remain with default settings: a restored block-level snapshot can give a final offset that is too low; a node
-deletes orders after 24 h unless it has an archive directory; and every local user can trade through a bridge on loopback.
+One documented risk remains with default settings: a restored block-level snapshot can give a final offset that is too low. Two others
+were fixed later: a node deleted orders after 24 h (65ede17), and every local user could trade through a bridge on loopback (9889834).
 
 ### Reviews of test changes
 
@@ -125,8 +125,8 @@ and 25 s, to take the fix of finding 8 and the change to `check_log_size`.
 | 51cde5b | `orders` | 41 | 120 | 8 s | 4,123 | 232 | 4,657 | 2 `check_survival` |
 
 No run had a lost, duplicated or reordered byte, a lost FIN, a wrong offset or two owners. In the soak, descriptors stayed at 11, and p99
-of `ctl move` among connected parties was 0.81 and 0.86 s. **The last four runs did not pass.** Their violations are open, and no check
-was changed for them.
+of `ctl move` among connected parties was 0.81 and 0.86 s. **The last four runs did not pass.** The [third audit](#third-audit)
+has the state of their violations.
 
 - **Memory is not flat.** The four long-lived nodes grew by 0.57, 0.71, 1.08 and 1.44 MiB, against a limit of 1 MiB, and their minima rose
   throughout. The growth follows the retained log. In a separate experiment, 15,200 further short connections added 1,080 and 1,076 KiB to
@@ -138,3 +138,79 @@ was changed for them.
   two thirds of it, and their final offsets were exact. The owner resumed and logged queued packets as the client timed out, which
   `check_survival` takes as proof that the connection outlived the pause. This is a defect of the check: it should require output
   at the client after the fault.
+
+## Third audit
+
+A third model repeated the audit from the promises and `docs/`. It read no implementation source; allocation backtraces showed it some function names.
+
+### Promises without a check
+
+| Promise | Gap | Addition |
+|---|---|---|
+| Connections survive outages of two thirds of the liveness timeout | Survivable outages stopped at half. Crashes came every few seconds, and any of them excused a timeout | `--survivable` |
+| A sender returns to 1,200-byte datagrams | The MTU never changed, and no check saw a live connection that delivered nothing | MTU reductions, a continuous writer and `check_progress` |
+| A client's new address is followed | No NAT mapping expired during traffic | Expiry every 30 s |
+| Rotation disconnects nobody | No SIGHUP | New certificates and token keys under load |
+
+A wrong guess: bulk traffic would expose an MTU reduction. At 0.5 and 1.6 MB/s it recovered at once. The stall needs a backlog that raises
+the datagram size, and then small writes with no gap.
+
+### Findings
+
+| | Finding | Found by | State |
+|---|---|---|---|
+| 12 | **A live connection stalled** for as long as the MTU stayed reduced. Its small packets arrived, so no probe timeout lowered the size of its retransmissions | Seed 103: 12 of 44 reductions | Fixed in fe7f082: 0 of 42 |
+| 13 | A gateway's memory grew by 1.14 MiB in 10 minutes, after the log's index was bounded | Seeds 103 and 105 | Fixed in f82a3da and d843e6d |
+| 14 | **A logon hung forever** if its deadline passed while it was frozen for a handoff that then aborted. It also made a SIGTERM drain fail | Seed 104; then 4 of 219 aimed logons with default timeouts | Fixed in e0a3a92: with a liveness timeout of 3 s, from 3 of 220 to 0 of 208 |
+| 15 | With a liveness timeout of 8 s, an unreachable gateway and a survivable pause together exceeded a logon's deadline | Seed 108: 2 of 8,947 connections | Fixed in e9cecb8: 0 of 12,045 |
+| 16 | After SIGTERM, a node that reaches no gateway closes its connections after 5 s, although that outage is survivable and it has 30 s. The offsets are exact | A drain's exit status in seed 203 | Open. It is documented, and `ctl drain` avoids it |
+
+Finding 13 had two causes. Freed memory was returned once a minute, so resident memory varied by 1.5 MiB on a gateway. The guess that
+this was the only cause was wrong: with frequent trimming, seed 105 grew by the same amount. `mallinfo2` then showed live blocks that only grew, and
+backtraces named three reused buffers that kept the capacity of their largest burst.
+
+### Earlier open findings
+
+| Finding | State |
+|---|---|
+| 7, a logon at a draining admission node | Not reproduced: with all gateways paused for 3 or 12 s, 4 of 4 logons survived a drain or SIGTERM of their admission node |
+| Memory that follows the retained log; a log above its limit | Fixed in 71e9271. The checks are unchanged |
+| `check_survival` after a pause of nearly the liveness timeout | The check was wrong: the owner's own deadline had not passed, so it could read queued packets. Replaced in 109706c and e55e48d |
+
+Another model reviewed the replacement. It found that the first version also excused input that was logged after the owner's deadline,
+and approved the second. The check no longer excuses outages between 0.6 and two thirds of the liveness timeout.
+
+### Runs of the third audit
+
+Each row is both applications with 4 clients, at a load average of 3 to 44. *S* marks `--survivable`. The program changed between the
+rows up to seed 109. The later rows all ran e9cecb8.
+
+| Seed | Seconds | Liveness timeout | Connections | Final offsets checked | Moved | Violations |
+|---|---|---|---|---|---|---|
+| 100, earlier workload | 150 | 6 s | 8,645 | 551 | 9,295 | None |
+| 101 S, no continuous writer | 80 | 10 s | 4,986 | 112 | 4,770 | None |
+| 102 S, the same | 330 | 30 s | 14,175 | 253 | 12,205 | None |
+| 103 | 660 | 30 s | 35,190 | 1,102 | 34,394 | 12 of finding 12, 1 of finding 13 |
+| 104 | 240 | 5 s | 19,603 | 1,028 | 23,747 | 7 of finding 12, 4 of finding 14 |
+| 105 | 620 | 30 s | 42,518 | 1,259 | 44,612 | 1 of finding 13 |
+| 106 | 600 | 12 s | 39,796 | 1,677 | 42,612 | None |
+| 107 | 240 | 4 s | 19,178 | 1,136 | 24,561 | None |
+| 108 S | 150 | 8 s | 6,287 | 139 | 4,066 | 90: the auditor's allocation tracer deadlocked a gateway |
+| 108 S, corrected tracer | 150 | 8 s | 8,947 | 168 | 9,764 | 2 of finding 15 |
+| 109 | 200 | 3 s | 18,477 | 927 | 24,004 | None |
+| 104, after the fixes | 240 | 5 s | 20,092 | 967 | 24,919 | None |
+| 108 S, after the fixes | 150 | 8 s | 12,045 | 215 | 15,834 | None |
+| 201 | 1,800 | 30 s | 112,063 | 3,323 | 111,161 | 1 `check_survival`, from an external SIGHUP |
+| 202 | 200 | 5 s | 16,466 | 738 | 19,556 | None |
+| 203 S | 330 | 30 s | 24,388 | 339 | 22,533 | None |
+| 211 | 1,800 | 30 s | 109,033 | 3,292 | 105,498 | None |
+| 212 | 200 | 5 s | 9,310 | 777 | 8,218 | None |
+| 213 S | 330 | 30 s | 16,701 | 286 | 16,746 | None |
+
+Seed 201 ran in the background of a shell. When that shell exited, the four suspended clients of its two independent clusters received
+SIGHUP at the same moment, and aborted with their offsets as documented. The whole audit was therefore repeated as seeds 211 to 213,
+from a shell that kept running.
+
+Seed 211 had 262 crashes and 554,078 log records. Its four long-lived nodes kept 12 descriptors. Their median memory grew by 0.56 and
+0.60 MiB (admission nodes) and by 0.29 and 0.03 MiB (gateways), against a limit of 1 MiB; 30 minutes cannot exclude a slower leak. The
+largest of 10,520 log samples was exactly the limit of 20 MiB. p99 of 849 moves among connected parties was 0.96 s for `echo` and 0.68 s for `orders`.
