@@ -214,3 +214,6 @@ from a shell that kept running.
 Seed 211 had 262 crashes and 554,078 log records. Its four long-lived nodes kept 12 descriptors. Their median memory grew by 0.56 and
 0.60 MiB (admission nodes) and by 0.29 and 0.03 MiB (gateways), against a limit of 1 MiB; 30 minutes cannot exclude a slower leak. The
 largest of 10,520 log samples was exactly the limit of 20 MiB. p99 of 849 moves among connected parties was 0.96 s for `echo` and 0.68 s for `orders`.
+
+**Admission nodes' memory was not shown to be flat.** In both soaks, the minimum of each long-lived admission node rose in every fifth
+of the run: by 168 to 716 KiB from the second to the last. That is within the check's limit, and its cause is unknown.
