@@ -217,3 +217,6 @@ largest of 10,520 log samples was exactly the limit of 20 MiB. p99 of 849 moves 
 
 **Admission nodes' memory was not shown to be flat.** In both soaks, the minimum of each long-lived admission node rose in every fifth
 of the run: by 168 to 716 KiB from the second to the last. That is within the check's limit, and its cause is unknown.
+It is not a leak for each logon. In a run without faults, an admission node's minimum stayed between 8,528 and 9,096 KiB from 74,000 to 249,000
+logons, at about 830/s, where the soak's growth would have added over 3 MiB. At about 1,100/s it then stayed between 10,116 and 11,016 KiB up
+to 443,000 logons. Growth that needs faults is not excluded.
