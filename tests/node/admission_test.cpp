@@ -142,13 +142,25 @@ TEST_F(AdmissionTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
   gateway.send_signal(SIGSTOP);
   const Terminal& terminal = start_logon("alice");
   run_loop_until([&] { return terminal.get_info().saved_offset != StreamOffset{}; });
-  std::this_thread::sleep_for(500ms);
+  std::this_thread::sleep_for(1s);
   gateway.send_signal(SIGCONT);
   run_loop_until([&] { return terminal.has_probed_target; });
   std::this_thread::sleep_for(500ms);  // The gateway answers the probe.
   gateway.send_signal(SIGSTOP);
   EXPECT_THAT(wait_for_close_reason(terminal), HasSubstr("no gateway accepted the connection"));
   EXPECT_EQ(read_metric("admission-0", "hst_freeze_duration_seconds_count"), 1);
+}
+
+TEST_F(AdmissionTest, LogonOutlastsAnAttemptThatIsLongerThanLivenessTimeout) {
+  create_cluster(2);
+  cluster_.nodes[0].public_address = ports_.reserve_address();
+  cluster_ =
+      write_cluster_file(cluster_.path, cluster_.nodes, "liveness_timeout = '3s'\nprepare_timeout = '4s'");
+  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  const Terminal& terminal = start_logon(choose_account("gateway-0"));
+  run_loop_until([&] { return terminal.is_logged_on || terminal.closed; });
+  EXPECT_EQ(terminal.rejection_reason, "");
+  EXPECT_EQ(get_status("gateway-1").connection_count, 1);
 }
 
 TEST_F(AdmissionTest, DrainedAdmissionNodeAbortsNewConnections) {

@@ -69,6 +69,7 @@ TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     EXPECT_LE(log->get_retained_size(), config.retention_size);
     EXPECT_THAT(disk.list_files(), testing::Contains(testing::EndsWith(".segment")).Times(5));
+    EXPECT_THAT(disk.list_files(), testing::AllOf(testing::SizeIs(6), testing::Contains("index")));
     EXPECT_EQ(find_delivery(1, incarnation, {.first = early_position}), kUnknownAnswer);
     EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100));
     EXPECT_EQ(find_delivery(3, incarnation, {.first = late_position}), kNothingAnswer);
@@ -146,7 +147,7 @@ TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
   harness.restart_log();
   EXPECT_EQ(replay_text(harness.disk).text, "old" + text);
 
-  harness.config.retention_age = 1h;
+  harness.config.retention_age = std::chrono::years{5};
   harness.restart_log();
   EXPECT_EQ(replay_text(harness.disk).text, "");
 }

@@ -24,7 +24,7 @@ struct CrashHistory : LogHarness {
   CrashHistory() : LogHarness(draw_below(1'000'000)) {}
 
   void run_until_crash() {
-    disk.crash_after(draw_below(80));
+    disk.crash_after(draw_below(81));
     try {
       const Incarnation incarnation = restart_log();
       offsets.clear();
