@@ -58,3 +58,16 @@ The property exempts a failed sync after an idle second from "every crash resolv
 answer is "unknown", never a wrong offset, and replay must still return every acknowledged byte. But the exemption applied
 once the failure was armed, also when a crash or a full disk ended the process first. It now requires that the sync
 really failed, and 2,000 histories of 12 crashes pass.
+
+## An intermittent miss of P5
+
+`LossyDrainAtLongRttAndWithBurstLoss` failed once with the code of e9cecb8, on an otherwise idle machine: p99 of 353 handoffs at 230 ms RTT was
+2.35 s, against 2 s. No handoff aborted and no order was lost. The same scenario, four runs at a time:
+
+| Program | Runs | Median p99 | Three worst | Failed |
+|---|---|---|---|---|
+| f30e3ef | 16 | 1.30 s | 1.46, 1.92, 2.03 s | 1 |
+| e9cecb8 | 16 | 1.28 s | 1.35, 1.61, 1.61 s | 0 |
+
+In the slow runs the 30 ms class is slower too, so the cause is probably shared: a stalled peer link, or overdue attempts that fill the attempt
+window. Neither is confirmed. It is open, and the test is unchanged.

@@ -30,3 +30,5 @@ We had blamed the asynchronous removal, which ran beside the preparation of the 
 - A restart wrote its first segment and its spare while the previous incarnation's spare still existed. Retention now makes space for the first
   segment, and the new spare follows the removal of the old one.
 - `append()` split batches at `segment_size`, although a small `retention_size` lowers the real segment size.
+
+The CPU costs of the index file, of releasing reused buffers and of the shorter heap trim interval were measured only together, in docs/performance.md.
