@@ -32,6 +32,13 @@ class Timeout {
   Duration unanchored_duration_{};
 };
 
+// The time until the next transmission of a control message that has been unanswered for `elapsed_time`.
+// Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused or
+// overloaded, and the interval grows.
+inline Duration get_repeat_interval(Duration rtt, Duration elapsed_time) {
+  return std::clamp<Duration>(std::max(rtt, elapsed_time - 2 * rtt) / 4, 8ms, 500ms);
+}
+
 // Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").
 class RepeatTimer {
  public:
@@ -45,10 +52,7 @@ class RepeatTimer {
   bool poll_due(TimePoint now, Duration rtt, Duration min_first_interval = 0s) {
     if (now < deadline_) return false;
     if (deadline_ == kImmediately) start_time_ = now;
-    // Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused
-    // or overloaded, and the interval grows with the time waited.
-    deadline_ = now + std::clamp<Duration>(std::max(rtt, now - start_time_ - 2 * rtt) / 4, 8ms, 500ms);
-    deadline_ = std::max(deadline_, start_time_ + min_first_interval);
+    deadline_ = std::max(now + get_repeat_interval(rtt, now - start_time_), start_time_ + min_first_interval);
     return true;
   }
 

@@ -240,7 +240,8 @@ TimePoint Connection::get_liveness_deadline() const {
 
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  return keepalive_.get_deadline(side_, channel_->get_last_receive_time(), context_.config.liveness_timeout);
+  return keepalive_.get_deadline(side_, is_peer_link(), channel_->get_last_receive_time(),
+                                 context_.config.liveness_timeout);
 }
 
 TimePoint Connection::get_deadline() const {

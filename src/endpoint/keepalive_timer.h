@@ -19,10 +19,15 @@ class KeepaliveTimer {
   Duration get_silence(TimePoint now) const { return now - std::min(now, silence_start_time_); }
   TimePoint get_last_ping_time() const { return last_ping_time_; }
   // The time of the next keepalive.
-  TimePoint get_deadline(Side side, TimePoint last_receive_time, Duration liveness_timeout) const {
+  TimePoint get_deadline(Side side, bool is_peer_link, TimePoint last_receive_time,
+                         Duration liveness_timeout) const {
     // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
     const Duration idle_time = side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
-    return std::max(last_receive_time + idle_time, last_ping_time_ + liveness_timeout / 64);
+    Duration interval = liveness_timeout / 64;
+    // A source avoids a silent target, so a few lost packets must not cause a long silence.
+    if (is_peer_link && side == Side::kClient)
+      interval = std::min(interval, get_repeat_interval(/*rtt=*/0s, get_silence(last_ping_time_)));
+    return std::max(last_receive_time + idle_time, last_ping_time_ + interval);
   }
 
  private:

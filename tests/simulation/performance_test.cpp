@@ -43,6 +43,29 @@ TEST(PerformanceTest, P5HoldsAtThirtyPercentLoss) {
   }
 }
 
+// An application starts no handoff to a target that appears silent, so false silence delays handoffs.
+TEST(PerformanceTest, LossDoesNotMakeAnIdlePeerLinkAppearSilent) {
+  Testbed testbed({.server_link = {.loss_probability = 0.3}});
+  Endpoint& endpoint = testbed.source.get_endpoint();
+  const HandoffTarget target = testbed.target.get_target();
+  testbed.source.schedule_task(testbed.get_time(), [&] { endpoint.open_peer_link(target); });
+  Duration max_silence{};
+  const auto sample_silence = [&](Duration duration) {
+    for (const TimePoint end_time = testbed.get_time() + duration; testbed.get_time() < end_time;) {
+      testbed.source.schedule_task(testbed.get_time(), [&] {
+        max_silence = std::max(max_silence, endpoint.get_peer_silence(target));
+      });
+      testbed.run_for(10ms);
+    }
+  };
+  sample_silence(30min);
+  fmt::print("the longest silence is {:.3f} s\n", to_seconds(max_silence));
+  EXPECT_LT(to_seconds(max_silence), 0.4);
+  testbed.target.pause_process(10s);
+  sample_silence(10s);
+  EXPECT_GT(to_seconds(max_silence), 4);
+}
+
 constexpr std::uint64_t kBitsPerSecond = 50'000'000;
 
 // Fractions of kBitsPerSecond.
