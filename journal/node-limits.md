@@ -1,6 +1,6 @@
 # What a node does at its limits
 
-Each problem below came from comparing the manual with the code or from using the commands as the manual describes. None is a speed trade-off, so the options have no timings.
+Each problem below came from comparing the manual with the code or from using the commands as the manual describes. Most are no speed trade-off, so their options have no timings.
 
 ## The log's size
 
@@ -24,6 +24,28 @@ cannot recognize the operator before the handshake. The node therefore gives the
 
 The source judged a target by its peer link. With a one-way cut from one gateway to the clients, every retry chose that gateway again, and its accounts
 could not log on. A retry now prefers any other gateway. Marking the gateway unavailable for all connections was rejected: a silent client causes the same abort, and would divert everyone else.
+
+## SIGTERM while no gateway answers
+
+A node closed its connections 5 s after SIGTERM if no gateway was available, although they survive an outage of 20 s and a disconnect can cancel resting orders.
+
+| Option | Consequence |
+|---|---|
+| Wait 30 s while the directory has another gateway without a drain mark | Gateways that stop together wait for each other in vain |
+| An exiting gateway tells its peers not to wait for it | It cannot know whether it will be restarted, and `systemctl restart` returns before a node is ready |
+| Wait 30 s, but not for a gateway that has refused with `the node is shutting down` during this shutdown | Chosen. It needs no new message |
+
+With default settings, three gateways and `hst connect` clients on loopback, one run each:
+
+| Case | Before | After |
+|---|---|---|
+| SIGTERM while the other two gateways are paused for 20 s | Its 4 clients are disconnected | None is; status 0 after 20.1 s |
+| SIGTERM to all nodes together, 12 clients | 5.0 s | 5.0 s |
+| The same with one client: the idle gateways exit before they are asked | 5.0 s | 30.0 s |
+| SIGTERM to one node after another, 12 clients | 5.6 s | 30.6 s |
+| Ctrl-C of `hst up`, which sends SIGINT as the scenario runner does | Under 0.1 s | Under 0.1 s |
+
+The two slower cases are the cost. They need connected terminals, and the node cannot tell them from the first.
 
 ## A stalled log reader
 

@@ -62,6 +62,7 @@ MoveProgress Drainer::get_counts() const {
 
 std::string_view Drainer::get_refusal_reason() const {
   if (context_.self.role != NodeRole::kGateway) return "the node is not a gateway";
+  if (is_shutting_down_) return kShutdownReason;
   if (is_draining()) return venue::kDrainingReason;
   if (context_.loop.get_time() < refusal_end_time_) return "the node is set to refuse handoffs";
   return {};

@@ -25,7 +25,7 @@ constexpr Duration kResultsInterval = std::chrono::milliseconds{250};
 constexpr double kHeapTrimCpuShare = 0.0002;
 constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
 constexpr Duration kMaxHeapTrimInterval = std::chrono::minutes{1};
-// After SIGTERM, a node waits at least this long for a gateway that is restarting or briefly silent.
+// After SIGTERM, a node waits this long even if every other gateway has a drain mark or is shutting down.
 constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
 // How long an exiting node waits for its peers to confirm that their connections are closed.
 constexpr Duration kCloseTimeout = std::chrono::seconds{1};
@@ -111,17 +111,18 @@ void Node::run_until_stopped() {
 }
 
 void Node::wait_for_shutdown_drain() {
-  const TimePoint start_time = read_clock();
+  const TimePoint start_time = loop_.get_time();
   run_loop(start_time + kMinShutdownDrainTime, [this] { return sessions_.is_empty(); });
-  run_loop(start_time + MovePolicy{}.timeout, [this] {
-    return sessions_.is_empty() || (!mover_.has_attempts() && targets_.find_available({}, {}) == nullptr);
+  // A silent gateway may return, but gateways that are shutting down would only wait for each other.
+  run_loop(start_time + MovePolicy{}.timeout, [&] {
+    return sessions_.is_empty() || (!mover_.has_attempts() && targets_.find_available({}, {}) == nullptr &&
+                                    targets_.are_all_shutting_down(start_time));
   });
 }
 
 void Node::close_connections() {
-  constexpr std::string_view kReason = "the node is shutting down";
-  for (const Session& session : sessions_.get_sessions()) endpoint_.close(session.handle, kReason);
-  control_server_.close_connections(kReason);
+  for (const Session& session : sessions_.get_sessions()) endpoint_.close(session.handle, kShutdownReason);
+  control_server_.close_connections(kShutdownReason);
   run_loop(read_clock() + kCloseTimeout, [this] { return endpoint_.is_quiescent(); });
 }
 

@@ -25,6 +25,15 @@ const ClusterNode* Targets::find_available(std::string_view account, const MoveP
   return find_target(account, plan, is_available);
 }
 
+bool Targets::are_all_shutting_down(TimePoint start_time) const {
+  const auto may_accept = [&](const ClusterNode& gateway) {
+    const auto entry = refusals_.find(gateway.name);
+    return entry == refusals_.end() || entry->second.reason != kShutdownReason ||
+           entry->second.expiry_time - kRefusalLifetime < start_time;
+  };
+  return find_target({}, {}, may_accept) == nullptr;
+}
+
 bool Targets::is_silent(const HandoffTarget& target) const {
   return context_.endpoint.get_peer_silence(target) >= kMaxPeerSilence;
 }

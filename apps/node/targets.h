@@ -6,6 +6,9 @@
 
 namespace hst::node {
 
+// The close reason of a node that received SIGTERM, and its reason for refusing handoffs.
+inline constexpr std::string_view kShutdownReason = "the node is shutting down";
+
 // Where and until when to move a connection. The connections of one operation share it.
 struct MovePlan {
   bool allows_target(std::string_view name) const { return targets.empty() || targets.contains(name); }
@@ -29,6 +32,8 @@ class Targets {
   // that is not silent and has not refused recently.
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
+  // Whether every eligible gateway's last refusal has kShutdownReason and arrived after `start_time`.
+  bool are_all_shutting_down(TimePoint start_time) const;
   bool is_silent(const HandoffTarget& target) const;
   // Why `gateway` is not available.
   std::string describe_unavailability(const ClusterNode& gateway) const;

@@ -95,18 +95,39 @@ TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
   exchange_order(terminals_.front());
 }
 
+TEST_F(MoverTest, ShutdownOutlastsAnOutageOfTheOnlyTarget) {
+  start_cluster(2);
+  log_on_to_first_gateway(1);
+  ChildProcess& target = nodes_.at("gateway-1").get_process();
+  target.send_signal(SIGSTOP);
+  loop_.add_timer(read_clock() + 6s, [&] { target.send_signal(SIGCONT); });
+  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  exchange_order(terminals_.front());
+}
+
 TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
-  start_cluster(3);
+  start_cluster(4);
   const Terminal& first_terminal = log_on(choose_account("gateway-0"));
   const Terminal& second_terminal = log_on(choose_account("gateway-1"));
+  const Terminal& third_terminal = log_on(choose_account("gateway-3"));
   stop_node("gateway-2", SIGKILL);
+  send_request("gateway-3", RefuseHandoffsRequest{1h});
   const TimePoint start_time = read_clock();
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+
+  // For each of the last two gateways, every other one has a drain mark or is shutting down too.
+  for (const char* name : {"gateway-1", "gateway-3"}) {
+    send_request(name, UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}, {"gateway-2", true}}}});
+    send_request(name, RefuseHandoffsRequest{1h});  // No connection moves between the two signals.
+  }
+  nodes_.at("gateway-3").get_process().send_signal(SIGTERM);
   EXPECT_EQ(stop_node("gateway-1", SIGTERM), 1);
+  EXPECT_EQ(wait_for_exit("gateway-3"), 1);
   EXPECT_THAT(nodes_.at("gateway-1").read_errors(), HasSubstr("connections that no gateway took: 2"));
   EXPECT_LT(read_clock() - start_time, MovePolicy{}.timeout / 2);
   EXPECT_EQ(wait_for_close_reason(first_terminal), "the node is shutting down");
   EXPECT_EQ(wait_for_close_reason(second_terminal), "the node is shutting down");
+  EXPECT_EQ(wait_for_close_reason(third_terminal), "the node is shutting down");
 }
 
 }  // namespace
