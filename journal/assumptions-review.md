@@ -108,5 +108,5 @@ kills. It passed in both builds. The builds and tests were started separately, n
 ### Remaining weaknesses
 
 - While the memory budget is full, a client that stops inside a large order keeps the one exemption, and other orders above 64 KiB wait for it.
-- A node saves its directory view after it has answered `hst ctl`, so a crash in between loses that change.
+- A node saves its directory view after it has answered `hst ctl`, so a crash in between loses that change. [Fixed since](directory.md).
 - A client whose address changed with every packet would get a new challenge for each of its two responses, without end.

@@ -27,3 +27,10 @@ node, publishing 1,000 nodes takes eight transactions, and accounts would be pla
 saves what it is told in a file of its own, which avoids the overwrite in the table's last row. At startup the newer of that file and
 the directory file wins. Saving the directory's content beside it and comparing that was rejected: a drain and an undrain while the
 node is down leave the content equal. A thread writes the file, because a drain tells every node at once and a sync would delay their orders.
+
+**A crash after the reply.** The node acknowledged a change before that thread had written it. With 2,000 overrides, SIGKILL after the
+acknowledgement lost the change in 10 of 10 runs, and `hst ctl` also exited with status 0 when a node's write failed. The acknowledgement now
+follows the sync. Delaying the only reply would have made a sync above the 2 s reply timeout look like an unreachable node, which does not
+fail a command. The node therefore replies at once with a progress message, which older controllers accept too, and reports a failure after
+10 s, so that a hung disk cannot hang the command. With the file's `rename` delayed by 4 s and 15 s, `ctl drain` exited after 4.1 s with status
+0 and after 10.1 s with status 1. Twelve consecutive echoes took at most 39 ms meanwhile, and 41 ms before the change (one run each, delivery log off).

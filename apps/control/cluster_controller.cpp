@@ -187,8 +187,18 @@ void ClusterController::send_request(const NodeNames& nodes, const ControlReques
 }
 
 void ClusterController::send_change(const std::string& name, const DirectoryChange& change) {
-  if (is_in_scope(name))
-    client_->send_request(*placement_.find_node(name), UpdateDirectoryRequest{change}, {});
+  if (!is_in_scope(name)) return;
+  const auto handle_reply = [this, name,
+                             has_replied = std::make_shared<bool>()](const ControlReply::Body& reply) {
+    // A failure before the first reply is an unreachable node, which does not fail a command.
+    const bool is_reachable = std::exchange(*has_replied, true);
+    const auto* failure = std::get_if<RequestFailed>(&reply);
+    if (failure == nullptr || !is_reachable) return;
+    has_unsaved_change_ = true;
+    log_error("a node did not save the directory change, and may lose it at its next start",
+              {{"node", name}, {"error", failure->reason}});
+  };
+  client_->send_request(*placement_.find_node(name), UpdateDirectoryRequest{change}, handle_reply);
 }
 
 void ClusterController::update_directory(const DirectoryChange& change) {

@@ -69,6 +69,7 @@ class ClusterController {
   // Saves `change`, which blocks, and sends it to every node ahead of later requests, because a node may not
   // share the store. If the store fails, it logs an error and still sends the change.
   void update_directory(const DirectoryChange& change);
+  // Whether the store or a reachable node failed to save a change. Final after close_connections().
   bool has_unsaved_change() const { return has_unsaved_change_; }
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
   void disconnect_node(const std::string& name);

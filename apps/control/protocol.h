@@ -52,13 +52,17 @@ struct RebalanceRequest {
   MovePolicy policy;
 };
 
-// --- Requests that are answered once, with Acknowledged unless stated.
+// --- A request that is answered twice.
 
-struct UndrainRequest {};
-
+// The node applies the change and sends an unfinished MoveProgress at once, so that a slow disk does not make
+// it unreachable. Acknowledged follows when the change is saved, or RequestFailed if it cannot be.
 struct UpdateDirectoryRequest {
   DirectoryChange change;
 };
+
+// --- Requests that are answered once, with Acknowledged unless stated.
+
+struct UndrainRequest {};
 
 struct RefuseHandoffsRequest {
   Duration duration{};

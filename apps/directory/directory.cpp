@@ -4,10 +4,30 @@
 #include "apps/directory/file_store.h"
 
 namespace hst {
+namespace {
+
+// Returns the error message, which is empty on success.
+std::string update_view_file(const std::filesystem::path& path, const std::optional<DirectoryState>& state) {
+  if (path.empty()) return {};
+  try {
+    if (state) {
+      write_directory_file(path, *state);
+    } else {
+      remove(path);
+    }
+    return {};
+  } catch (const std::exception& error) {
+    log_error("cannot save the drain marks and overrides for the next start", {{"error", error.what()}});
+    return error.what();
+  }
+}
+
+}  // namespace
 
 Directory::Directory(EventLoop& loop, const ClusterConfig& cluster, const std::filesystem::path& view_file,
                      std::function<void()> change_callback)
-    : directory_file_(cluster.directory_file),
+    : loop_(loop),
+      directory_file_(cluster.directory_file),
       view_file_(cluster.etcd ? "" : view_file),
       change_callback_(std::move(change_callback)),
       stored_state_{.members = cluster.nodes},
@@ -24,11 +44,11 @@ Directory::Directory(EventLoop& loop, const ClusterConfig& cluster, const std::f
   if (is_view_file_newer()) restore_view();
 }
 
-void Directory::apply_change(const DirectoryChange& change) {
+void Directory::apply_change(const DirectoryChange& change, SaveCallback callback) {
   DirectoryState state = placement_.get_state();
   state.apply_change(change);
   set_state(state);
-  save_view(std::move(state));
+  save_view(std::move(state), std::move(callback));
 }
 
 bool Directory::is_view_file_newer() const {
@@ -66,22 +86,17 @@ void Directory::set_state(DirectoryState state) {
   if (change_callback_) change_callback_();
 }
 
-void Directory::save_view(std::optional<DirectoryState> state) {
-  if (view_file_.empty()) return;
-  // Another thread waits for the disk, so that orders do not.
-  last_save_ = std::async(std::launch::async, [path = view_file_, state = std::move(state),
-                                               previous_save = std::move(last_save_)]() mutable {
+void Directory::save_view(std::optional<DirectoryState> state, SaveCallback callback) {
+  auto save = [&loop = loop_, path = view_file_, state = std::move(state), callback = std::move(callback),
+               stop = watcher_.get_stop_token(), previous_save = std::move(last_save_)]() mutable {
     if (previous_save.valid()) previous_save.get();
-    try {
-      if (state) {
-        write_directory_file(path, *state);
-      } else {
-        remove(path);
-      }
-    } catch (const std::exception& error) {
-      log_error("cannot save the drain marks and overrides for the next start", {{"error", error.what()}});
-    }
-  });
+    const std::string error = update_view_file(path, state);
+    loop.post([stop, callback, error] {
+      if (callback && !stop.stop_requested()) callback(error);
+    });
+  };
+  // Another thread waits for the disk, so that orders do not.
+  last_save_ = std::async(std::launch::async, std::move(save));
 }
 
 }  // namespace hst

@@ -16,6 +16,9 @@ namespace hst {
 // or invalid, the last view stays; the first is the cluster file's membership.
 class Directory {
  public:
+  // `error` is empty on success.
+  using SaveCallback = std::function<void(const std::string& error)>;
+
   // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
   // `view_file` keeps the result of apply_change across restarts, as the directory file may not be shared.
   Directory(EventLoop& loop, const ClusterConfig& cluster, const std::filesystem::path& view_file,
@@ -24,17 +27,18 @@ class Directory {
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Placement& get_placement() const { return placement_; }
   // Changes only this view, until the store's marks or overrides are next written. For
-  // UpdateDirectoryRequest.
-  void apply_change(const DirectoryChange& change);
+  // UpdateDirectoryRequest. `callback` runs later, on the loop, when the view file is synced or has failed.
+  void apply_change(const DirectoryChange& change, SaveCallback callback = {});
 
  private:
   bool is_view_file_newer() const;
   void restore_view();
   void handle_stored_state(const DirectoryState& state);
   void set_state(DirectoryState state);
-  // Writes `state` to the view file, or removes that file for nullopt.
-  void save_view(std::optional<DirectoryState> state);
+  // Writes `state` to the view file, or removes that file for nullopt, after all earlier saves.
+  void save_view(std::optional<DirectoryState> state, SaveCallback callback = {});
 
+  EventLoop& loop_;
   std::filesystem::path directory_file_;
   std::filesystem::path view_file_;  // Empty with etcd, which every node shares.
   std::function<void()> change_callback_;

@@ -5,11 +5,14 @@
 #include <algorithm>
 
 #include "apps/common/logging.h"
+#include "apps/common/units.h"
 
 namespace hst::node {
 namespace {
 
 constexpr std::size_t kMaxLoggedRequestSize = 512;
+// Bounds how long a hung disk delays hst ctl.
+constexpr Duration kSaveTimeout = std::chrono::seconds{10};
 
 std::uint64_t count_sessions(const SessionTable& sessions,
                              const std::function<bool(const Session&)>& filter) {
@@ -202,9 +205,17 @@ ControlReply::Body ControlServer::handle_request(const Requester& requester,
                          request.policy, plan);
 }
 
-ControlReply::Body ControlServer::handle_request(const Requester&, const UpdateDirectoryRequest& request) {
-  context_.directory.apply_change(request.change);
-  return Acknowledged{};
+ControlReply::Body ControlServer::handle_request(const Requester& requester,
+                                                 const UpdateDirectoryRequest& request) {
+  const TimerId timer = context_.loop.add_timer(context_.loop.get_time() + kSaveTimeout, [this, requester] {
+    send_reply(requester, RequestFailed{"the save did not finish within " + format_duration(kSaveTimeout)});
+  });
+  context_.directory.apply_change(request.change, [this, requester, timer](const std::string& error) {
+    context_.loop.cancel_timer(timer);
+    if (error.empty()) return send_reply(requester, Acknowledged{});
+    send_reply(requester, RequestFailed{error});
+  });
+  return MoveProgress{};
 }
 
 ControlReply::Body ControlServer::handle_request(const Requester&, const RefuseHandoffsRequest& request) {

@@ -25,6 +25,28 @@ TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
   EXPECT_EQ(get_status("gateway-0").state, NodeState::kServing);
 }
 
+TEST_F(DirectoryTest, AnAcknowledgedChangeSurvivesACrash) {
+  start_cluster(2);
+  DirectoryChange change{.drain_marks = {{"gateway-0", true}}};
+  // With these overrides, the save takes longer than a reply and a signal.
+  for (int index = 0; index < 2000; ++index) change.overrides[std::to_string(index)] = "gateway-1";
+  send_request("gateway-0", UpdateDirectoryRequest{change});
+  stop_node("gateway-0", SIGKILL);
+  start_node("gateway-0");
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+}
+
+TEST_F(DirectoryTest, CtlFailsIfANodeCannotSaveTheChange) {
+  start_cluster(2);
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  create_directories(cluster_.get_node("gateway-0").log_directory / "directory-view.toml" / "entry");
+  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
+  EXPECT_EQ(drain.exit_status, 1);
+  EXPECT_THAT(drain.errors, testing::ContainsRegex("node=gateway-0.*cannot write.*directory-view.toml"));
+  exchange_order(terminal);
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+}
+
 TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
   const std::string url = "http://" + to_string(ports_.reserve_address());
   const std::string peer_url = "http://" + to_string(ports_.reserve_address());
