@@ -107,6 +107,6 @@ kills. It passed in both builds. The builds and tests were started separately, n
 
 ### Remaining weaknesses
 
-- While the memory budget is full, a client that stops inside a large order keeps the one exemption, and other orders above 64 KiB wait for it.
+- While the memory budget is full, a client that stops inside a large order keeps the one exemption, and other orders above 64 KiB wait for it. [Now limited by a timeout](node-limits.md#a-stalled-client-at-max_buffered_bytes).
 - A node saves its directory view after it has answered `hst ctl`, so a crash in between loses that change. [Fixed since](directory.md).
 - A client whose address changed with every packet would get a new challenge for each of its two responses, without end.

@@ -47,6 +47,23 @@ With default settings, three gateways and `hst connect` clients on loopback, one
 
 The two slower cases are the cost. They need connected terminals, and the node cannot tell them from the first.
 
+## A stalled client at `max_buffered_bytes`
+
+At the limit, one receive buffer is exempt, so that partial orders cannot deadlock. A client that stopped one byte before the end of a 1 MiB order kept that
+exemption, and another client's order was still unanswered after 60 s (with a limit of 256 KiB). A client that sends without reading keeps it too.
+
+| Option | Consequence (reasoned; only the last was built) |
+|---|---|
+| Pass the exemption on after a timeout | Each stalled client keeps up to 16 MiB beyond the limit, which then limits nothing |
+| Several exemptions | The clients that filled the budget by not reading take them all |
+| Discard the partial order | Its packets are SACKed, so the client would not resend them without a protocol change |
+| Move the stalled connection | Needs a gateway with free memory, and spreads the problem to it |
+| The library aborts the exempt connection | It cannot tell a stalled client from an application that has paused reading |
+| The gateway aborts it after it has blocked another order for `liveness_timeout` without delivering one | Chosen: memory stays bounded, and only the client that stalls is disconnected |
+
+A shorter timeout would disconnect a client during an outage that it is promised to survive. Clients that do not read and block only each other stay connected.
+The wait is still long, and repeats if another stalled client gets the exemption next. A client that keeps a backlog but does deliver orders keeps the exemption.
+
 ## A stalled log reader
 
 A full stderr pipe blocked the event loop, and every connection timed out. An asynchronous logger would add a thread and could write after the last

@@ -56,6 +56,8 @@ void Gateway::run_turn(Session& session, std::uint64_t max_order_count) {
   session.order_rate.add_events(now, turn.order_count);
   context_.metrics.order_rate.add_events(now, turn.order_count);
   context_.metrics.order_count += turn.order_count;
+  if (turn.order_count > 0) watchdog_.record_progress(session);
+  session.needs_input = turn.end == TurnResult::End::kNeedsInput;
 
   switch (turn.end) {
     case TurnResult::End::kNeedsInput:

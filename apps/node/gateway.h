@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "apps/node/applications.h"
+#include "apps/node/budget_watchdog.h"
 #include "apps/node/read_limiter.h"
 #include "apps/node/recorder.h"
 #include "apps/node/role.h"
@@ -35,6 +36,7 @@ class Gateway final : public Role {
   Context context_;
   Recorder& recorder_;
   ReadLimiter limiter_;
+  BudgetWatchdog watchdog_{context_};
   std::deque<ConnectionHandle> runnable_;   // Sessions that continue in the next loop iteration.
   std::deque<ConnectionHandle> throttled_;  // Sessions that wait for the limiter.
   Timer queue_timer_;

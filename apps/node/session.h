@@ -28,6 +28,7 @@ struct Session {
   // Membership in the gateway's two queues.
   bool is_runnable = false;
   bool is_throttled = false;
+  bool needs_input = false;  // The gateway's last turn left no complete order and no pending output.
   venue::AccountHash account_hash;
   SessionState state;
   RateMeter order_rate;

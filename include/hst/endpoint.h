@@ -51,6 +51,13 @@ struct ConnectionInfo {
   StreamOffset consumed_offset;
 };
 
+// How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.
+enum class ReceiveBudgetState : std::uint8_t {
+  kUnaffected,
+  kExempt,   // It is the one buffer that may exceed the limit, until the application has consumed the excess.
+  kBlocked,  // Its last attempt to grow failed, because another buffer was exempt.
+};
+
 // All connections of one UDP port, client and server side. One thread uses it at a time.
 //
 // UdpDriver runs it on a socket. Another driver repeats these steps: advance_time, handle_datagram for each
@@ -108,6 +115,7 @@ class Endpoint {
   // Ends the connection without waiting. The peer receives the first 256 bytes of `reason`.
   Status abort(ConnectionHandle handle, std::string_view reason = {});
   std::optional<ConnectionInfo> get_info(ConnectionHandle handle) const;
+  ReceiveBudgetState get_receive_budget_state(ConnectionHandle handle) const;
 
   // --- Handoff ---
 

@@ -106,6 +106,14 @@ std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const 
   return connection->get_info();
 }
 
+ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) const {
+  Connection* connection = implementation_->find_connection(handle);
+  if (connection == nullptr) return ReceiveBudgetState::kUnaffected;
+  const core::ReceiveBuffer& buffer = connection->get_stream().get_receive_buffer();
+  if (buffer.is_exempt()) return ReceiveBudgetState::kExempt;
+  return buffer.is_blocked() ? ReceiveBudgetState::kBlocked : ReceiveBudgetState::kUnaffected;
+}
+
 Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& target) {
   return implementation_->call_server(handle, [&](ServerConnection& source) {
     if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;

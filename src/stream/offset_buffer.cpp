@@ -20,7 +20,8 @@ ByteView OffsetBuffer::get_view(OffsetRange range) const {
 }
 
 void OffsetBuffer::request_exemption() {
-  if (budget_.exempt_buffer != nullptr) return;
+  is_blocked_ = budget_.exempt_buffer != nullptr;
+  if (is_blocked_) return;
   budget_.exemption_end_size = get_allowed_size();
   budget_.exempt_buffer = this;
 }
@@ -35,6 +36,7 @@ void OffsetBuffer::write(StreamOffset offset, ByteView data) {
   // Half of the storage is free after each move, so a byte is moved once on average.
   if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, 2 * size));
   std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
+  if (size > size_) is_blocked_ = false;
   budget_.used += size - size_;
   size_ = size;
 }
@@ -46,6 +48,7 @@ void OffsetBuffer::release(StreamOffset offset) {
   head_ += released_size;
   size_ -= released_size;
   budget_.used -= released_size;
+  is_blocked_ = false;
   if (is_exempt() && size_ <= budget_.exemption_end_size) budget_.exempt_buffer = nullptr;
   if (size_ == 0) {
     if (capacity_ == BlockPool::kBlockSize) budget_.pool.return_block(std::move(storage_));

@@ -52,6 +52,9 @@ class OffsetBuffer {
   // Lets this buffer exceed the budget, unless another does. Otherwise partial messages could fill the
   // budget, and none could complete.
   void request_exemption();
+  bool is_exempt() const { return budget_.exempt_buffer == this; }
+  // Whether the exemption was denied, and the size has not changed since.
+  bool is_blocked() const { return is_blocked_; }
   ByteView get_view(OffsetRange range) const;
 
   // Requires offset >= get_begin(). A gap before `offset` has unspecified content.
@@ -60,7 +63,6 @@ class OffsetBuffer {
   void release(StreamOffset offset);
 
  private:
-  bool is_exempt() const { return budget_.exempt_buffer == this; }
   // Moves the content to the start of the storage and resizes that.
   void reallocate(std::size_t capacity);
   void set_storage(Block storage, std::size_t capacity);
@@ -71,6 +73,7 @@ class OffsetBuffer {
   std::uint32_t head_ = 0;  // The index of begin_ in storage_.
   std::uint32_t size_ = 0;
   std::uint32_t capacity_ = 0;
+  bool is_blocked_ = false;
 };
 
 }  // namespace hst::core

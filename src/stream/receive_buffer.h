@@ -25,6 +25,8 @@ class ReceiveBuffer {
   OffsetRangeSet get_held_ranges() const;
   std::size_t get_size() const { return buffer_.get_size(); }
   ByteView get_view(OffsetRange range) const { return buffer_.get_view(range); }
+  bool is_exempt() const { return buffer_.is_exempt(); }
+  bool is_blocked() const { return buffer_.is_blocked(); }
   bool has_fin_at(StreamOffset offset) const { return fin_offset_ == offset; }
   bool is_finished() const { return has_fin_at(contiguous_offset_); }
   bool is_settled() const { return acknowledged_offset_ == get_consumed_offset(); }

@@ -70,6 +70,59 @@ TEST_F(LimitsTest, TerminalsThatDoNotReadCannotExhaustTheMemory) {
               testing::AllOf(testing::Ge(8 << 20), testing::Le(16 << 20)));
 }
 
+class FullBudgetTest : public NodeFixture {
+ protected:
+  static constexpr venue::Order kLargeOrder{.size = venue::kMaxMessageSize, .reply_size = 100};
+
+  void SetUp() override {
+    terminal_config_.liveness_timeout = 3s;
+    start_cluster(1, "max_buffered_bytes = '256KiB'\nliveness_timeout = '3s'");
+  }
+
+  void wait_for_exemption() {
+    run_loop_until([&] { return read_metric("gateway-0", "hst_buffered_bytes") >= kLargeOrder.size - 1; });
+  }
+
+  Terminal& start_non_reading_terminal() {
+    Terminal& terminal = log_on("non-reading");
+    terminal.set_reading(false);
+    terminal.send_order({.reply_size = 1000, .reply_count = 1000});
+    terminal.send_order(kLargeOrder);
+    return terminal;
+  }
+
+  void expect_abort_for_blocked_order(Terminal& stalled_terminal) {
+    wait_for_exemption();
+    Terminal& terminal = log_on("alice");
+    const TimePoint start_time = read_clock();
+    terminal.send_order(kLargeOrder);
+    exchange_order(terminal);
+    EXPECT_GE(read_clock() - start_time, terminal_config_.liveness_timeout);
+    stalled_terminal.set_reading(true);
+    EXPECT_THAT(wait_for_close_reason(stalled_terminal), HasSubstr("max_buffered_bytes"));
+  }
+};
+
+TEST_F(FullBudgetTest, TerminalThatStallsInsideAnOrderDoesNotBlockOtherOrders) {
+  Terminal& stalled_terminal = log_on("stalled");
+  stalled_terminal.write_bytes(
+      ByteView{stalled_terminal.prepare_order(kLargeOrder)}.first(kLargeOrder.size - 1));
+  expect_abort_for_blocked_order(stalled_terminal);
+}
+
+TEST_F(FullBudgetTest, TerminalThatDoesNotReadDoesNotBlockOtherOrders) {
+  expect_abort_for_blocked_order(start_non_reading_terminal());
+}
+
+TEST_F(FullBudgetTest, StalledTerminalsThatBlockNoOrderStayConnected) {
+  start_non_reading_terminal();
+  wait_for_exemption();
+  start_non_reading_terminal();
+  EXPECT_FALSE(run_until(loop_, [&] { return terminals_.front().closed || terminals_.back().closed; }, 4s));
+  for (Terminal& terminal : terminals_) terminal.set_reading(true);
+  for (Terminal& terminal : terminals_) exchange_order(terminal);
+}
+
 TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
   create_cluster(2);
   const std::filesystem::path log_directory = cluster_.get_node("gateway-0").log_directory;
