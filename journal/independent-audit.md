@@ -215,8 +215,7 @@ Seed 211 had 262 crashes and 554,078 log records. Its four long-lived nodes kept
 0.60 MiB (admission nodes) and by 0.29 and 0.03 MiB (gateways), against a limit of 1 MiB; 30 minutes cannot exclude a slower leak. The
 largest of 10,520 log samples was exactly the limit of 20 MiB. p99 of 849 moves among connected parties was 0.96 s for `echo` and 0.68 s for `orders`.
 
-**Admission nodes' memory was not shown to be flat.** In both soaks, the minimum of each long-lived admission node rose in every fifth
-of the run: by 168 to 716 KiB from the second to the last. That is within the check's limit, and its cause is unknown.
-It is not a leak for each logon. In a run without faults, an admission node's minimum stayed between 8,528 and 9,096 KiB from 74,000 to 249,000
-logons, at about 830/s, where the soak's growth would have added over 3 MiB. At about 1,100/s it then stayed between 10,116 and 11,016 KiB up
-to 443,000 logons. Growth that needs faults is not excluded.
+**Admission nodes' resident memory rose, but we found no leak.** In both soaks, the minimum of each long-lived admission node rose in every
+fifth of the run: by 168 to 716 KiB from the second to the last. In a repetition with an allocation tracer it rose by 220 KiB, through tables that
+keep their peak capacity and handshakes that were pending at the samples. After bursts, glibc's thread cache also keeps pages resident. All three
+are bounded. With each fault kind repeated 394 to 2,649 times, an idle admission node gained at most 8 live blocks. See [node-memory.md](node-memory.md).
