@@ -75,7 +75,7 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
 ClusterNode make_node_with_metrics(NodeRole role, std::size_t index, const SocketAddress& address) {
   ClusterNode node = make_cluster_node(role, index, address);
   // Hosts in 127.0.0.0/8 are one machine, so their equal ports would collide on 127.0.0.1.
-  const bool is_ipv4_loopback = to_string(address).starts_with("127.");
+  const bool is_ipv4_loopback = address.is_ipv4() && address.is_loopback();
   node.metrics_address =
       is_ipv4_loopback ? address : parse_address(fmt::format("127.0.0.1:{}", address.port));
   return node;

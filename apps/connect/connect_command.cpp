@@ -105,11 +105,6 @@ int run_on_standard_streams(VenueClient& client) {
   return result.failure ? kExitFailure : kExitSuccess;
 }
 
-bool is_loopback(const SocketAddress& address) {
-  const std::string text = to_string(address);
-  return text.starts_with("127.") || text.starts_with("[::1]");
-}
-
 int run_listener(VenueClient& client, const SocketAddress& address, bool allows_other_users) {
   BridgeListener listener(client, address, allows_other_users);
   const TerminationHandler termination(client.get_loop(),
@@ -131,7 +126,7 @@ std::string read_token_file(const std::filesystem::path& path) {
 int run_connect(const ConnectOptions& options) {
   if (options.account.empty() == options.token_path.empty())
     throw_invalid_input("exactly one of --account and --token-file is required");
-  if (options.listen_address && !is_loopback(*options.listen_address) && !options.allows_remote_peers) {
+  if (options.listen_address && !options.listen_address->is_loopback() && !options.allows_remote_peers) {
     throw_invalid_input(
         "--listen {} would let every host that can reach it trade as this account, unencrypted; use a "
         "loopback address, or add --allow-remote-peers",

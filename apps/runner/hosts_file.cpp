@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint64_t kDefaultFirstPort = 7000;
 constexpr std::uint64_t kMaxCoreCount = 4096;
 
-bool is_loopback(const Host& host) { return to_string(host.first_address).starts_with("127."); }
-
 Host parse_host(const TomlValue& table, const std::string& name) {
   Host host{name};
   if (const auto value = table.find("role")) {
@@ -43,7 +41,7 @@ std::vector<Host> load_hosts_file(const std::filesystem::path& path) {
       for (const std::string& name : value.parse_with(expand_node_range)) {
         hosts.push_back(parse_host(table, name));
         // Debian's /etc/hosts maps a machine's own name to 127.0.1.1, where no other machine reaches it.
-        if (is_loopback(hosts.back()) != is_loopback(hosts.front())) {
+        if (hosts.back().first_address.is_loopback() != hosts.front().first_address.is_loopback()) {
           value.fail(
               fmt::format("{:?} resolves to {} and {:?} to {}; only one is a loopback address, so they "
                           "cannot reach each other. Correct /etc/hosts or use IP addresses",

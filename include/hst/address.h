@@ -16,6 +16,8 @@ struct SocketAddress {
   std::uint16_t port = 0;
 
   bool is_ipv4() const;
+  // In 127.0.0.0/8, or ::1.
+  bool is_loopback() const;
   auto operator<=>(const SocketAddress&) const = default;
 };
 

@@ -51,6 +51,11 @@ HostAndPort split_address(std::string_view text) {
 
 bool SocketAddress::is_ipv4() const { return std::memcmp(ip.data(), kIpv4Wildcard.data(), kIpv4Offset) == 0; }
 
+bool SocketAddress::is_loopback() const {
+  return is_ipv4() ? ip[kIpv4Offset] == IN_LOOPBACKNET
+                   : std::memcmp(ip.data(), &in6addr_loopback, ip.size()) == 0;
+}
+
 SocketAddress parse_address(std::string_view text) {
   const HostAndPort parts = split_address(text);
   SocketAddress address{.ip = kIpv4Wildcard, .port = parts.port};

@@ -28,6 +28,13 @@ TEST(AddressTest, MappedAddressEqualsItsIpv4Form) {
   EXPECT_EQ(parse_address("[::ffff:192.0.2.1]:80"), parse_address("192.0.2.1:80"));
 }
 
+TEST(AddressTest, RecognizesLoopbackAddresses) {
+  for (const char* text : {"127.0.0.1:1", "127.255.1.2:1", "[::1]:1", "[::ffff:127.0.0.1]:1"})
+    EXPECT_TRUE(parse_address(text).is_loopback()) << text;
+  for (const char* text : {"0.0.0.0:1", "0.0.0.1:1", "128.0.0.1:1", "[::]:1", "[::7f00:1]:1", "[1::1]:1"})
+    EXPECT_FALSE(parse_address(text).is_loopback()) << text;
+}
+
 TEST(AddressTest, ErrorNamesTheCause) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"", "HOST:PORT"},
