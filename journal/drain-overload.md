@@ -50,6 +50,35 @@ At the peak, proxies used 8 cores, terminals 8 to 9 and nodes 9 to 12, with sing
 The first version applied 100 ms to every unpaced move, and failed `paused_source`: silent clients filled the window sooner, so only 33 of 100
 other handoffs had started. The lower threshold therefore applies only to an unpaced drain, beside which a node has no other requests.
 
+## Staying below capacity
+
+Traces of the unpaced drain showed that the window reacts too late. The 30 sources started 7,000 handoffs in the first 0.4 s, and 16 in the next
+0.6 s, while retransmissions sustained the queues. Six alternating runs of each variant on 32 cores, median and range:
+
+| Starts spread over | Drain, s | p50 handoff delay, ms | p99 handoff delay, ms | p99 background latency, ms |
+|---|---|---|---|---|
+| 0.6 s | 2.56 (2.30-3.31) | 47 (40-54) | 785 (692-981) | 634 (508-810) |
+| 1.2 s | 2.52 (2.10-2.79) | 29 (22-33) | 606 (514-663) | 418 (321-545) |
+| 1.5 s (chosen) | 1.93 (1.77-2.97) | 15 (8-30) | 468 (449-604) | 306 (302-505) |
+
+The outcome is bimodal: a run that never builds a queue ends 0.3 s after its last start, and any other takes up to 1.5 s longer. A drain on an idle,
+clean network pays for this with up to 0.9 s, during which its connections trade normally. A slower machine still overloads, and relies on the window.
+
+A fixed 1.5 s would break P5 for distant clients, because the duration counts from the command. So each connection's spread is what its RTT
+leaves of 2 s, down to 0.3 s. Moves keep 0.6 s: their callers wait for them, and most have one source.
+
+Checking that showed an older problem. With 667 clients at 230 ms, the initial window of 64 allowed 640 starts per second until the first completion:
+
+| Unpaced drain at 30% loss, on 8 cores | p99 handoff duration, s |
+|---|---|
+| Before | 1.88, 1.96 |
+| A spread that follows the RTT, at least 0.6 s | 2.00, 2.01 |
+| At least 0.3 s, and an initial window of 128 (chosen) | 1.58, 1.58, 1.61 |
+
+**Wrong guess.** The last handoffs of a slow run often shared one peer link, so we blamed a probe timeout that follows the inflated RTT. Bounding it at the
+minimum RTT plus 42 ms gave 2.53 s (2.02-2.94) against 2.74 s (1.99-2.92), with the same tail, so that one-line change was dropped. A first comparison
+of variants had up to 680 s of steal time per run and was discarded.
+
 ## Effects on tests
 
 - **`paused_source` (`bf511f6`).** Late attempts filled the window just before the pause, so too few were in `offering`, and the class

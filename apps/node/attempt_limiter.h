@@ -17,7 +17,8 @@ class AttemptLimiter {
  public:
   static constexpr std::size_t kMaxNewCount = 64;
   static constexpr Duration kNewPeriod = std::chrono::milliseconds{3};
-  static constexpr std::size_t kInitialWindow = 64;
+  // The window cannot grow before a handoff completes, so this alone must keep P5 for distant clients.
+  static constexpr std::size_t kInitialWindow = 128;
   static constexpr std::size_t kMinWindow = 32;
   static constexpr Duration kYoungPeriod = std::chrono::milliseconds{100};
   static constexpr Duration kOverduePeriod = std::chrono::seconds{1};

@@ -32,7 +32,7 @@ void Drainer::start_drain(const MovePolicy& policy) {
   const auto is_selected = [this](const Session&) { return context_.self.role == NodeRole::kGateway; };
   policy_ = policy;
   operation_ = std::make_unique<MoveOperation>(context_.loop, mover_,
-                                               make_fixed_schedule(context_, is_selected, policy_), policy_,
+                                               make_drain_schedule(context_, is_selected, policy_), policy_,
                                                MovePlan{.is_unpaced_drain = is_burst(policy_)});
   retry_timer_.set_timeout(kRetryInterval);
 }

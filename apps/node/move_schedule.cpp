@@ -11,6 +11,9 @@ constexpr double kMaxScheduleSeconds = 1e9;
 // every connection on both nodes. See journal/handoff-pacing.md.
 constexpr double kBurstIntervalSeconds = 0.001;
 constexpr double kMaxBurstSeconds = 0.6;
+constexpr double kDrainIntervalSeconds = 0.0025;
+constexpr double kMinDrainSeconds = 0.3;
+constexpr double kMaxDrainSeconds = 1.5;
 constexpr Duration kSelectionInterval = std::chrono::milliseconds{50};
 
 std::vector<ConnectionHandle> select_in_random_order(const Context& context, const SessionFilter& filter) {
@@ -27,44 +30,43 @@ double draw_rounding_offset(const Context& context) {
   return std::uniform_real_distribution<double>{}(context.random_generator);
 }
 
+// A drain loads few targets from many sources, so its starts use all the time that P5's 2 s allow. At 30%
+// loss, a handoff takes up to six client round trips and 0.3 s. See journal/drain-overload.md.
+double get_max_drain_seconds(Duration client_rtt) {
+  return std::clamp(1.7 - 6 * to_seconds(client_rtt), kMinDrainSeconds, kMaxDrainSeconds);
+}
+
 class FixedSchedule final : public MoveSchedule {
  public:
-  FixedSchedule(const Context& context, const SessionFilter& filter, const MovePolicy& policy,
-                double fraction)
-      : sessions_(context.sessions),
-        handles_(select_in_random_order(context, filter)),
-        start_time_(context.loop.get_time()),
-        is_burst_(is_burst(policy)) {
-    const double count =
-        std::floor(fraction * static_cast<double>(handles_.size()) + draw_rounding_offset(context));
-    handles_.resize(std::min(handles_.size(), static_cast<std::size_t>(count)));
-    interval_seconds_ =
-        policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / std::max(1.0, count);
-    if (is_burst_)
-      interval_seconds_ = std::min(kBurstIntervalSeconds, kMaxBurstSeconds / std::max(1.0, count));
+  // The move of `handles[index]` starts after `index` times its interval.
+  FixedSchedule(const Context& context, std::span<const ConnectionHandle> handles, bool is_burst,
+                const std::function<double(ConnectionHandle)>& get_interval_seconds)
+      : sessions_(context.sessions), start_time_(context.loop.get_time()), is_burst_(is_burst) {
+    for (const ConnectionHandle handle : handles) {
+      const double delay_seconds = static_cast<double>(steps_.size()) * get_interval_seconds(handle);
+      steps_.push_back({start_time_ + from_seconds(std::min(kMaxScheduleSeconds, delay_seconds)), handle});
+    }
+    std::ranges::sort(steps_, {}, &Step::time);
   }
 
   TimePoint get_next_time() const override {
-    return next_index_ < handles_.size() ? get_step_time(next_index_) : kNever;
+    return next_index_ < steps_.size() ? steps_[next_index_].time : kNever;
   }
   TimePoint get_request_time() const override { return is_burst_ ? start_time_ : get_next_time(); }
-  TimePoint get_end_time() const override {
-    return handles_.empty() ? start_time_ : get_step_time(handles_.size() - 1);
-  }
-  std::uint64_t get_selected_count() const override { return handles_.size(); }
-  const Session* take_step() override { return sessions_.find_session(handles_[next_index_++]); }
+  TimePoint get_end_time() const override { return steps_.empty() ? start_time_ : steps_.back().time; }
+  std::uint64_t get_selected_count() const override { return steps_.size(); }
+  const Session* take_step() override { return sessions_.find_session(steps_[next_index_++].handle); }
 
  private:
-  TimePoint get_step_time(std::size_t index) const {
-    return start_time_ +
-           from_seconds(std::min(kMaxScheduleSeconds, static_cast<double>(index) * interval_seconds_));
-  }
+  struct Step {
+    TimePoint time;
+    ConnectionHandle handle;
+  };
 
   SessionTable& sessions_;
-  std::vector<ConnectionHandle> handles_;
   TimePoint start_time_;
   bool is_burst_;
-  double interval_seconds_ = 0;
+  std::vector<Step> steps_;
   std::size_t next_index_ = 0;
 };
 
@@ -148,7 +150,24 @@ class ContinuousSchedule final : public MoveSchedule {
 
 std::unique_ptr<MoveSchedule> make_fixed_schedule(const Context& context, const SessionFilter& filter,
                                                   const MovePolicy& policy, double fraction) {
-  return std::make_unique<FixedSchedule>(context, filter, policy, fraction);
+  std::vector<ConnectionHandle> handles = select_in_random_order(context, filter);
+  const double count =
+      std::floor(fraction * static_cast<double>(handles.size()) + draw_rounding_offset(context));
+  handles.resize(std::min(handles.size(), static_cast<std::size_t>(count)));
+  return std::make_unique<FixedSchedule>(context, handles, is_burst(policy), [&](ConnectionHandle) {
+    if (is_burst(policy)) return std::min(kBurstIntervalSeconds, kMaxBurstSeconds / count);
+    return policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / count;
+  });
+}
+
+std::unique_ptr<MoveSchedule> make_drain_schedule(const Context& context, const SessionFilter& filter,
+                                                  const MovePolicy& policy) {
+  if (!is_burst(policy)) return make_fixed_schedule(context, filter, policy);
+  const std::vector<ConnectionHandle> handles = select_in_random_order(context, filter);
+  return std::make_unique<FixedSchedule>(context, handles, /*is_burst=*/true, [&](ConnectionHandle handle) {
+    const double max_seconds = get_max_drain_seconds(context.endpoint.get_info(handle)->smoothed_rtt);
+    return std::min(kDrainIntervalSeconds, max_seconds / static_cast<double>(handles.size()));
+  });
 }
 
 std::unique_ptr<MoveSchedule> make_continuous_schedule(const Context& context, const Mover& mover,

@@ -27,6 +27,9 @@ inline bool is_burst(const MovePolicy& policy) { return policy.rate == 0 && poli
 // Without a pace, the moves are spread over a fraction of a second.
 std::unique_ptr<MoveSchedule> make_fixed_schedule(const Context& context, const SessionFilter& filter,
                                                   const MovePolicy& policy, double fraction = 1);
+// Like make_fixed_schedule for all sessions that pass `filter`. Without a pace, it is spread over more time.
+std::unique_ptr<MoveSchedule> make_drain_schedule(const Context& context, const SessionFilter& filter,
+                                                  const MovePolicy& policy);
 // Moves random sessions that pass `filter` and are not moving, for the duration and at the rate of `request`.
 std::unique_ptr<MoveSchedule> make_continuous_schedule(const Context& context, const Mover& mover,
                                                        const SessionFilter& filter,

@@ -1,4 +1,4 @@
-// The fault scenarios in scenarios/ with less load. Their events and timing are unchanged.
+// Fault scenarios. Those from scenarios/ have less load, and the same events and timing.
 #include <absl/strings/str_replace.h>
 
 #include "apps/common/files.h"
@@ -42,6 +42,22 @@ TEST_F(FaultScenarioTest, LossyDrainAtLongRttAndWithBurstLoss) {
   expect_reduced_pass("lossy_drain_distant", {{"count = 2000", "count = 500"},
                                               {"order_rate = 2000", "order_rate = 250"},
                                               {"min = 2800", "min = 700"}});
+}
+
+// One gateway of the full venue. Each handoff's duration includes the wait for its start.
+TEST_F(FaultScenarioTest, UnpacedLossyDrainAtLongRtt) {
+  expect_pass(R"(duration = "4s"
+admission_count = 2
+gateway_count = 2
+server_link = { rtt = "0.3ms", loss = 0.3 }
+terminals = [{ name = "distant", count = 1334, order_rate = 250, link = { rtt = "230ms", loss = 0.3 } }]
+events = [{ at = "1s", action = "drain", nodes = "gateway-0" }]
+[expect]
+violation_count = 0
+connections.failed = 0
+drains.connection_count = { min = 620 }
+handoffs.duration_ms.p99 = { max = 2000 }
+)");
 }
 
 TEST_F(FaultScenarioTest, PausedSource) {
