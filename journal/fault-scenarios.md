@@ -37,6 +37,11 @@ each use about a third of the 8 cores during the drain, 50 to 80% of it in the k
 The four runs of this file took 12.4 s, 23.5 s (a collapse), 18.3 s (throttled by the new attempt window) and 9.5 s. Only the last
 passed, with a p99 of 1.5 s. Both the code and the competing load changed between them.
 
+At f0d6b7d, the 8 cores were no longer enough for it. In three alternating runs, p99 was 1.55, 2.80 and 4.18 s and every drain took about 11 s.
+e9cecb8, which had passed on that virtual machine hours earlier, failed as well, with 2.16, 2.95 and 3.61 s. On 32 cores, f0d6b7d passed the unchanged
+file three times, with 0.21 to 0.28 s and drains of 8.1 to 8.3 s. Counting datagrams by frame type found no large saving: the most frequent was PREPARE, at 11%, and
+only duplicate PATH_RESPONSE frames (2%) serve no purpose. They were left.
+
 ## Changes to the scenarios
 
 The phase counts failed twice after the [attempt window](drain-overload.md) arrived, while every promise still held. Both
