@@ -163,7 +163,7 @@ the datagram size, and then small writes with no gap.
 | 13 | A gateway's memory grew by 1.14 MiB in 10 minutes, after the log's index was bounded | Seeds 103 and 105 | Fixed in f82a3da and d843e6d |
 | 14 | **A logon hung forever** if its deadline passed while it was frozen for a handoff that then aborted. It also made a SIGTERM drain fail | Seed 104; then 4 of 219 aimed logons with default timeouts | Fixed in e0a3a92: with a liveness timeout of 3 s, from 3 of 220 to 0 of 208 |
 | 15 | With a liveness timeout of 8 s, an unreachable gateway and a survivable pause together exceeded a logon's deadline | Seed 108: 2 of 8,947 connections | Fixed in e9cecb8: 0 of 12,045 |
-| 16 | After SIGTERM, a node that reaches no gateway closes its connections after 5 s, although that outage is survivable and it has 30 s. The offsets are exact | A drain's exit status in seed 203 | Open. It is documented, and `ctl drain` avoids it |
+| 16 | After SIGTERM, a node that reaches no gateway closes its connections after 5 s, although that outage is survivable and it has 30 s. The offsets are exact | A drain's exit status in seed 203 | Fixed in 3eec4db; see the [fourth audit](#fourth-audit) |
 
 Finding 13 had two causes. Freed memory was returned once a minute, so resident memory varied by 1.5 MiB on a gateway. The guess that
 this was the only cause was wrong: with frequent trimming, seed 105 grew by the same amount. `mallinfo2` then showed live blocks that only grew, and
@@ -219,3 +219,21 @@ largest of 10,520 log samples was exactly the limit of 20 MiB. p99 of 849 moves 
 fifth of the run: by 168 to 716 KiB from the second to the last. In a repetition with an allocation tracer it rose by 220 KiB, through tables that
 keep their peak capacity and handshakes that were pending at the samples. After bursts, glibc's thread cache also keeps pages resident. All three
 are bounded. With each fault kind repeated 394 to 2,649 times, an idle admission node gained at most 8 live blocks. See [node-memory.md](node-memory.md).
+
+## Fourth audit
+
+A fourth model ran the unchanged recorder on f0d6b7d. Each row is both applications.
+
+| Seed | Seconds | Liveness timeout | Connections | Final offsets checked | Moved | Violations |
+|---|---|---|---|---|---|---|
+| 301 | 1,800 | 30 s | 96,634 | 3,379 | 103,673 | 1 `check_survival` |
+| 302 | 200 | 5 s | 22,287 | 1,422 | 24,729 | None |
+| 303 S | 330 | 30 s | 31,260 | 385 | 28,730 | None |
+
+**Finding 17, open: the soak failed.** One `orders` connection timed out without a fault that the check accepts as its cause. Its final
+offset was exact. The seed was not repeated.
+
+The soak's long-lived nodes kept 12 descriptors, and their median memory changed by -0.24 to +0.62 MiB.
+
+Finding 16 is fixed: after SIGTERM with its only target paused for 8, 15 or 18 s, a gateway exited with status 0, and the client's input,
+output and logged bytes were equal. No other workload was added.
