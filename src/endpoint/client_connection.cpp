@@ -37,6 +37,10 @@ void ClientConnection::handle_cleartext_packet(const RetryPacket& packet) {
 
 void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) {
   if (resolver_) return resolver_->handle_reply(packet);
+  if (has_consented() && candidate_->owner.is_own_reply(packet)) {
+    candidate_->has_ended = true;
+    return end_if_no_owner_is_left();
+  }
   if (!owner_ || !owner_->is_own_reply(packet)) return context_.count_drop(DropReason::kAuthenticationFailed);
   if (!owner_end_)
     owner_end_ = std::make_unique<Closed>(
@@ -256,8 +260,10 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
   if (!transmit) return poll_non_owner_channels(buffer);
-  if (keepalive_.get_last_ping_time() != earlier_ping_time && owner_ &&
-      get_silence() >= kStatusQuerySilence) {
+  if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
+  if (owner_end_ && has_consented()) {
+    candidate_->owner.send_query(context_, /*is_fence=*/false);
+  } else if (owner_ && get_silence() >= kStatusQuerySilence) {
     owner_->send_query(context_, /*is_fence=*/false);
   }
   return transmit;

@@ -52,6 +52,15 @@ TEST(CrashTest, RestartedOwnerCreatesNoConnectionFromMidStreamPackets) {
   EXPECT_EQ(history.get_resolution()->final_offset, StreamOffset{kOrderSize});
 }
 
+TEST(CrashTest, ClientFailsPromptlyAfterSourceAndTargetRestart) {
+  test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
+    testbed.source.crash_process(1s);
+    testbed.target.crash_process(1s);
+    ASSERT_TRUE(testbed.run_until([&] { return history.get_resolution().has_value(); }, 10s));
+    EXPECT_TRUE(history.get_resolution()->final_offset.has_value());
+  });
+}
+
 TEST(CrashTest, FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes) {
   for (const DiskFault fault : {DiskFault::kErased, DiskFault::kStaleCopy, DiskFault::kStaleImage}) {
     SCOPED_TRACE(static_cast<int>(fault));
