@@ -52,7 +52,7 @@ struct RebalanceRequest {
   MovePolicy policy;
 };
 
-// --- A request that is answered twice.
+// --- Requests that can get an unfinished MoveProgress before Acknowledged.
 
 // The node applies the change and sends an unfinished MoveProgress at once, so that a slow disk does not make
 // it unreachable. Acknowledged follows when the change is saved, or RequestFailed if it cannot be.
@@ -60,9 +60,10 @@ struct UpdateDirectoryRequest {
   DirectoryChange change;
 };
 
-// --- Requests that are answered once, with Acknowledged unless stated.
-
+// Acknowledged waits for the handoffs in progress, which a following rebalance would otherwise miss.
 struct UndrainRequest {};
+
+// --- Requests that are answered once, with Acknowledged unless stated.
 
 struct RefuseHandoffsRequest {
   Duration duration{};

@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kMaxLoggedRequestSize = 512;
 // Bounds how long a hung disk delays hst ctl.
 constexpr Duration kSaveTimeout = std::chrono::seconds{10};
+// Bounds how long a handoff with a silent party delays an undrain.
+constexpr Duration kUndrainTimeout = std::chrono::seconds{3};
+constexpr Duration kUndrainPollInterval = std::chrono::milliseconds{20};
 
 std::uint64_t count_sessions(const SessionTable& sessions,
                              const std::function<bool(const Session&)>& filter) {
@@ -137,6 +140,15 @@ std::optional<ControlReply::Body> ControlServer::get_drain_result() const {
       "the timeout expired while connections were still logging on, closing or confirming their handoff"};
 }
 
+ControlReply::Body ControlServer::poll_undrain(const Requester& requester, TimePoint undrain_time) {
+  const TimePoint now = context_.loop.get_time();
+  if (!mover_.has_request_scheduled_by(undrain_time) || now - undrain_time >= kUndrainTimeout)
+    return Acknowledged{};
+  context_.loop.add_timer(now + kUndrainPollInterval,
+                          [=, this] { send_reply(requester, poll_undrain(requester, undrain_time)); });
+  return MoveProgress{};
+}
+
 ControlReply::Body ControlServer::handle_request(const Requester&, const StatusRequest& request) {
   const TimePoint now = context_.loop.get_time();
   const auto is_counted = [&](const Session& session) {
@@ -167,10 +179,10 @@ ControlReply::Body ControlServer::handle_request(const Requester& requester, con
   return drainer_.get_counts();
 }
 
-ControlReply::Body ControlServer::handle_request(const Requester&, const UndrainRequest&) {
+ControlReply::Body ControlServer::handle_request(const Requester& requester, const UndrainRequest&) {
   if (drainer_.is_shutting_down()) return RequestFailed{"the node is shutting down"};
   drainer_.end_drain();
-  return Acknowledged{};
+  return poll_undrain(requester, context_.loop.get_time());
 }
 
 ControlReply::Body ControlServer::handle_request(const Requester& requester, const MoveRequest& request) {

@@ -40,6 +40,8 @@ class ControlServer {
                                      const MovePolicy& policy, MovePlan plan);
   // Empty while the drain is in progress.
   std::optional<ControlReply::Body> get_drain_result() const;
+  // Unless this is the last reply, it also schedules the next.
+  ControlReply::Body poll_undrain(const Requester& requester, TimePoint undrain_time);
 
   // Each returns the first reply.
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);

@@ -44,6 +44,11 @@ void Mover::continue_chain(const Session& session, HopChain chain) {
   request_move(session, std::make_shared<MovePlan>(std::move(plan)), now);
 }
 
+bool Mover::has_request_scheduled_by(TimePoint time) const {
+  return std::ranges::any_of(std::views::values(requests_),
+                             [time](const Request& request) { return request.scheduled_time <= time; });
+}
+
 bool Mover::has_attempts() const {
   return std::ranges::any_of(std::views::values(requests_), [this](const Request& request) {
     return (request.stage == Stage::kAttempting || request.stage == Stage::kCommitted) &&

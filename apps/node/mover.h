@@ -39,6 +39,7 @@ class Mover {
   // Requests the next hop of `chain` for `session`, which has just been activated.
   void continue_chain(const Session& session, HopChain chain);
   bool has_request(const Session& session) const { return requests_.contains(session.handle); }
+  bool has_request_scheduled_by(TimePoint time) const;
   std::size_t get_request_count() const { return requests_.size(); }
   // Whether an attempt is waiting for a target that is not silent, or for confirmations.
   bool has_attempts() const;

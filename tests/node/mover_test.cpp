@@ -31,6 +31,20 @@ TEST_F(MoverTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
   EXPECT_EQ(get_status("gateway-0").connection_count, 10);
 }
 
+TEST_F(MoverTest, UndrainWaitsForHandoffsInProgressButNotForever) {
+  start_cluster(2, "prepare_timeout = '1h'");
+  log_on_to_first_gateway(1);
+  terminals_.front().close_socket();
+  int finished_count = 0;
+  for (const Duration timeout : {Duration{500ms}, Duration{1h}}) {
+    controller_->send_request({"gateway-0"}, MoveRequest{.policy = {.timeout = timeout}},
+                              [&](const auto&) { ++finished_count; });
+    EXPECT_TRUE(std::holds_alternative<Acknowledged>(send_request("gateway-0", UndrainRequest{})));
+    EXPECT_EQ(finished_count, 1);
+  }
+  controller_.reset();
+}
+
 TEST_F(MoverTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
   start_cluster(2, "prepare_timeout = '1h'");
   log_on_to_first_gateway(150);
