@@ -222,18 +222,51 @@ are bounded. With each fault kind repeated 394 to 2,649 times, an idle admission
 
 ## Fourth audit
 
-A fourth model ran the unchanged recorder on f0d6b7d. Each row is both applications.
+A fourth model ran the unchanged recorder on f0d6b7d (301 to 303). Another model ran 311 to 313 on the same product code, with the
+`check_survival` of b777e35. Each row is both applications.
 
 | Seed | Seconds | Liveness timeout | Connections | Final offsets checked | Moved | Violations |
 |---|---|---|---|---|---|---|
 | 301 | 1,800 | 30 s | 96,634 | 3,379 | 103,673 | 1 `check_survival` |
 | 302 | 200 | 5 s | 22,287 | 1,422 | 24,729 | None |
 | 303 S | 330 | 30 s | 31,260 | 385 | 28,730 | None |
+| 311 | 1,800 | 30 s | 79,960 | 2,961 | 80,672 | None |
+| 312 | 200 | 5 s | 11,575 | 894 | 11,804 | None |
+| 313 S | 330 | 30 s | 13,614 | 226 | 11,524 | None |
 
-**Finding 17, open: the soak failed.** One `orders` connection timed out without a fault that the check accepts as its cause. Its final
-offset was exact. The seed was not repeated.
+**Finding 17, closed: soak 301 failed because the check was wrong.** One `orders` connection timed out, with an exact final offset, while
+its owner was paused for 34.5 s. The owner committed one record 0.15 ms after SIGCONT, with bytes that were written 15 ms before SIGSTOP.
+The check took that record as proof that the connection had outlived the pause. b777e35 accepts one such commit. The seed was not repeated,
+and its record has no write times, so the new check cannot clear it.
 
-The soak's long-lived nodes kept 12 descriptors, and their median memory changed by -0.24 to +0.62 MiB.
+The alternative was a product bug: an owner that reads queued packets before it applies an expired liveness deadline. A model that wrote
+neither the product nor the change tested that with one gateway, three clients for each pause and a liveness timeout of 1 s. Each client
+wrote five orders after `waitpid` had confirmed the stop.
+
+| Stream before SIGSTOP | Pause | Pauses | With earlier input logged after SIGCONT | With later input logged |
+|---|---|---|---|---|
+| Idle | 1.6 s | 100 | 0 | 0 |
+| Busy | 1.6 s | 341 | 5 | 0 |
+| Idle, as a control | 0.3 s | 7 | Not measured | 7 |
+
+All 1,323 connections of the long pauses failed with exact final offsets. The code agrees: the driver reads the clock between receiving a
+batch and handling it, and then commits what the application has consumed.
+
+Three more pauses logged later input, and their clients succeeded. They are not in the table because they ended early: each connection
+that was examined has its first and last record 0.4 to 1.1 s apart. The three separate clusters resumed within 9 ms of each other, when the
+shell that had started them exited. That fits the SIGCONT that an orphaned process group receives; the signal was not traced.
+
+The new check accepts more than the old one only if five conditions hold: a pause, a single later commit, by the paused node, within 0.5 s,
+of input written before the pause. Removing any one of them hides the violation planted for it, and those violations fail no other check.
+The check cannot distinguish input that the owner had read from input that was still in flight at SIGSTOP, so it now detects the product
+bug only through input written during the pause, a second or late commit, or later output.
+
+Soak 311 had 269 crashes and 1,359 unknown final offsets, each after a disk fault. P5's p99 was 0.70 s for `echo` (259 moves) and 0.87 s for
+`orders` (372). The long-lived nodes kept 12 descriptors, their median memory changed by -0.14 to +0.42 MiB, and their median log size was
+at most 16.1 MiB. In run 312 the p99 of `orders` was 5.07 s over 46 moves, fewer than the 100 that the check needs. That was not diagnosed.
+
+Soak 301's long-lived nodes kept 12 descriptors, and their median memory changed by -0.24 to +0.62 MiB.
 
 Finding 16 is fixed: after SIGTERM with its only target paused for 8, 15 or 18 s, a gateway exited with status 0, and the client's input,
-output and logged bytes were equal. No other workload was added.
+output and logged bytes were equal. No other workload was added. A model that did not write the `MoverTest` replacement in 3eec4db found
+it as strict as the old test, and the old test wrong: it required an early exit while dead gateways without a drain mark could still return.
