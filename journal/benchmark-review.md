@@ -62,3 +62,17 @@ except `handoff_duration` and `bulk_handoff`, which were valid and as before. Th
 | `bulk` | 5.78 Gbit/s | 6.07 Gbit/s |
 | `wire_overhead` | 31.4 bytes, 1.47 datagrams | |
 | `order_cpu`, `order_rate_skewed` | Invalid | Invalid |
+
+## A repetition on a disturbed machine
+
+8794263 differs from f0d6b7d only in `undrain` and in a client's status queries. Its headline cases ran once more, three times each, alternating with `baseline`:
+
+| Case | Steal time, and that at f0d6b7d | HST | `baseline` | Best peer |
+|---|---|---|---|---|
+| `handoff_delay`, ms | 24 s, 2 s | 8.19 (3.59-10.1) | 7.50 (6.19-25.0), invalid | 33.3 |
+| `order_rate` | 11 s, 1 s | 50,400 (46,400-61,000) | 43,900 (40,300-48,800) | 31,300; `raw_udp` 64,900 |
+| `order_rate_log` | 1 s, 1 s | 48,800 (48,800-59,500) | 48,800 | 29,700 |
+| `idle_memory`, bytes | | 1,900 (1,870-1,940) | 1,730 | 18,600 |
+| `handoff_duration`, s | 1 s, 1 s | 0.233 and 1.28 | 0.166 and 1.22 | |
+
+We attribute the first two rows to the host, because `baseline` and `raw_udp` were slower too. No further run confirmed that.

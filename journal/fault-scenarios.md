@@ -74,5 +74,10 @@ really failed, and 2,000 histories of 12 crashes pass.
 | f30e3ef | 16 | 1.30 s | 1.46, 1.92, 2.03 s | 1 |
 | e9cecb8 | 16 | 1.28 s | 1.35, 1.61, 1.61 s | 0 |
 
-In the slow runs the 30 ms class is slower too, so the cause is probably shared: a stalled peer link, or overdue attempts that fill the attempt
-window. Neither is confirmed. It is open, and the test is unchanged.
+We suspected a stalled peer link or a full attempt window. Both guesses were wrong: traces showed that the slow requests waited 0.9 to 1.3 s before
+their first attempt. An idle peer link repeated an unanswered keepalive after 469 ms, and a node avoids a target after 400 ms of silence. So one lost
+packet made the only target unavailable until a PING and its reply both arrived.
+
+The link's opener now repeats the PING like a control message. In 30 simulated minutes at 30% loss, the longest silence fell from 3.28 s to 0.054 s. The
+unchanged scenario then passed 20 of 20 runs, one at a time, with a p99 of 1.17 to 1.39 s. With three to five runs at a time on a saturated machine, its
+admission handoffs miss 2 s before and after the change.

@@ -268,5 +268,26 @@ at most 16.1 MiB. In run 312 the p99 of `orders` was 5.07 s over 46 moves, fewer
 Soak 301's long-lived nodes kept 12 descriptors, and their median memory changed by -0.24 to +0.62 MiB.
 
 Finding 16 is fixed: after SIGTERM with its only target paused for 8, 15 or 18 s, a gateway exited with status 0, and the client's input,
-output and logged bytes were equal. No other workload was added. A model that did not write the `MoverTest` replacement in 3eec4db found
+output and logged bytes were equal. A model that did not write the `MoverTest` replacement in 3eec4db found
 it as strict as the old test, and the old test wrong: it required an early exit while dead gateways without a drain mark could still return.
+
+### New workloads
+
+A further model compared Python clients' input, replies and final offsets with the logs of f0d6b7d. No byte was lost or duplicated.
+
+| Workload | Result |
+|---|---|
+| SIGKILL of all nodes right after `hst ctl`, 40 times | All 160 saved views had the change |
+| A stalled client at `max_buffered_bytes` | Aborted after 31 s with an exact offset; all 24 other large orders completed |
+| 11 drains of about 300 connections at 30% loss, with a crash or an undrain | 233,530 orders, each placed once |
+| 460 handoffs over idle peer links at 30% loss | Started within 21 ms |
+| SIGTERM with a gateway that stays silent | Status 1 after 30 to 31 s; 120 exact offsets |
+
+| | Finding | State |
+|---|---|---|
+| 18 | An undrain during a drain succeeded, but left up to 28 of 299 connections on the other gateway | Fixed in 8794263: 0 of 299 in one run |
+| 19 | After source and target both restarted, 35 to 42 of 600 clients failed only at the liveness timeout. They never asked the target | Fixed just before 8794263: 0 of 600 in one run |
+| 20 | At a full buffer budget, a client that needs longer than the liveness timeout for one order is aborted, even if it sends steadily | Kept, or a slow sender could block all large orders. One document said otherwise and was corrected |
+| 21 | `hst ctl --json` exits with status 1 if a node cannot save the directory, but only stderr names the node | Left |
+
+One logon at 30% loss waited 5 s in `preparing` with a healthy gateway, and then succeeded at the next. That was not diagnosed.
