@@ -291,3 +291,16 @@ A further model compared Python clients' input, replies and final offsets with t
 | 21 | `hst ctl --json` exits with status 1 if a node cannot save the directory, but only stderr names the node | Left |
 
 One logon at 30% loss waited 5 s in `preparing` with a healthy gateway, and then succeeded at the next. That was not diagnosed.
+
+### After the last fix
+
+Another model repeated the audit on 8794263.
+
+| Seed | Seconds | Liveness timeout | Connections | Final offsets checked | Moved | Violations |
+|---|---|---|---|---|---|---|
+| 321 | 1,800 | 30 s | 92,848 | 3,362 | 87,189 | None |
+| 322 | 200 | 5 s | 8,988 | 772 | 8,671 | None |
+| 323 S | 330 | 30 s | 12,647 | 220 | 10,827 | None |
+
+The soak had 258 crashes. P5's p99 was 0.74 s for `echo` (242 moves) and 0.86 s for `orders` (389). The long-lived nodes kept 12 descriptors, and
+their median memory grew by 0.27 to 0.60 MiB.
