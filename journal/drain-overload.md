@@ -75,9 +75,11 @@ Checking that showed an older problem. With 667 clients at 230 ms, the initial w
 | A spread that follows the RTT, at least 0.6 s | 2.00, 2.01 |
 | At least 0.3 s, and an initial window of 128 (chosen) | 1.58, 1.58, 1.61 |
 
+The two changes of the last row were not measured separately, and the table before it used the window of 64.
+
 **Wrong guess.** The last handoffs of a slow run often shared one peer link, so we blamed a probe timeout that follows the inflated RTT. Bounding it at the
 minimum RTT plus 42 ms gave 2.53 s (2.02-2.94) against 2.74 s (1.99-2.92), with the same tail, so that one-line change was dropped. A first comparison
-of variants had up to 680 s of steal time per run and was discarded.
+of variants had up to 680 s of steal time per run and was discarded; it also tried a young period of 300 ms, and faster peer-link backoff with fewer copies.
 
 ## Effects on tests
 

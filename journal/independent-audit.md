@@ -290,6 +290,9 @@ A further model compared Python clients' input, replies and final offsets with t
 | 20 | At a full buffer budget, a client that needs longer than the liveness timeout for one order is aborted, even if it sends steadily | Kept, or a slow sender could block all large orders. One document said otherwise and was corrected |
 | 21 | `hst ctl --json` exits with status 1 if a node cannot save the directory, but only stderr names the node | Left |
 
+For finding 18, the node waits for the requests that precede the undrain, not for all, because continuous moves would never end that wait.
+It gives up after 3 s, so a slower handoff can still be missed; `rebalance` returns that connection.
+
 One logon at 30% loss waited 5 s in `preparing` with a healthy gateway, and then succeeded at the next. That was not diagnosed.
 
 ### After the last fix
