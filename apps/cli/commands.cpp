@@ -7,10 +7,10 @@
 #include "apps/control/ctl_command.h"
 #include "apps/log/log_command.h"
 #include "apps/node/node_command.h"
-#include "apps/proxy/proxy_command.h"
-#include "apps/report/report.h"
-#include "apps/runner/run_command.h"
-#include "apps/terminals/terminals_command.h"
+#include "loadtest/proxy/proxy_command.h"
+#include "loadtest/report/report.h"
+#include "loadtest/runner/run_command.h"
+#include "loadtest/terminals/terminals_command.h"
 
 namespace hst {
 

@@ -6,8 +6,8 @@
 
 #include "apps/control/protocol.h"
 #include "apps/node/rate_meter.h"
-#include "apps/node_results/node_results.h"
 #include "hst/event_loop.h"
+#include "loadtest/node_results/node_results.h"
 
 namespace hst::node {
 

@@ -1,8 +1,8 @@
 // The time of commands that a user waits for, at the usual size and at ten times that size.
-#include "apps/history/log_reducer.h"
 #include "apps/venue/log_payload.h"
 #include "bench/cases/measurements.h"
 #include "bench/transports/sockets.h"
+#include "loadtest/history/log_reducer.h"
 
 namespace hst::bench {
 namespace {

@@ -1,12 +1,12 @@
 // Writes real delivery logs and history files, with and without one defect, and checks them as a run does.
-#include "apps/history/checker.h"
+#include "loadtest/history/checker.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/history/history_file.h"
-#include "apps/history/log_reader.h"
 #include "apps/venue/log_payload.h"
 #include "hst/delivery_log.h"
+#include "loadtest/history/history_file.h"
+#include "loadtest/history/log_reader.h"
 #include "tests/support/temporary_directory.h"
 
 namespace hst::history {

@@ -1,4 +1,4 @@
-#include "apps/history/handoff_trace.h"
+#include "loadtest/history/handoff_trace.h"
 
 #include <gtest/gtest.h>
 

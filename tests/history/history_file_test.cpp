@@ -1,4 +1,4 @@
-#include "apps/history/history_file.h"
+#include "loadtest/history/history_file.h"
 
 #include <gmock/gmock.h>
 

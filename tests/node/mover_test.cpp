@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "apps/node_results/node_results.h"
+#include "loadtest/node_results/node_results.h"
 #include "tests/node/node_fixture.h"
 
 namespace hst::node {

@@ -1,4 +1,4 @@
-#include "apps/proxy/link_model.h"
+#include "loadtest/proxy/link_model.h"
 
 #include <gmock/gmock.h>
 

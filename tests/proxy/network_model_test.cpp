@@ -1,8 +1,8 @@
-#include "apps/proxy/network_model.h"
+#include "loadtest/proxy/network_model.h"
 
 #include <gtest/gtest.h>
 
-#include "apps/proxy/terminal_port.h"
+#include "loadtest/proxy/terminal_port.h"
 
 namespace hst::proxy {
 namespace {

@@ -1,4 +1,4 @@
-#include "apps/proxy/relay.h"
+#include "loadtest/proxy/relay.h"
 
 #include <gtest/gtest.h>
 

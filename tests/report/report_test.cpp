@@ -1,4 +1,4 @@
-#include "apps/report/report.h"
+#include "loadtest/report/report.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/common/files.h"
-#include "apps/history/history_file.h"
-#include "apps/report/machine_result.h"
-#include "apps/report/terminal_result.h"
+#include "loadtest/history/history_file.h"
+#include "loadtest/report/machine_result.h"
+#include "loadtest/report/terminal_result.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,7 +1,7 @@
 // Runs each event and key with real processes, and checks its effect on the report.
 #include <gmock/gmock.h>
 
-#include "apps/node_results/node_results.h"
+#include "loadtest/node_results/node_results.h"
 #include "tests/runner/run_fixture.h"
 
 namespace hst::runner {

@@ -1,9 +1,9 @@
-#include "apps/runner/host_plan.h"
+#include "loadtest/runner/host_plan.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/report/report.h"
-#include "apps/runner/node_events.h"
+#include "loadtest/report/report.h"
+#include "loadtest/runner/node_events.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

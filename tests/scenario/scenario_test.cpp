@@ -1,4 +1,4 @@
-#include "apps/scenario/scenario.h"
+#include "loadtest/scenario/scenario.h"
 
 #include <gmock/gmock.h>
 

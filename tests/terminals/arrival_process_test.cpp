@@ -1,4 +1,4 @@
-#include "apps/terminals/arrival_process.h"
+#include "loadtest/terminals/arrival_process.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "apps/terminals/injected_faults.h"
+#include "loadtest/terminals/injected_faults.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "apps/terminals/latency_classifier.h"
+#include "loadtest/terminals/latency_classifier.h"
 
 #include <gtest/gtest.h>
 

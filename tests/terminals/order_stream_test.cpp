@@ -1,4 +1,4 @@
-#include "apps/terminals/order_stream.h"
+#include "loadtest/terminals/order_stream.h"
 
 #include <gmock/gmock.h>
 

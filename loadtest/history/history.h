@@ -1,0 +1,65 @@
+// The two sides of a run's history: what terminals wrote, and what nodes logged. Their size depends on the
+// number of connections and ownerships, not of orders. docs/report.md explains why they suffice.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "apps/venue/messages.h"
+#include "loadtest/history/violations.h"
+
+namespace hst::history {
+
+// The digest of a range of orders is the sum of theirs, so ranges from different logs combine by addition.
+using Digest = std::uint32_t;
+
+// Covers the position and the header of an order. The body is a function of `account` and the header, and is
+// verified where the log is read.
+Digest compute_digest(venue::AccountHash account, StreamOffset begin_offset, const venue::Order& order);
+
+// One connection as its terminal saw it. The stream is a logon request followed by orders.
+struct ConnectionHistory {
+  std::uint32_t terminal_index = 0;
+  ConnectionId id;
+  bool is_rejected = false;  // The logon was rejected, or its token is invalid.
+  // The end of the logon request and of the orders that have all their replies.
+  StreamOffset answered_offset;
+  std::uint64_t answered_count = 0;
+  Digest answered_digest = 0;
+  // The orders that follow, as far as they begin before `sent_offset`.
+  std::vector<venue::Order> unanswered_orders;
+  // The transport's claims, which the checker verifies.
+  StreamOffset saved_offset;
+  StreamOffset sent_offset;
+  std::optional<StreamOffset> final_offset;
+};
+
+// Adjacent log records of one ownership. They hold orders with consecutive sequence numbers, or no orders.
+struct DeliveredRange {
+  ConnectionId connection;
+  Epoch epoch;
+  StreamOffset begin_offset;
+  StreamOffset end_offset;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t order_count = 0;
+  Digest digest = 0;
+};
+
+// Everything that one start of one node logged.
+struct IncarnationHistory {
+  std::string node_name;
+  bool is_gateway = true;
+  std::vector<DeliveredRange> ranges;
+};
+
+// The history of one process, one machine or a whole run.
+struct History {
+  std::vector<ConnectionHistory> connections;
+  std::vector<IncarnationHistory> incarnations;
+  Violations violations;  // Those that one side can detect alone.
+
+  void merge(History other);
+};
+
+}  // namespace hst::history

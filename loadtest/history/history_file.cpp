@@ -1,0 +1,85 @@
+#include "loadtest/history/history_file.h"
+
+#include "loadtest/history/result_file.h"
+
+// The records that exist per connection are arrays of differences, because CBOR stores a small integer in one
+// byte, and a field name in many.
+
+namespace hst::venue {
+
+static void to_json(nlohmann::json& row, const Order& order) {
+  row = {order.size, order.sequence, order.reply_size, order.reply_count};
+}
+
+static void from_json(const nlohmann::json& row, Order& order) {
+  order = {row.at(0), row.at(1), row.at(2), row.at(3)};
+}
+
+}  // namespace hst::venue
+
+namespace hst::history {
+
+static void to_json(nlohmann::json& row, const ConnectionHistory& connection) {
+  const auto encode_offset = [&](std::optional<StreamOffset> offset) -> nlohmann::json {
+    if (!offset) return nullptr;
+    return static_cast<std::int64_t>(offset->get_value() - connection.answered_offset.get_value());
+  };
+  row = {connection.terminal_index,
+         connection.id.get_value(),
+         connection.is_rejected,
+         connection.answered_offset.get_value(),
+         connection.answered_count,
+         connection.answered_digest,
+         connection.unanswered_orders,
+         encode_offset(connection.saved_offset),
+         encode_offset(connection.sent_offset),
+         encode_offset(connection.final_offset)};
+}
+
+static void from_json(const nlohmann::json& row, ConnectionHistory& connection) {
+  const StreamOffset answered_offset{row.at(3).get<std::uint64_t>()};
+  const auto decode_offset = [&](std::size_t index) {
+    return answered_offset + static_cast<std::uint64_t>(row.at(index).get<std::int64_t>());
+  };
+  connection = {.terminal_index = row.at(0),
+                .id = ConnectionId{row.at(1).get<std::uint64_t>()},
+                .is_rejected = row.at(2),
+                .answered_offset = answered_offset,
+                .answered_count = row.at(4),
+                .answered_digest = row.at(5),
+                .unanswered_orders = row.at(6),
+                .saved_offset = decode_offset(7),
+                .sent_offset = decode_offset(8)};
+  if (!row.at(9).is_null()) connection.final_offset = decode_offset(9);
+}
+
+static void to_json(nlohmann::json& row, const DeliveredRange& range) {
+  row = {range.connection.get_value(), range.epoch.get_value(), range.begin_offset.get_value(),
+         range.end_offset - range.begin_offset};
+  if (range.order_count > 0) row.insert(row.end(), {range.first_sequence, range.order_count, range.digest});
+}
+
+static void from_json(const nlohmann::json& row, DeliveredRange& range) {
+  const StreamOffset begin_offset{row.at(2).get<std::uint64_t>()};
+  range = {.connection = ConnectionId{row.at(0).get<std::uint64_t>()},
+           .epoch = Epoch{row.at(1).get<std::uint64_t>()},
+           .begin_offset = begin_offset,
+           .end_offset = begin_offset + row.at(3).get<std::uint64_t>()};
+  if (row.size() == 4) return;
+  range.first_sequence = row.at(4);
+  range.order_count = row.at(5);
+  range.digest = row.at(6);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncarnationHistory, node_name, is_gateway, ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations::Entry, count, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, entries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, connections, incarnations, violations)
+
+void write_history(const std::filesystem::path& path, const History& history) {
+  write_result_file(path, history);
+}
+
+History read_history(const std::filesystem::path& path) { return read_result_file<History>(path); }
+
+}  // namespace hst::history

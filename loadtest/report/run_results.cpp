@@ -1,0 +1,104 @@
+#include "loadtest/report/run_results.h"
+
+#include "apps/common/errors.h"
+#include "apps/common/files.h"
+#include "loadtest/history/history_file.h"
+
+namespace hst::report {
+namespace {
+
+namespace fs = std::filesystem;
+
+using PathsByName = std::map<std::string, fs::path>;
+
+PathsByName find_result_files(const std::vector<fs::path>& directories) {
+  PathsByName paths;
+  for (const fs::path& directory : directories) {
+    if (!fs::is_directory(directory)) throw_invalid_input("{} is not a directory", directory.string());
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+      const fs::path& path = entry.path();
+      if (path.extension() != ".result" && path.extension() != ".history") continue;
+      const fs::path& first_path = paths.emplace(path.filename(), path).first->second;
+      if (!fs::equivalent(first_path, path)) {
+        throw_invalid_input("{} and {} have the same name; pass the directories of one run only",
+                            first_path.string(), path.string());
+      }
+    }
+  }
+  return paths;
+}
+
+fs::path find_first_machine_result(const PathsByName& paths) {
+  for (const auto& [name, path] : paths) {
+    if (name.starts_with("machine-")) return path;
+  }
+  throw_invalid_input("found no machine-INDEX.result file; pass the output directories of `hst run`");
+}
+
+std::uint64_t read_shard_count(const PathsByName& paths) {
+  for (const auto& [name, path] : paths) {
+    if (name.starts_with("terminals-") && name.ends_with(".result"))
+      return read_terminal_result(path).shard_count;
+  }
+  return 1;
+}
+
+history::CheckResult check_run(const RunResults& run, const history::History& history) {
+  const history::CheckOptions options{
+      .get_account_name =
+          [&](std::uint32_t terminal_index) { return run.scenario.get_account_name(terminal_index); },
+      .has_every_connection = !run.terminals.is_restarted};
+  history::CheckResult result =
+      run.machines.is_log_enabled ? history::check_history(history, options) : history::CheckResult{};
+  result.violations.merge(history.violations);
+  return result;
+}
+
+}  // namespace
+
+RunResults load_run_results(const std::vector<fs::path>& result_directories) {
+  const PathsByName paths = find_result_files(result_directories);
+  const fs::path first_path = find_first_machine_result(paths);
+  const auto get_scenario_path = [](const fs::path& path) { return path.parent_path() / "scenario.toml"; };
+  RunResults run{scenario::load_scenario(get_scenario_path(first_path)), read_machine_result(first_path)};
+  run.terminals.classes.resize(run.scenario.classes.size());
+
+  const auto find_path = [&](const std::string& name) -> const fs::path* {
+    if (paths.contains(name)) return &paths.at(name);
+    run.machines.errors.push_back(fmt::format("the result file {} is missing", name));
+    return nullptr;
+  };
+  const auto require_same_run = [&](const fs::path& path, bool is_same_run) {
+    if (is_same_run) return;
+    throw_invalid_input("{} and {} have different seeds or scenarios", first_path.string(), path.string());
+  };
+  history::History history;
+  const auto merge_history = [&](const std::string& name) {
+    if (const fs::path* path = find_path(name)) history.merge(history::read_history(*path));
+  };
+
+  const std::string scenario_text = read_file(get_scenario_path(first_path));
+  for (std::uint64_t index = 0; index < run.machines.machine_count; ++index) {
+    if (run.machines.is_log_enabled) merge_history(fmt::format("logs-{}.history", index));
+    const fs::path* path = find_path(fmt::format("machine-{}.result", index));
+    if (path == nullptr || *path == first_path) continue;
+    const MachineResult machine = read_machine_result(*path);
+    require_same_run(
+        *path, machine.seed == run.machines.seed && read_file(get_scenario_path(*path)) == scenario_text);
+    run.machines.merge(machine);
+  }
+  run.terminals.shard_count = read_shard_count(paths);
+  for (std::uint64_t index = 0; index < run.terminals.shard_count; ++index) {
+    merge_history(fmt::format("terminals-{}.history", index));
+    const fs::path* path = find_path(fmt::format("terminals-{}.result", index));
+    if (path == nullptr) continue;
+    const TerminalResult shard = read_terminal_result(*path);
+    require_same_run(*path,
+                     shard.seed == run.machines.seed && shard.classes.size() == run.scenario.classes.size());
+    run.terminals.merge(shard);
+  }
+  run.check = check_run(run, history);
+  return run;
+}
+
+}  // namespace hst::report

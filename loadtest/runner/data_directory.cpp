@@ -1,0 +1,139 @@
+#include "loadtest/runner/data_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "apps/cluster/cluster_credentials.h"
+#include "apps/common/errors.h"
+#include "apps/common/logging.h"
+
+namespace hst::runner {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Its presence shows that the entries below belong to `hst run`.
+constexpr const char* kLockFile = "run.lock";
+// Written last. It identifies a run on several hosts.
+constexpr const char* kIdentityFile = "run.identity";
+constexpr const char* kScenarioFile = "run.toml";
+constexpr const char* kClusterFile = "cluster.toml";
+constexpr const char* kCredentials = "run-credentials";
+constexpr const char* kProcessLogs = "process-logs";
+constexpr const char* kNodeResults = "node-results";
+constexpr const char* kLogArchives = "log-archives";
+constexpr const char* kLogSnapshots = "log-snapshots";
+constexpr std::array kEntries{kIdentityFile, kScenarioFile, kClusterFile, kProcessLogs,     kNodeResults,
+                              kLogArchives,  kLogSnapshots, kCredentials, "directory.toml", "logs"};
+
+std::string format_identity(const RunConfig& config) {
+  return fmt::format("start_unix_ns={} host_index={} host_count={} seed={}\n",
+                     config.coordination->start_time.time_since_epoch().count(), config.plan.host_index,
+                     config.plan.host_count, config.scenario.seed);
+}
+
+void remove_results(const fs::path& output_directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(output_directory)) {
+    const std::string name = entry.path().filename();
+    const bool is_result =
+        (name.starts_with("machine-") || name.starts_with("terminals-") || name.starts_with("logs-")) &&
+        (name.ends_with(".result") || name.ends_with(".history") || name.ends_with(".start"));
+    if (is_result || name == "report.json" || name == "report.html") fs::remove(entry);
+  }
+}
+
+}  // namespace
+
+DataDirectory::DataDirectory(const RunConfig& config) : path_(fs::absolute(config.data_directory)) {
+  const std::string scenario_text = read_file(config.scenario_path);
+  acquire_lock();
+  fs::create_directories(config.output_directory);
+  is_resumed_ = config.coordination && fs::exists(path_ / kIdentityFile) &&
+                read_file(path_ / kIdentityFile) == format_identity(config) &&
+                read_file(get_scenario_file()) == scenario_text;
+  if (is_resumed_) {
+    log_info("resuming the run on the existing delivery logs", {{"data_directory", path_.string()}});
+  } else if (config.coordination && config.coordination->start_time < std::chrono::system_clock::now()) {
+    throw_invalid_input(
+        "--start-time has passed, and {} has no run with this start time, scenario and seed to resume",
+        path_.string());
+  } else {
+    for (const char* entry : kEntries) fs::remove_all(path_ / entry);
+    remove_results(config.output_directory);
+    write_file_atomically(get_scenario_file(), scenario_text);
+  }
+  for (const char* directory : {kProcessLogs, kNodeResults, kLogSnapshots})
+    fs::create_directories(path_ / directory);
+  create_cluster(config);
+  if (config.coordination) write_file_atomically(path_ / kIdentityFile, format_identity(config));
+}
+
+void DataDirectory::acquire_lock() {
+  fs::create_directories(path_);
+  for (const char* entry : kEntries) {
+    if (fs::exists(path_ / entry) && !fs::exists(path_ / kLockFile)) {
+      throw_invalid_input("the run would replace {}, which no earlier run created; choose another directory",
+                          (path_ / entry).string());
+    }
+  }
+  lock_ = open_descriptor(path_ / kLockFile, O_WRONLY | O_CREAT);
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) return;
+  if (errno != EWOULDBLOCK) throw_from_errno("cannot lock " + path_.string());
+  throw_invalid_input("another run is using {}; choose another --output-directory or --data-directory",
+                      path_.string());
+}
+
+void DataDirectory::create_cluster(const RunConfig& config) {
+  cluster_ = write_cluster_file(
+      path_ / kClusterFile, config.plan.cluster_nodes, config.scenario.node_settings,
+      config.coordination ? fs::absolute(config.coordination->credentials_directory) : kCredentials);
+  if (config.coordination) {
+    // Both throw if their file is missing. A host must not create its own authority or token keys.
+    load_terminal_credentials(cluster_);
+    load_token_keys(cluster_);
+  }
+  ClusterConfig local_cluster = cluster_;
+  local_cluster.nodes.clear();
+  for (const NodeIndex node : config.plan.local_nodes) local_cluster.nodes.push_back(cluster_.nodes[node]);
+  create_missing_credentials(local_cluster);
+}
+
+void DataDirectory::sync_node_results() const {
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / kNodeResults)) {
+    if (fdatasync(open_descriptor(entry, O_RDONLY).get()) != 0)
+      throw_from_errno("cannot sync " + entry.path().string());
+  }
+}
+
+fs::path DataDirectory::get_scenario_file() const { return path_ / kScenarioFile; }
+
+fs::path DataDirectory::get_process_log(const std::string& process_name) const {
+  return path_ / kProcessLogs / (process_name + ".log");
+}
+
+fs::path DataDirectory::get_node_results_file(const std::string& node_name) const {
+  return path_ / kNodeResults / (node_name + ".jsonl");
+}
+
+fs::path DataDirectory::get_trace_file(const std::string& node_name) const {
+  return path_ / kNodeResults / (node_name + ".trace");
+}
+
+fs::path DataDirectory::get_log_archive_root(const std::string& node_name) const {
+  return path_ / kLogArchives / node_name;
+}
+
+std::vector<fs::path> DataDirectory::list_delivery_logs(const ClusterNode& node) const {
+  std::vector<fs::path> directories;
+  const fs::path archive_root = get_log_archive_root(node.name);
+  if (fs::exists(archive_root)) directories.assign(fs::directory_iterator(archive_root), {});
+  if (fs::exists(node.log_directory)) directories.push_back(node.log_directory);
+  return directories;
+}
+
+fs::path DataDirectory::get_log_snapshot(const std::string& node_name, std::size_t event_index) const {
+  return path_ / kLogSnapshots / fmt::format("{}-event-{}", node_name, event_index);
+}
+
+}  // namespace hst::runner

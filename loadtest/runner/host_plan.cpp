@@ -1,0 +1,99 @@
+#include "loadtest/runner/host_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "apps/common/errors.h"
+#include "loadtest/runner/load_estimate.h"
+
+namespace hst::runner {
+namespace {
+
+using scenario::Scenario;
+
+// One socket for each terminal stays within a limit of 20,000 descriptors.
+constexpr double kMaxTerminalsPerProcess = 16'000;
+
+std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
+
+std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::* role) {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (hosts[index].*role) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
+                  const AddressAllocator& allocate_address, HostPlan& plan) {
+  const std::vector<std::size_t> server_hosts = select_hosts(hosts, &Host::has_servers);
+  const bool has_terminal_proxy = needs_terminal_proxy(scenario);
+  const bool has_server_proxy = needs_server_proxy(scenario);
+  for (NodeIndex index = 0; index < scenario.get_node_count(); ++index) {
+    const std::size_t host = server_hosts[index % server_hosts.size()];
+    ClusterNode node =
+        scenario.is_gateway(index)
+            ? make_cluster_node(NodeRole::kGateway, index - scenario.admission_count, allocate_address(host))
+            : make_cluster_node(NodeRole::kAdmission, index, allocate_address(host));
+    if (has_terminal_proxy) node.public_address = allocate_address(host);
+    if (has_server_proxy) node.peer_address = allocate_address(host);
+    plan.cluster_nodes.push_back(std::move(node));
+    if (host == plan.host_index) plan.local_nodes.push_back(index);
+  }
+}
+
+void assign_proxies(const Scenario& scenario, const Host& host, HostPlan& plan) {
+  if (!needs_terminal_proxy(scenario) && !needs_server_proxy(scenario)) return;
+  const std::size_t node_count = plan.local_nodes.size();
+  const double share = static_cast<double>(node_count) / scenario.get_node_count();
+  plan.proxy_shards.resize(
+      std::min({round_up(estimate_proxy_process_count(scenario) * share), host.core_count, node_count}));
+  for (std::size_t index = 0; index < node_count; ++index) {
+    plan.proxy_shards[index % plan.proxy_shards.size()].push_back(plan.local_nodes[index]);
+  }
+}
+
+void assign_terminals(const Scenario& scenario, const std::vector<Host>& hosts, HostPlan& plan) {
+  const std::vector<std::size_t> terminal_hosts = select_hosts(hosts, &Host::has_terminals);
+  const auto host_count = static_cast<double>(terminal_hosts.size());
+  const std::size_t min_count =
+      round_up(scenario.get_terminal_count() / kMaxTerminalsPerProcess / host_count);
+  const std::size_t estimated_count = round_up(estimate_terminal_process_count(scenario) / host_count);
+  for (const std::size_t host : terminal_hosts) {
+    const std::size_t count = std::max(min_count, std::min(estimated_count, hosts[host].core_count));
+    const std::size_t end =
+        std::min<std::size_t>(plan.terminal_shard_count + count, scenario.get_terminal_count());
+    for (; plan.terminal_shard_count < end; ++plan.terminal_shard_count) {
+      if (host == plan.host_index) plan.terminal_shards.push_back(plan.terminal_shard_count);
+    }
+  }
+}
+
+}  // namespace
+
+AddressAllocator make_consecutive_allocator(std::vector<Host> hosts) {
+  return [hosts = std::move(hosts), allocated = std::set<SocketAddress>{}](std::size_t host_index) mutable {
+    Host& host = hosts[host_index];
+    const SocketAddress address = host.first_address;
+    if (address.port == 0)
+      throw_invalid_input("host {:?} needs ports above 65535; lower its first_port", host.name);
+    if (!allocated.insert(address).second) {
+      throw_invalid_input("two hosts would use {}; give them separate addresses or port ranges",
+                          to_string(address));
+    }
+    ++host.first_address.port;
+    return address;
+  };
+}
+
+HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std::size_t host_index,
+                   const AddressAllocator& allocate_address) {
+  HostPlan plan{.host_index = host_index, .host_count = hosts.size()};
+  assign_nodes(scenario, hosts, allocate_address, plan);
+  assign_proxies(scenario, hosts[host_index], plan);
+  assign_terminals(scenario, hosts, plan);
+  return plan;
+}
+
+}  // namespace hst::runner

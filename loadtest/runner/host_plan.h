@@ -1,0 +1,35 @@
+// One host's share of a scenario. It is a pure function of the scenario and the hosts file, so all hosts
+// agree on it without communicating.
+#pragma once
+
+#include <functional>
+
+#include "apps/cluster/cluster_file.h"
+#include "loadtest/runner/hosts_file.h"
+#include "loadtest/scenario/scenario.h"
+
+namespace hst::runner {
+
+using scenario::NodeIndex;
+using scenario::NodeSet;
+
+struct HostPlan {
+  std::size_t host_index = 0;
+  std::size_t host_count = 1;
+  std::vector<ClusterNode> cluster_nodes;  // Of all hosts, indexed by NodeIndex.
+  NodeSet local_nodes;
+  std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.
+  std::vector<std::size_t> terminal_shards;
+  std::size_t terminal_shard_count = 0;  // Of all hosts.
+};
+
+// Returns an unused address of a host.
+using AddressAllocator = std::function<SocketAddress(std::size_t host_index)>;
+
+// Allocates consecutive ports from each Host::first_address on. It throws Error if they run out or overlap.
+AddressAllocator make_consecutive_allocator(std::vector<Host> hosts);
+
+HostPlan plan_host(const scenario::Scenario& scenario, const std::vector<Host>& hosts, std::size_t host_index,
+                   const AddressAllocator& allocate_address);
+
+}  // namespace hst::runner

@@ -1,0 +1,247 @@
+#include "loadtest/runner/node_events.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "apps/common/units.h"
+
+namespace hst::runner {
+namespace {
+
+constexpr Duration kRemotePollInterval = std::chrono::seconds{1};
+
+bool is_serving(const OperationResult& result) {
+  return !result.replies.empty() &&
+         std::get<NodeStatus>(result.replies.begin()->second).state == NodeState::kServing;
+}
+
+// The nodes that a fault hits. A cut between nodes isolates its smaller side.
+std::optional<NodeSet> find_subject_nodes(const scenario::Action& action) {
+  using Result = std::optional<NodeSet>;
+  const Overloaded find_nodes{[](const scenario::Kill& kill) -> Result { return kill.nodes; },
+                              [](const scenario::Restart& restart) -> Result { return restart.nodes; },
+                              [](const scenario::Pause& pause) -> Result { return pause.nodes; },
+                              [](const scenario::Cut& cut) -> Result {
+                                const auto* from = std::get_if<NodeSet>(&cut.from);
+                                const auto* to = std::get_if<NodeSet>(&cut.to);
+                                return from != nullptr && (to == nullptr || from->size() <= to->size())
+                                           ? *from
+                                           : std::get<NodeSet>(cut.to);
+                              },
+                              [](const auto&) -> Result { return std::nullopt; }};
+  return std::visit(find_nodes, action);
+}
+
+}  // namespace
+
+PastEvents replay_past_events(const scenario::Scenario& scenario, Duration elapsed_time) {
+  PastEvents past;
+  const auto set_marks = [&](const NodeSet& nodes, bool is_marked) {
+    for (const NodeIndex node : nodes)
+      past.directory_change.drain_marks[scenario.get_node_name(node)] = is_marked;
+  };
+  const Overloaded replay_action{
+      [&](const scenario::Drain& drain) { set_marks(drain.nodes, !drain.restart_after); },
+      [&](const scenario::Undrain& undrain) { set_marks(undrain.nodes, false); },
+      [&](const scenario::Kill& kill) { past.killed_nodes.insert(kill.nodes.begin(), kill.nodes.end()); },
+      [&](const scenario::Restart& restart) {
+        for (const NodeIndex node : restart.nodes) past.killed_nodes.erase(node);
+      },
+      [](const auto&) {}};
+  for (const scenario::Event& event : scenario.events) {
+    if (event.at < elapsed_time) std::visit(replay_action, event.action);
+  }
+  return past;
+}
+
+NodeEvents::NodeEvents(const RunContext& context, NodeGroup& nodes)
+    : context_(context), scenario_(context.config.scenario), nodes_(nodes), disk_faults_(context.data) {}
+
+void NodeEvents::schedule_events(TimePoint start_time, Duration elapsed_time) {
+  for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
+    const scenario::Event& event = scenario_.events[index];
+    if (event.at < elapsed_time) continue;
+    const auto* restart = std::get_if<scenario::Restart>(&event.action);
+    if (restart != nullptr && restart->disk == scenario::Disk::kStale) {
+      for (const NodeIndex node : select_local_nodes(restart->nodes)) {
+        context_.loop.add_timer(start_time + get_snapshot_time(scenario_, index, node),
+                                [this, index, node] { disk_faults_.start_snapshot(index, node); });
+      }
+    }
+    context_.loop.add_timer(start_time + event.at, [this, index] { apply_event(index); });
+  }
+}
+
+void NodeEvents::apply_event(std::size_t event_index) {
+  const scenario::Event& event = scenario_.events[event_index];
+  context_.print_progress(event.label);
+  const auto send_request = [&](const NodeSet& nodes, const ControlRequest::Body& request) {
+    nodes_.get_controller().send_request(get_names(nodes), request, track_operation(event_index));
+  };
+  const Overloaded apply_action{
+      [&](const scenario::Drain& drain) { apply_drain(event_index, drain); },
+      [&](const scenario::Undrain& undrain) {
+        nodes_.get_controller().undrain_nodes(
+            get_names(undrain.nodes), {.targets = get_names(undrain.targets), .duration = undrain.duration},
+            track_operation(event_index));
+      },
+      [&](const scenario::Move& move) { apply_move(event_index, move); },
+      [&](const scenario::Kill& kill) {
+        for (const NodeIndex node : select_local_nodes(kill.nodes)) kill_node(node);
+      },
+      [&](const scenario::Restart& restart) { apply_restart(event_index, restart); },
+      [&](const scenario::Pause& pause) {
+        for (const NodeIndex node : select_local_nodes(pause.nodes)) nodes_.pause_node(node, pause.duration);
+      },
+      [&](const scenario::RefuseHandoffs& refuse) {
+        send_request(refuse.nodes, RefuseHandoffsRequest{refuse.duration});
+      },
+      [&](const scenario::PauseReader& pause) {
+        const auto* nodes = std::get_if<NodeSet>(&pause.readers);
+        if (nodes != nullptr) send_request(*nodes, PauseReaderRequest{pause.duration});
+      },
+      [](const auto&) { /* The proxies and the terminals apply the other events. */ }};
+  std::visit(apply_action, event.action);
+  if (event.name.empty()) return;
+  for (const NodeIndex node : find_subject_nodes(event.action).value_or(context_.config.plan.local_nodes))
+    named_events_by_node_[node].push_back({event.name, std::chrono::system_clock::now()});
+}
+
+history::TraceCounts NodeEvents::count_traces() const {
+  history::TraceCounts counts;
+  auto events_by_node = named_events_by_node_;
+  for (const NodeIndex node : context_.config.plan.local_nodes) {
+    std::ifstream trace(context_.data.get_trace_file(scenario_.get_node_name(node)));
+    history::count_trace(trace, scenario_.is_gateway(node), events_by_node[node], counts);
+  }
+  return counts;
+}
+
+void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& drain) {
+  for (const NodeIndex node : drain.nodes) {
+    restart_event_by_node_.erase(node);
+    if (!drain.restart_after) continue;
+    restart_event_by_node_[node] = event_index;
+    if (!nodes_.is_local(node)) poll_remote_restart(event_index, node, drain.duration + *drain.restart_after);
+  }
+  const auto finish_drain = [this, event_index, &drain](const OperationResult& result) {
+    if (result.replies.empty() && result.failures.empty()) return;
+    const MoveProgress progress = result.sum_progress();
+    drain_results_.push_back({.connection_count = progress.moved_count,
+                              .duration_s = to_seconds(result.duration),
+                              .is_complete = result.failures.empty() && progress.unmoved_count == 0});
+    for (const NodeIndex node : select_local_nodes(drain.nodes)) {
+      if (is_restart_pending(event_index, node))
+        restart_drained_node(event_index, node, *drain.restart_after);
+    }
+  };
+  nodes_.get_controller().drain_nodes(get_names(drain.nodes),
+                                      {.targets = get_names(drain.targets), .duration = drain.duration},
+                                      track_operation(event_index, finish_drain));
+}
+
+void NodeEvents::apply_move(std::size_t event_index, const scenario::Move& move) {
+  ClusterController& controller = nodes_.get_controller();
+  MoveRequest request{.fraction = move.fraction.value_or(1),
+                      .hop_count = move.hop_count,
+                      .policy = {.targets = get_names(move.targets),
+                                 .rate = move.rate.value_or(0) / move.hop_count,  // Each hop is one request.
+                                 .duration = move.duration}};
+  const auto* nodes = std::get_if<NodeSet>(&move.source);
+  if (nodes == nullptr)
+    request.account_prefix = scenario_.get_account_prefix(std::get<scenario::ClassIndex>(move.source));
+  controller.move_connections(
+      nodes != nullptr ? get_names(*nodes) : controller.get_node_names(NodeRole::kGateway), request,
+      track_operation(event_index));
+}
+
+void NodeEvents::apply_restart(std::size_t event_index, const scenario::Restart& restart) {
+  for (const NodeIndex node : select_local_nodes(restart.nodes)) {
+    kill_node(node, [this, event_index, node, disk = restart.disk] {
+      disk_faults_.replace_log(event_index, node, disk);
+      nodes_.start_node(node);
+    });
+  }
+}
+
+void NodeEvents::kill_node(NodeIndex node, NodeGroup::Callback exit_callback) {
+  restart_event_by_node_.erase(node);
+  nodes_.stop_node(node, SIGKILL, std::move(exit_callback));
+}
+
+void NodeEvents::restart_drained_node(std::size_t event_index, NodeIndex node, Duration delay) {
+  const auto start_node = [this, event_index, node] {
+    if (!is_restart_pending(event_index, node)) return;
+    nodes_.start_node(node, [this, event_index, node] { finish_restart(event_index, node); });
+  };
+  nodes_.stop_node(node, SIGTERM,
+                   [this, delay, start_node] { context_.loop.add_timer(read_clock() + delay, start_node); });
+}
+
+// Only the node's own host knows when it restarts. The others keep the drain mark until the node serves.
+void NodeEvents::poll_remote_restart(std::size_t event_index, NodeIndex node, Duration delay) {
+  if (!remote_controller_) remote_controller_.emplace(context_.loop, context_.data.get_cluster());
+  const std::string name = scenario_.get_node_name(node);
+  const auto handle_status = [this, event_index, node, name](const OperationResult& result) {
+    if (!is_restart_pending(event_index, node)) return;
+    remote_controller_->disconnect_node(name);
+    if (is_serving(result)) return finish_restart(event_index, node);
+    poll_remote_restart(event_index, node, Duration::zero());
+  };
+  context_.loop.add_timer(read_clock() + delay + kRemotePollInterval, [this, name, handle_status] {
+    remote_controller_->send_request({name}, StatusRequest{}, handle_status);
+  });
+}
+
+void NodeEvents::finish_restart(std::size_t event_index, NodeIndex node) {
+  if (!is_restart_pending(event_index, node)) return;
+  restart_event_by_node_.erase(node);
+  const std::string name = scenario_.get_node_name(node);
+  context_.print_progress(name + " restarted");
+  nodes_.get_controller().update_directory({.drain_marks = {{name, false}}});
+}
+
+bool NodeEvents::is_restart_pending(std::size_t event_index, NodeIndex node) const {
+  const auto entry = restart_event_by_node_.find(node);
+  return entry != restart_event_by_node_.end() && entry->second == event_index;
+}
+
+ClusterController::Callback NodeEvents::track_operation(std::size_t event_index,
+                                                        ClusterController::Callback callback) {
+  ++pending_operation_count_;
+  return [this, event_index, callback = std::move(callback)](const OperationResult& result) {
+    --pending_operation_count_;
+    const std::string& label = scenario_.events[event_index].label;
+    for (const NodeIndex node : context_.config.plan.local_nodes) {
+      const auto failure = result.failures.find(scenario_.get_node_name(node));
+      if (failure == result.failures.end()) continue;
+      const std::string message = fmt::format("{} failed on {}: {}", label, failure->first, failure->second);
+      if (nodes_.has_injected_fault(node)) {
+        context_.print_progress(message);
+      } else {
+        context_.report_error(message);
+      }
+    }
+    if (const MoveProgress progress = result.sum_progress(); progress.selected_count > 0) {
+      context_.print_progress(fmt::format("{}: moved {} of {} connections in {:.2f} s", label,
+                                          progress.moved_count, progress.selected_count,
+                                          to_seconds(result.duration)));
+    }
+    if (callback) callback(result);
+  };
+}
+
+ClusterController::NodeNames NodeEvents::get_names(const NodeSet& nodes) const {
+  ClusterController::NodeNames names;
+  for (const NodeIndex node : nodes) names.push_back(scenario_.get_node_name(node));
+  return names;
+}
+
+NodeSet NodeEvents::select_local_nodes(NodeSet nodes) const {
+  std::erase_if(nodes, [this](NodeIndex node) { return !nodes_.is_local(node); });
+  return nodes;
+}
+
+}  // namespace hst::runner

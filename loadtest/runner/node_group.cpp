@@ -1,0 +1,116 @@
+#include "loadtest/runner/node_group.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace hst::runner {
+
+// A request to a paused node takes effect when the node continues, so only the liveness timeout ends it.
+NodeGroup::NodeGroup(const RunContext& context)
+    : context_(context),
+      controller_(context.loop, context.data.get_cluster(),
+                  context.data.get_cluster().settings.endpoint.liveness_timeout) {
+  for (const NodeIndex index : context.config.plan.local_nodes) {
+    nodes_[index].name = context.config.scenario.get_node_name(index);
+  }
+}
+
+void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
+  Node& node = nodes_.at(index);
+  const DataDirectory& data = context_.data;
+  std::filesystem::create_directories(data.get_log_archive_root(node.name));
+  SupervisedProcess::Options options{
+      .name = node.name,
+      .arguments = {"node", "--cluster", data.get_cluster().path, "--name", node.name, "--results-file",
+                    data.get_node_results_file(node.name), "--log-archive-directory",
+                    data.get_log_archive_root(node.name) / "retention"},
+      .log_path = data.get_process_log(node.name),
+      .line_callback =
+          [ready_callback = std::move(ready_callback)](const std::string& line) {
+            if (line == "ready") ready_callback();
+          },
+      .exit_callback = [this, &node](int exit_status) { handle_exit(node, exit_status); }};
+  if (context_.config.scenario.is_traced)
+    options.arguments.insert(options.arguments.end(), {"--trace-file", data.get_trace_file(node.name)});
+  node.process = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
+}
+
+void NodeGroup::stop_node(NodeIndex index, int signal, Callback exit_callback) {
+  Node& node = nodes_.at(index);
+  if (!node.process) return exit_callback();
+  node.has_injected_fault = true;
+  node.exit_callback = std::move(exit_callback);
+  // A node that is still starting has no signal handler yet, and nothing to flush.
+  node.process->send_signal(node.process->is_ready() ? signal : SIGKILL);
+  node.process->send_signal(SIGCONT);
+}
+
+void NodeGroup::pause_node(NodeIndex index, Duration duration) {
+  Node& node = nodes_.at(index);
+  const TimePoint resume_time = read_clock() + duration;
+  if (!node.process || resume_time <= node.resume_time) return;
+  node.has_injected_fault = true;
+  node.resume_time = resume_time;
+  node.process->send_signal(SIGSTOP);
+  context_.loop.add_timer(resume_time, [&node, resume_time] {
+    if (node.resume_time == resume_time) node.process->send_signal(SIGCONT);
+  });
+}
+
+void NodeGroup::handle_exit(Node& node, int exit_status) {
+  constexpr int kKilledStatus = 128 + SIGKILL;
+  const Callback exit_callback = std::exchange(node.exit_callback, {});
+  if (!exit_callback || (exit_status != 0 && exit_status != kKilledStatus)) {
+    context_.report_error(node.process->describe_exit(exit_status));
+  }
+  node.process.reset();
+  node.resume_time = {};
+  node.connection_count = 0;
+  controller_.disconnect_node(node.name);
+  if (exit_callback) exit_callback();
+}
+
+void NodeGroup::poll_connection_counts(
+    const std::function<void(const std::string&, std::uint64_t)>& callback) {
+  ClusterController& controller = get_controller();
+  for (auto& entry : nodes_) {
+    Node& node = entry.second;
+    if (std::exchange(node.is_status_pending, true)) continue;
+    controller.send_request({node.name}, StatusRequest{}, [&node, callback](const OperationResult& result) {
+      node.is_status_pending = false;
+      if (node.process && !result.replies.empty()) {
+        node.connection_count = std::get<NodeStatus>(result.replies.at(node.name)).connection_count;
+      }
+      callback(node.name, node.connection_count);
+    });
+  }
+}
+
+std::uint64_t NodeGroup::sum_connection_counts() const {
+  std::uint64_t sum = 0;
+  for (const auto& [index, node] : nodes_) sum += node.connection_count;
+  return sum;
+}
+
+std::size_t NodeGroup::get_ready_count() const {
+  return std::ranges::count_if(
+      nodes_, [](const auto& entry) { return entry.second.process && entry.second.process->is_ready(); });
+}
+
+bool NodeGroup::have_all_exited() const {
+  return std::ranges::all_of(nodes_, [](const auto& entry) { return !entry.second.process; });
+}
+
+ClusterController& NodeGroup::get_controller() {
+  ClusterController::NodeNames names;
+  ClusterController::NodeNames paused_names;
+  for (const auto& [index, node] : nodes_) {
+    if (node.process) names.push_back(node.name);
+    if (node.resume_time > context_.loop.get_time()) paused_names.push_back(node.name);
+  }
+  controller_.restrict_to_nodes(names);
+  controller_.set_paused_nodes(paused_names);
+  return controller_;
+}
+
+}  // namespace hst::runner

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "apps/control/cluster_controller.h"
+#include "loadtest/runner/run_context.h"
+#include "loadtest/runner/supervised_process.h"
+
+namespace hst::runner {
+
+// The node processes of one host, and the control connections to them. Every NodeIndex must be local.
+class NodeGroup {
+ public:
+  using Callback = std::function<void()>;
+
+  explicit NodeGroup(const RunContext& context);
+
+  // Requires that the node is not running.
+  void start_node(NodeIndex index, Callback ready_callback = [] {});
+  // Runs `exit_callback` at once if the node is not running. It replaces the callback of an earlier call.
+  void stop_node(NodeIndex index, int signal, Callback exit_callback = [] {});
+  void pause_node(NodeIndex index, Duration duration);
+  // Asks each running node for its connection count, unless its previous answer is outstanding.
+  void poll_connection_counts(
+      const std::function<void(const std::string& name, std::uint64_t count)>& callback);
+
+  bool is_local(NodeIndex index) const { return nodes_.contains(index); }
+  // Whether the node was ever stopped or paused on purpose, so that a control request may fail.
+  bool has_injected_fault(NodeIndex index) const { return nodes_.at(index).has_injected_fault; }
+  std::uint64_t sum_connection_counts() const;
+  std::size_t get_ready_count() const;
+  bool have_all_exited() const;
+  // A controller that contacts only this host's running nodes. Get it anew for each operation.
+  ClusterController& get_controller();
+
+ private:
+  struct Node {
+    std::string name;
+    std::unique_ptr<SupervisedProcess> process;  // Null unless the node is running.
+    Callback exit_callback;                      // Set while an exit is expected.
+    TimePoint resume_time;
+    bool has_injected_fault = false;
+    bool is_status_pending = false;
+    std::uint64_t connection_count = 0;
+  };
+
+  void handle_exit(Node& node, int exit_status);
+
+  const RunContext& context_;
+  ClusterController controller_;
+  std::map<NodeIndex, Node> nodes_;
+};
+
+}  // namespace hst::runner

@@ -1,0 +1,68 @@
+#include "loadtest/scenario/scenario.h"
+
+#include <algorithm>
+#include <set>
+
+namespace hst::scenario {
+
+std::string Scenario::get_node_name(NodeIndex node) const {
+  return is_gateway(node) ? "gateway-" + std::to_string(node - admission_count)
+                          : "admission-" + std::to_string(node);
+}
+
+std::uint32_t Scenario::get_terminal_count() const {
+  return classes.empty() ? 0 : classes.back().first_terminal_index + classes.back().count;
+}
+
+ClassIndex Scenario::get_class_index(std::uint32_t terminal_index) const {
+  const auto next =
+      std::ranges::upper_bound(classes, terminal_index, {}, &TerminalClass::first_terminal_index);
+  return static_cast<ClassIndex>(next - classes.begin()) - 1;
+}
+
+std::string Scenario::get_account_name(std::uint32_t terminal_index) const {
+  const ClassIndex class_index = get_class_index(terminal_index);
+  return get_account_prefix(class_index) +
+         std::to_string(terminal_index - classes[class_index].first_terminal_index);
+}
+
+std::string Scenario::get_account_prefix(ClassIndex class_index) const {
+  return classes[class_index].name + '.';
+}
+
+std::string get_class_name(const std::string& account) { return account.substr(0, account.find('.')); }
+
+std::vector<LinkPeriod> get_link_periods(const Scenario& scenario, std::optional<ClassIndex> class_index) {
+  struct TimedUpdate {
+    Duration begin;
+    Duration end;
+    const LinkUpdate* update;
+  };
+  std::vector<TimedUpdate> updates;
+  std::set<Duration> boundaries{Duration::min()};
+  for (const Event& event : scenario.events) {
+    const auto* action = std::get_if<SetLink>(&event.action);
+    if (action == nullptr || action->class_index != class_index) continue;
+    const Duration end = action->duration ? event.at + *action->duration : Duration::max();
+    updates.push_back({event.at, end, &action->link});
+    boundaries.insert({event.at, end});
+  }
+  boundaries.erase(Duration::max());
+
+  // Replaying the active updates for each period restores the right values when updates overlap.
+  std::vector<LinkPeriod> periods;
+  for (const Duration time : boundaries) {
+    Link link = class_index ? scenario.classes[*class_index].link : scenario.server_link;
+    for (const auto& [begin, end, update] : updates) {
+      if (begin <= time && time < end) link = apply_update(link, *update);
+    }
+    periods.push_back({time, link});
+  }
+  return periods;
+}
+
+const Link& find_link(const std::vector<LinkPeriod>& periods, Duration time) {
+  return std::prev(std::ranges::upper_bound(periods, time, {}, &LinkPeriod::begin))->link;
+}
+
+}  // namespace hst::scenario

@@ -1,0 +1,232 @@
+#include "loadtest/terminals/connection.h"
+
+#include <algorithm>
+
+#include "apps/common/logging.h"
+#include "apps/venue/token.h"
+
+namespace hst::terminals {
+namespace {
+
+constexpr std::chrono::hours kTokenValidity{1};
+
+}  // namespace
+
+bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
+                    const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,
+                    std::string_view reason) {
+  const scenario::ClassIndex class_index = terminal.profile.class_index;
+  ++context.result.classes[class_index].connections.failed;
+  const scenario::Range<Duration> lifetime{context.get_scenario_time(begin_time),
+                                           context.get_scenario_time(read_clock())};
+  std::string owner_name;
+  for (const SocketAddress& address : possible_owners) {
+    const auto node = context.node_indices.find(address);
+    const bool is_known = node != context.node_indices.end();
+    if (is_known && context.faults.explains_failure(class_index, node->second, lifetime)) return true;
+    if (owner_name.empty())
+      owner_name = is_known ? context.scenario.get_node_name(node->second) : to_string(address);
+  }
+  ++context.result.unexplained_failure_counts[owner_name];
+  log_warning("connection failed", {{"account", context.scenario.get_account_name(terminal.index)},
+                                    {"owner", owner_name},
+                                    {"reason", reason}});
+  return false;
+}
+
+Connection::Connection(ShardContext& context, const TerminalIdentity& terminal, Endpoint& endpoint,
+                       ConnectionHandle handle, TimePoint logon_begin_time)
+    : context_(context),
+      terminal_(terminal),
+      result_(context.result.classes[terminal.profile.class_index]),
+      endpoint_(endpoint),
+      handle_(handle),
+      stream_(terminal.index, endpoint.get_info(handle).value().id,
+              venue::hash_account(context.scenario.get_account_name(terminal.index)),
+              terminal.has_valid_token),
+      latencies_(result_, read_clock(),
+                 [this](TimePoint begin_time, Duration delay) {
+                   if (report::Interval* interval = context_.find_interval(begin_time))
+                     interval->record_handoff_delay(delay);
+                 }),
+      logon_begin_time_(logon_begin_time),
+      owner_(endpoint.get_info(handle).value().peer_address) {
+  const scenario::TerminalClass& terminal_class = context.scenario.classes[terminal.profile.class_index];
+  // The invalid token is a correctly signed one that has expired.
+  const auto expiry =
+      std::chrono::system_clock::now() + (terminal.has_valid_token ? kTokenValidity : -kTokenValidity);
+  const std::string token =
+      venue::sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
+  stream_.append_logon({.token = token,
+                        .report_rate = terminal_class.report_rate / terminal_class.count,
+                        .min_report_size = terminal_class.report_size.min,
+                        .max_report_size = terminal_class.report_size.max},
+                       context.message_buffer);
+  write_message_buffer(context.message_buffer.size());
+}
+
+void Connection::write_orders(OrderQueue& queue, bool should_split) {
+  if (!write_remainder()) return;
+  if (phase_ == Phase::kFinishing) endpoint_.finish(handle_);
+  for (; is_open() && remainder_.empty() && !queue.empty(); queue.pop_front()) {
+    stream_.append_order(queue.front(), context_.message_buffer);
+    const std::size_t size = context_.message_buffer.size();
+    write_message_buffer(should_split && queue.size() == 1 ? 1 + context_.random() % (size - 1) : size);
+  }
+}
+
+void Connection::write_message_buffer(std::size_t size_limit) {
+  const ByteView message = context_.message_buffer;
+  const ByteView unwritten = message.subspan(endpoint_.write(handle_, message.first(size_limit)).size);
+  remainder_storage_.assign(unwritten.begin(), unwritten.end());
+  remainder_ = remainder_storage_;
+  result_.payload_bytes += message.size();
+  context_.message_buffer.clear();
+}
+
+bool Connection::write_remainder() {
+  if (remainder_.empty()) return true;
+  remainder_ = remainder_.subspan(endpoint_.write(handle_, remainder_).size);
+  if (remainder_.empty()) remainder_storage_ = Bytes{};
+  return remainder_.empty();
+}
+
+void Connection::read_messages() {
+  if (phase_ == Phase::kAbortedOnError) return;
+  const TimePoint now = read_clock();
+  const ByteView input = endpoint_.peek(handle_);
+  std::size_t read_size = 0;
+  const Overloaded handle_outcome{
+      [&](const OrderAnswered& answer) { record_answer(answer.scheduled_time, now); },
+      [&](const OrderPartlyAnswered&) {},
+      [&](const ReportReceived&) { ++result_.report_count; },
+      [&](const LogonAccepted&) {
+        ++result_.connections.established;
+        result_.logon_time.record(now - logon_begin_time_);
+      },
+      [&](const LogonRejected&) { ++result_.connections.rejected; },
+      [&](const InvalidMessage& invalid) {
+        context_.history.violations.add_violation(
+            history::ViolationKind::kInvalidReply,
+            fmt::format("account {}, connection {:016x}: {}",
+                        context_.scenario.get_account_name(terminal_.index),
+                        stream_.get_history().id.get_value(), invalid.reason));
+        phase_ = Phase::kAbortedOnError;
+      }};
+  while (phase_ != Phase::kAbortedOnError) {
+    const venue::ParsedMessage parsed =
+        venue::parse_message(input.subspan(read_size), context_.settings.max_message_size);
+    if (std::holds_alternative<venue::Incomplete>(parsed.message)) break;
+    std::visit(handle_outcome, stream_.handle_message(parsed));
+    read_size += parsed.size;
+  }
+  result_.payload_bytes += read_size;
+  endpoint_.consume(handle_, read_size);
+  if (phase_ == Phase::kAbortedOnError) endpoint_.abort(handle_, "the terminal received an invalid message");
+}
+
+void Connection::record_answer(TimePoint scheduled_time, TimePoint now) {
+  const Duration base_rtt = get_base_rtt(scheduled_time);
+  const Duration excess_latency = now - scheduled_time - base_rtt;
+  ++result_.orders.answered;
+  latencies_.add_order(scheduled_time, excess_latency, now, base_rtt);
+  if (report::Interval* interval = context_.find_interval(scheduled_time))
+    interval->record_latency(excess_latency);
+  if (report::Interval* interval = context_.find_interval(now)) {
+    ++interval->answered;
+    ++result_.answered_during_run;
+  }
+}
+
+void Connection::finish() {
+  if (!is_open()) return;
+  phase_ = Phase::kFinishing;
+  if (write_remainder()) endpoint_.finish(handle_);
+}
+
+void Connection::disconnect(bool is_graceful) {
+  if (!is_open()) return;
+  ++result_.connections.disconnected;
+  is_end_injected_ = true;
+  if (is_graceful) return finish();
+  phase_ = Phase::kAbortedByEvent;
+  endpoint_.abort(handle_, "the scenario disconnects the terminal");
+}
+
+Closed Connection::abandon() {
+  const ConnectionInfo info = endpoint_.get_info(handle_).value();
+  const Closed closed{CloseCause::kClosedLocally, "the run ended first", info.saved_offset, info.sent_offset};
+  endpoint_.abort(handle_, closed.reason);
+  return closed;
+}
+
+void Connection::handle_handoff(const HandoffPreparing& handoff) {
+  const TimePoint now = read_clock();
+  latencies_.begin_handoff(handoff.epoch, is_owner_admission_, now, get_base_rtt(now));
+  handoff_targets_[handoff.epoch] = handoff.target_address;
+  if (is_owner_admission_) return;
+  if (const std::optional<ConnectionInfo> info = endpoint_.get_info(handle_)) {
+    const std::uint64_t size = stream_.compute_outstanding_size(info->sent_offset);
+    result_.outstanding_sizes.merge({size, size});
+  }
+}
+
+void Connection::handle_handoff(const HandoffFinished& handoff) {
+  latencies_.finish_handoff(handoff.epoch, handoff.outcome == HandoffOutcome::kCommitted, read_clock());
+  if (handoff.outcome == HandoffOutcome::kUnknown) return;
+  if (handoff.outcome == HandoffOutcome::kCommitted) {
+    if (!std::exchange(is_owner_admission_, false)) ++result_.committed_handoff_count;
+    owner_ = handoff_targets_.at(handoff.epoch);
+  }
+  handoff_targets_.erase(handoff.epoch);
+}
+
+OrderQueue Connection::handle_close(const Closed& closed) {
+  if (closed.cause == CloseCause::kCompleted) {
+    phase_ = Phase::kCompleted;
+  } else if (stream_.is_rejected() || (is_owner_admission_ && closed.reason == venue::kDrainingReason)) {
+    phase_ = Phase::kLogonRefused;
+  } else if (phase_ != Phase::kAbortedByEvent) {
+    std::vector<SocketAddress> possible_owners{owner_};
+    for (const auto& [epoch, target] : handoff_targets_) possible_owners.push_back(target);
+    is_end_injected_ = record_failure(context_, terminal_, possible_owners, logon_begin_time_,
+                                      fmt::format("{}: {}", to_string(closed.cause), closed.reason));
+  }
+  return stream_.handle_close(closed.saved_offset, closed.sent_offset);
+}
+
+OrderQueue Connection::handle_final_offset(std::optional<StreamOffset> final_offset) {
+  const bool is_completed = phase_ == Phase::kCompleted;
+  if (!is_completed && phase_ != Phase::kLogonRefused) {
+    if (final_offset) {
+      ++result_.connections.final_offset_resolved;
+    } else {
+      ++result_.connections.final_offset_unknown;
+    }
+  }
+  // A completed connection must have delivered every byte, and answered every order.
+  UnansweredOrders orders =
+      stream_.handle_final_offset(is_completed ? stream_.get_end_offset() : final_offset);
+  context_.history.connections.push_back(stream_.get_history());
+  if (!terminal_.has_valid_token) return {};
+  record_unanswered(orders.saved, is_completed ? result_.orders.lost : result_.orders.saved_unanswered);
+  record_unanswered(orders.in_doubt, result_.orders.in_doubt);
+  latencies_.flush();
+  return std::move(orders.undelivered);
+}
+
+void Connection::record_unanswered(const OrderQueue& orders, std::uint64_t& outcome_count) {
+  outcome_count += orders.size();
+  if (is_end_injected_) return;
+  for (const ScheduledOrder& order : orders) {
+    latencies_.add_order(order.scheduled_time, kInfiniteLatency, context_.loop.get_time(), Duration::zero());
+  }
+}
+
+Duration Connection::get_base_rtt(TimePoint time) const {
+  const auto& periods = context_.link_periods[terminal_.profile.class_index];
+  return scenario::get_base_rtt(scenario::find_link(periods, context_.get_scenario_time(time)),
+                                context_.scenario.seed, terminal_.profile.rtt_index);
+}
+
+}  // namespace hst::terminals

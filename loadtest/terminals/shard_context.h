@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "apps/cluster/cluster_file.h"
+#include "hst/event_loop.h"
+#include "loadtest/history/history.h"
+#include "loadtest/report/terminal_result.h"
+#include "loadtest/terminals/arrival_process.h"
+#include "loadtest/terminals/handshake_pacer.h"
+#include "loadtest/terminals/injected_faults.h"
+
+namespace hst::terminals {
+
+// What the terminals of one process share: their environment, and the results that they add to.
+struct ShardContext {
+  EventLoop& loop;
+  const scenario::Scenario& scenario;
+  const NodeSettings& settings;
+  std::vector<ClusterNode> admission_nodes;
+  std::map<SocketAddress, scenario::NodeIndex> node_indices;    // By public address.
+  std::vector<std::vector<scenario::LinkPeriod>> link_periods;  // By class.
+  Secret token_key;
+  InjectedFaults faults;
+  RandomEngine random;
+  std::optional<TimePoint> start_time;
+  HandshakePacer handshake_pacer{loop};
+  Bytes message_buffer;  // Reused for each message that is written.
+
+  report::TerminalResult result;
+  history::History history;
+
+  // Negative during the setup logons.
+  Duration get_scenario_time(TimePoint time) const {
+    return start_time ? time - *start_time : Duration::min();
+  }
+
+  // Null outside the scenario's duration.
+  report::Interval* find_interval(TimePoint time) {
+    const Duration elapsed = get_scenario_time(time);
+    if (elapsed < Duration::zero() || elapsed >= scenario.duration) return nullptr;
+    return &result.intervals[elapsed * report::kIntervalCount / scenario.duration];
+  }
+};
+
+}  // namespace hst::terminals
