@@ -25,7 +25,8 @@ hst_add_layer(handoff hst_stream)
 hst_add_layer(endpoint hst_handoff hst_crypto)
 hst_add_layer(io hst_endpoint Threads::Threads)
 hst_add_layer(storage hst_base Threads::Threads)
-hst_add_layer(c_api hst_io hst_storage)
+hst_add_layer(client hst_endpoint)
+hst_add_layer(c_api hst_client hst_io hst_storage)
 
 # libhst.a and libhst.so consist of the same objects. Programs that link them cannot include the headers under
 # src/. A new dependency must also be added to packaging/hst.pc.in and packaging/hst-config.cmake.

@@ -48,7 +48,7 @@ NodeSettings read_node_settings(const TomlValue& table) {
   if (const auto value = table.find("application")) {
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
-  read_size(table, "max_message_size", settings.max_message_size, venue::kMaxLogonSize);
+  read_size(table, "max_message_size", settings.max_message_size, venue::kMaxLogonRequestSize);
   read_timeout(table, "logon_timeout", settings.logon_timeout);
   if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
   if (const auto value = table.find("verify_order_bodies"))

@@ -118,7 +118,7 @@ int run_listener(VenueClient& client, const SocketAddress& address, bool allows_
 
 // Returns the first line. Other whitespace stays, because an account name may end in a space.
 std::string read_token_file(const std::filesystem::path& path) {
-  const std::string content = read_file(path, venue::kMaxLogonSize - venue::kHeaderSize);
+  const std::string content = read_file(path, venue::kMaxLogonRequestSize - venue::kHeaderSize);
   const auto text = absl::StripLeadingAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"));
   return std::string{text.substr(0, text.find_first_of("\r\n"))};
 }

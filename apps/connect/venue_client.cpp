@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kFlushTimeout{1};
 EndpointConfig create_endpoint_config(const ClusterConfig& cluster) {
   EndpointConfig config = cluster.settings.endpoint;
   config.credentials = load_terminal_credentials(cluster);
-  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, venue::kMaxLogonSize);
+  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, venue::kMaxLogonRequestSize);
   return config;
 }
 

@@ -29,7 +29,7 @@ void Admission::serve_session(Session& session) {
     handle_logon(session, *request, parsed.size);
   } else if (const auto* malformed = std::get_if<venue::Malformed>(&parsed.message)) {
     reject_logon(context_, session, malformed->reason);
-  } else if (parsed.size > 0 || input.size() >= venue::kMaxLogonSize ||
+  } else if (parsed.size > 0 || input.size() >= venue::kMaxLogonRequestSize ||
              context_.endpoint.is_peer_finished(session.handle)) {
     reject_logon(context_, session, "the stream does not start with a logon request");
   }

@@ -37,11 +37,6 @@ MutableByteView append_header(Bytes& output, const Header& header, MessagePart p
   return space.subspan(header_part.size());
 }
 
-void append_text_message(Bytes& output, Header header, std::string_view text) {
-  header.size = static_cast<std::uint32_t>(kHeaderSize + text.size());
-  std::ranges::copy(to_bytes(text), append_header(output, header).begin());
-}
-
 void append_generated_message(Bytes& output, const Header& header, const PayloadId& id, MessagePart part) {
   fill_payload(id, append_header(output, header, part),
                std::max<std::size_t>(part.begin, kHeaderSize) - kHeaderSize);
@@ -57,29 +52,42 @@ PayloadId get_payload_id(AccountHash account, const Report& report) {
   return {account, PayloadKind::kReport, report.sequence};
 }
 
-// `body` may be incomplete.
-Message decode_message(const Header& header, ByteView body, std::size_t max_message_size) {
-  const auto is_valid_size = [&](std::uint32_t size) {
-    return size >= kMinMessageSize && size <= max_message_size;
-  };
+struct ReportParameters {
+  double rate;
+  std::uint32_t min_size;
+  std::uint32_t max_size;
+};
+
+bool is_valid_size(std::uint32_t size, std::size_t max_message_size) {
+  return size >= kMinMessageSize && size <= max_message_size;
+}
+
+Message decode_logon_request(ByteView input, std::size_t max_message_size) {
+  const auto parsed = parse_logon_request(input);
+  if (const auto* malformed = std::get_if<Malformed>(&parsed.message)) return *malformed;
+  LogonParameters parameters;
+  std::ranges::copy(input.first(kHeaderSize).last(parameters.size()), parameters.begin());
+  auto decoded = decode_logon_parameters(parameters, max_message_size);
+  if (const auto* malformed = std::get_if<Malformed>(&decoded)) return *malformed;
+  const auto* request = std::get_if<hst::LogonRequest>(&parsed.message);
+  if (request == nullptr) return Incomplete{};
+  std::get<LogonRequest>(decoded).token = request->token;
+  return std::get<LogonRequest>(decoded);
+}
+
+// `input` starts with `header`, and may end before the message does.
+Message decode_message(const Header& header, ByteView input, std::size_t max_message_size) {
   if (header.version != kVersion) return Malformed{"the message header is not venue protocol version 1"};
   if (header.size < kMinMessageSize) return Malformed{"the message size is less than the header size"};
   if (header.size > max_message_size) return Malformed{"the message size exceeds max_message_size"};
   switch (header.type) {
-    case MessageType::kLogonRequest: {
-      const auto report_rate = std::bit_cast<double>(header.value);
-      if (header.size > kMaxLogonSize) return Malformed{"the logon request exceeds 512 bytes"};
-      if (!(report_rate >= 0 && report_rate <= kMaxReportRate))
-        return Malformed{"report_rate is out of range"};
-      if (!is_valid_size(header.first) || !is_valid_size(header.second) || header.first > header.second) {
-        return Malformed{"the report size is out of range"};
-      }
-      return LogonRequest{to_text(body), report_rate, header.first, header.second};
-    }
+    case MessageType::kLogonRequest:
+      return decode_logon_request(input, max_message_size);
     case MessageType::kLogonReply:
-      return LogonReply{to_text(body)};
+      return std::visit([](const auto& message) -> Message { return message; },
+                        parse_logon_reply(input).message);
     case MessageType::kOrder:
-      if (!is_valid_size(header.first)) return Malformed{"reply_size is out of range"};
+      if (!is_valid_size(header.first, max_message_size)) return Malformed{"reply_size is out of range"};
       return Order{header.size, header.value, header.first, header.second};
     case MessageType::kReply:
       return Reply{header.size, header.value, header.first, header.second};
@@ -97,24 +105,33 @@ ParsedMessage parse_message(ByteView input, std::size_t max_message_size) {
   std::memcpy(&header, input.data(), kHeaderSize);
   const std::size_t size = std::clamp<std::size_t>(header.size, kHeaderSize, input.size());
   const ByteView body = input.first(size).subspan(kHeaderSize);
-  const Message message = decode_message(header, body, max_message_size);
+  const Message message = decode_message(header, input, max_message_size);
   if (std::holds_alternative<Malformed>(message)) return {message};
   if (size < header.size) return {Incomplete{}};
   return {message, size, body};
 }
 
-void append_message(Bytes& output, const LogonRequest& request) {
-  append_text_message(output,
-                      {.type = MessageType::kLogonRequest,
-                       .value = std::bit_cast<std::uint64_t>(request.report_rate),
-                       .first = request.min_report_size,
-                       .second = request.max_report_size},
-                      request.token);
+LogonParameters encode_logon_parameters(const LogonRequest& request) {
+  return std::bit_cast<LogonParameters>(
+      ReportParameters{request.report_rate, request.min_report_size, request.max_report_size});
 }
 
-void append_message(Bytes& output, const LogonReply& reply) {
-  append_text_message(output, {.type = MessageType::kLogonReply}, reply.rejection_reason);
+std::variant<Malformed, LogonRequest> decode_logon_parameters(const LogonParameters& parameters,
+                                                              std::size_t max_message_size) {
+  const auto [rate, min_size, max_size] = std::bit_cast<ReportParameters>(parameters);
+  if (!(rate >= 0 && rate <= kMaxReportRate)) return Malformed{"report_rate is out of range"};
+  if (!is_valid_size(min_size, max_message_size) || !is_valid_size(max_size, max_message_size) ||
+      min_size > max_size) {
+    return Malformed{"the report size is out of range"};
+  }
+  return LogonRequest{{}, rate, min_size, max_size};
 }
+
+void append_message(Bytes& output, const LogonRequest& request) {
+  append_logon_request(output, {request.token, encode_logon_parameters(request)});
+}
+
+void append_message(Bytes& output, const LogonReply& reply) { append_logon_reply(output, reply); }
 
 void append_message(Bytes& output, AccountHash account, const Order& order) {
   const Header header{order.size,     kVersion,         MessageType::kOrder,

@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "apps/venue/payload.h"
+#include "hst/logon.h"
 #include "hst/types.h"
 
 namespace hst::venue {
@@ -17,13 +18,13 @@ namespace hst::venue {
 inline constexpr std::uint32_t kHeaderSize = 24;
 inline constexpr std::uint32_t kMinMessageSize = kHeaderSize;
 inline constexpr std::uint32_t kMaxMessageSize = 1 << 20;  // The default limit.
-inline constexpr std::uint32_t kMaxLogonSize = 512;
 inline constexpr double kMaxReportRate = 1e6;
 
 // The reason with which a draining admission node aborts a new connection. The terminal should try another
 // node.
 inline constexpr std::string_view kDrainingReason = "the node is draining";
 
+// An hst::LogonRequest with the parameters of the `orders` application.
 struct LogonRequest {
   std::string_view token;
   // Unsolicited reports per second on this connection, with Poisson arrivals and uniformly distributed sizes.
@@ -32,13 +33,7 @@ struct LogonRequest {
   std::uint32_t max_report_size = kMinMessageSize;
 };
 
-// The first gateway sends the acceptance. The admission node sends a rejection, and then closes with the same
-// reason.
-struct LogonReply {
-  std::string_view rejection_reason;  // Empty if the logon is accepted.
-
-  bool is_accepted() const { return rejection_reason.empty(); }
-};
+using hst::LogonReply;
 
 // The gateway logs and answers every order that it reads. It does not deduplicate or read the body.
 struct Order {
@@ -61,12 +56,13 @@ struct Report {
   std::uint64_t sequence = 0;  // The gateways' count of earlier reports on the connection.
 };
 
-// The input ends before the message does.
-struct Incomplete {};
+using Incomplete = IncompleteMessage;
+using Malformed = MalformedMessage;
 
-struct Malformed {
-  std::string_view reason;  // Has static storage duration.
-};
+// Both ignore LogonRequest::token.
+LogonParameters encode_logon_parameters(const LogonRequest& request);
+std::variant<Malformed, LogonRequest> decode_logon_parameters(const LogonParameters& parameters,
+                                                              std::size_t max_message_size = kMaxMessageSize);
 
 struct ParsedMessage {
   std::variant<Incomplete, Malformed, LogonRequest, LogonReply, Order, Reply, Report> message;

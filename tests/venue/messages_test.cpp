@@ -35,7 +35,7 @@ TEST(MessagesTest, HeaderAloneShowsAValueOutOfRange) {
       {"large order", encode_message(kAccount, Order{.size = kMaxMessageSize + 1})},
       {"large reply", encode_message(kAccount, Order{.reply_size = kMaxMessageSize + 1})},
       {"small reply", encode_message(kAccount, Order{.reply_size = kHeaderSize - 1})},
-      {"large logon", encode_message(LogonRequest{std::string(kMaxLogonSize, 'a')})},
+      {"large logon", encode_message(LogonRequest{std::string(kMaxLogonRequestSize, 'a')})},
       {"NaN rate", encode_message(LogonRequest{.report_rate = NAN})},
       {"negative rate", encode_message(LogonRequest{.report_rate = -1})},
       {"reversed sizes", encode_message(LogonRequest{.min_report_size = 50, .max_report_size = 40})},
