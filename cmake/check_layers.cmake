@@ -22,7 +22,9 @@ function(check_include source header)
   if(source MATCHES "^src/" AND DEFINED layer_of_${header})
     set(header_layer ${layer_of_${header}})
   endif()
-  if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/")
+  # The benchmark peers use the library's own cipher, so that it cannot decide a comparison.
+  if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/"
+     AND NOT "${source_layer} ${header_layer}" STREQUAL "bench/transports src/crypto")
     message(SEND_ERROR " ${source} includes ${header}, but may use only the library's public API")
   elseif(NOT header_layer STREQUAL "include/hst" AND NOT header_layer IN_LIST dependencies_of_${source_layer})
     message(SEND_ERROR " ${source} includes ${header}, but ${source_layer} does not link ${header_layer}")

@@ -36,6 +36,13 @@ double find_highest_rate(double initial_rate, const std::function<bool(double)>&
   return passed_rate;
 }
 
+double confirm_rate(double rate, const std::function<bool(double)>& is_sustained) {
+  for (int percentage = 100; percentage > 0 && rate > 0; percentage -= 5) {
+    if (is_sustained(rate * percentage / 100)) return rate * percentage / 100;
+  }
+  return 0;
+}
+
 Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, TimePoint end) {
   Duration max_latency{};
   for (const auto& [scheduled_time, reply_time] : orders) {

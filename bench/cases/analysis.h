@@ -14,6 +14,10 @@ std::vector<double> compute_equal_rates(std::size_t connection_count, double tot
 // that passed, or 0.
 double find_highest_rate(double initial_rate, const std::function<bool(double)>& is_sustained);
 
+// Lowers `rate` in steps of 5% of it until `is_sustained` passes, trying each rate once. Returns that rate,
+// or 0.
+double confirm_rate(double rate, const std::function<bool(double)>& is_sustained);
+
 // The largest latency of the `orders` that were outstanding at some time in [begin, end].
 Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, TimePoint end);
 

@@ -17,9 +17,9 @@ std::vector<CaseImplementation> bind_implementations(MeasureFunction measure,
 std::vector<BenchmarkCase> list_cases() {
   using namespace std::chrono_literals;
   using enum Implementation;
-  const std::vector transports{kHst, kRawUdp, kTcpTls, kEnet};
-  const std::vector handoff_methods{kHst, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
-  auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpTlsReconnect});
+  const std::vector transports{kHst, kRawUdp, kTcpExportedKeys, kTcpTls, kEnet};
+  const std::vector handoff_methods{kHst, kTcpPipelined, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
+  auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpPipelined, kTcpTlsReconnect});
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
   return {
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
@@ -43,11 +43,11 @@ std::vector<BenchmarkCase> list_cases() {
        6000,
        {{"hst", measure_handoff_duration}}},
       {"drain", "Time to drain 30 gateways at 30% loss", 5s, 20'000, {{"hst", measure_drain}}},
-      {"order_rate", "Highest rate of one core with p99 under 5 ms", 1s, 10'000,
+      {"order_rate", "Highest rate of one core with p99 under 5 ms", 10s, 10'000,
        bind_implementations(measure_order_rate, transports)},
-      {"order_rate_skewed", "The same with skewed rates", 1s, 10'000,
+      {"order_rate_skewed", "The same with skewed rates", 10s, 10'000,
        bind_implementations(measure_order_rate_skewed, transports)},
-      {"order_rate_log", "The same with the delivery log", 1s, 10'000,
+      {"order_rate_log", "The same with the delivery log", 10s, 10'000,
        bind_implementations(measure_order_rate_log, transports)},
       {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667,
        bind_implementations(measure_order_cpu, transports)},
@@ -55,8 +55,9 @@ std::vector<BenchmarkCase> list_cases() {
       {"handoff_rate", "Handoffs per second of one source core", 500ms, 20'000,
        bind_implementations(measure_handoff_rate, {kHst, kRawUdp})},
       {"idle_memory", "Server memory per idle connection", 3s, 10'000,
-       bind_implementations(measure_idle_memory, {kHst, kTcpTls})},
-      {"bulk", "Throughput of one connection", 8s, 1, bind_implementations(measure_bulk, {kHst, kTcpTls})},
+       bind_implementations(measure_idle_memory, {kHst, kTcpExportedKeys, kTcpTls})},
+      {"bulk", "Throughput of one connection", 8s, 1,
+       bind_implementations(measure_bulk, {kHst, kTcpExportedKeys, kTcpTls})},
       {"bulk_handoff", "Share of 1 Gbit/s delivered at 10 handoffs/s", 6s, 1,
        bind_implementations(measure_bulk_handoff, handoff_methods)},
       {"logon_rate",

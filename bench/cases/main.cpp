@@ -92,7 +92,7 @@ void add_child_commands(CLI::App& parser, Arguments& arguments) {
     run_peer_server(static_cast<Implementation>(index), cluster, node);
   });
   add_command("relay", [](const ClusterConfig&, const ClusterNode& node, const std::string& rtt) {
-    run_tcp_delay_relay(node, parse_duration(rtt));
+    run_tcp_delay_relay(node, parse_duration(rtt), kServerRtt);
   });
 }
 

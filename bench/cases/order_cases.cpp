@@ -29,22 +29,27 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
                               decltype(compute_equal_rates) compute_rates) {
   Testbed testbed(layout, options);
   testbed.connect_terminals(options.connection_count);
-  testbed.run_load({options.duration, compute_equal_rates(options.connection_count, kInitialRate)});
+  const Duration short_duration = options.duration / 10;
+  testbed.run_load({short_duration, compute_equal_rates(options.connection_count, kInitialRate)});
   Trial passed_trial;
   Trial failed_trial;
-  const double highest_rate = find_highest_rate(kInitialRate, [&](double rate) {
-    const Load load{options.duration, compute_rates(options.connection_count, rate)};
-    Trial trial = run_trial(testbed, load);
-    // A failure may be one stall of the machine, which would misdirect the whole search.
-    if (trial.p99_ms >= kMaxP99Ms) trial = run_trial(testbed, load);
+  const auto is_sustained = [&](Duration duration, double rate) {
+    const Trial trial = run_trial(testbed, {duration, compute_rates(options.connection_count, rate)});
     (trial.p99_ms < kMaxP99Ms ? passed_trial : failed_trial) = trial;
     return trial.p99_ms < kMaxP99Ms;
+  };
+  const double short_trial_rate = find_highest_rate(kInitialRate, [&](double rate) {
+    // A failure may be one stall of the machine, which would misdirect the whole search.
+    if (is_sustained(short_duration, rate)) return true;
+    return is_sustained(short_duration, rate);
   });
+  const double rate = confirm_rate(short_trial_rate, std::bind_front(is_sustained, options.duration));
   testbed.verify_logs();
-  return {{{"order_rate", highest_rate, "orders/s"},
+  return {{{"order_rate", rate, "orders/s"},
+           {"short_trial_rate", short_trial_rate, "orders/s"},
            {"p99_latency", passed_trial.p99_ms, "ms"},
            {"cpu_per_order", passed_trial.cpu_us_per_order, "us"}},
-          failed_trial.is_generator_on_time};
+          failed_trial.is_generator_on_time && passed_trial.is_generator_on_time};
 }
 
 }  // namespace

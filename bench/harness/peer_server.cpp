@@ -6,10 +6,9 @@
 
 #include "apps/cluster/cluster_credentials.h"
 #include "apps/venue/log_payload.h"
-#include "apps/venue/messages.h"
 #include "apps/venue/token.h"
-#include "bench/transports/sockets.h"
-#include "hst/delivery_log.h"
+#include "bench/harness/commit_queue.h"
+#include "bench/harness/peer_message.h"
 
 namespace hst::bench {
 namespace {
@@ -17,91 +16,147 @@ namespace {
 // Without a log, replies are sent once they reach this size, while they are in the cache.
 constexpr std::size_t kMaxOutputSize = 128 << 10;
 
-class Session;
-
-struct ServerState {
-  std::vector<Secret> token_keys;
-  std::optional<DeliveryLog> log;
-  Bytes log_payload;
-  std::unordered_map<venue::AccountHash, Session*> sessions;
-  Bytes output;                                              // The messages that wait for the next commit.
-  std::vector<std::pair<Stream*, std::size_t>> output_ends;  // Each stream's end offset in `output`.
-
-  void queue_output(Stream& stream) {
-    const std::size_t begin = output_ends.empty() ? 0 : output_ends.back().second;
-    if (output.size() > begin) output_ends.emplace_back(&stream, output.size());
+// The connection on which a gateway sends PeerMessage::Type::kState to the next one.
+class StateLink final : public StreamHandler {
+ public:
+  StateLink(const TransportConfig& config, const SocketAddress& address)
+      : transport_(create_transport(Implementation::kTcpPipelined, config)) {
+    transport_->open_stream(0, address, *this);
   }
 
-  void commit_output() {
-    if (log) log->commit();
-    std::size_t begin = 0;
-    for (const auto& [stream, end] : output_ends) {
-      stream->send_data(ByteView{output}.subspan(begin, end - begin));
-      begin = end;
-    }
-    output.clear();
-    output_ends.clear();
+  void send_message(const PeerMessage& message) {
+    append_peer_message(output_, message);
+    send_output();
   }
+
+  void handle_connect(Stream& stream) override {
+    stream_ = &stream;
+    send_output();
+  }
+  std::size_t handle_data(Stream&, ByteView data) override { return data.size(); }
+  void handle_close(std::string_view) override { stream_ = nullptr; }
+
+ private:
+  void send_output() {
+    if (stream_ == nullptr) return;
+    stream_->send_data(output_);
+    output_.clear();
+  }
+
+  std::unique_ptr<Transport> transport_;
+  Stream* stream_ = nullptr;
+  Bytes output_;
 };
 
-class Session final : public StreamHandler {
+class PeerSession;
+
+struct ServerState {
+  Implementation implementation;
+  std::vector<Secret> token_keys;
+  CommitQueue commits;
+  Bytes log_payload;
+  std::unordered_map<venue::AccountHash, PeerSession*> sessions;
+  std::optional<StateLink> state_link;
+};
+
+class PeerSession final : public StreamHandler {
  public:
-  Session(ServerState& server, ConnectionId id) : server_(server), id_(id) {}
+  PeerSession(ServerState& server, ConnectionId id) : server_(server), id_(id) {}
 
   void handle_connect(Stream& stream) override { stream_ = &stream; }
   void handle_close(std::string_view) override { stream_ = nullptr; }
 
-  std::size_t handle_data(Stream& stream, ByteView data) override {
-    if (is_logged_out_) return data.size();
+  std::size_t handle_data(Stream&, ByteView data) override {
+    if (state_ == State::kLoggedOut) return data.size();
+    CommitQueue& commits = server_.commits;
     std::size_t size = 0;
-    while (const std::size_t message_size = handle_message(data.subspan(size))) {
-      size += message_size;
-      if (server_.log || server_.output.size() < kMaxOutputSize) continue;
-      server_.queue_output(stream);
-      server_.commit_output();
+    ByteView orders;  // No other message comes between two orders.
+    while (state_ == State::kTrading) {
+      const venue::ParsedMessage parsed = venue::parse_message(data.subspan(size));
+      if (std::holds_alternative<venue::Incomplete>(parsed.message)) break;
+      std::visit(
+          Overloaded{[&](const venue::Order& order) {
+                       handle_order(order, parsed.body);
+                       orders = data.subspan(size - orders.size(), orders.size() + parsed.size);
+                     },
+                     [&](const venue::LogonRequest& request) { handle_logon(request, parsed.size); },
+                     [&](const venue::Report&) { handle_peer_message(parse_peer_message(parsed.body)); },
+                     [](const auto&) { throw std::runtime_error("a message is malformed"); }},
+          parsed.message);
+      size += parsed.size;
+      if (commits.has_log() || commits.get_output().size() < kMaxOutputSize) continue;
+      commits.queue_output(stream_);
+      commits.commit_output();
     }
-    if (server_.log && size > 0) append_record(data.first(size));
-    server_.queue_output(stream);
+    if (commits.has_log() && !orders.empty()) {
+      server_.log_payload.clear();
+      venue::append_log_payload(server_.log_payload, {account_name_, orders});
+      append_record(orders.size(), server_.log_payload);
+    }
+    commits.queue_output(stream_);
+    if (state_ == State::kLoggedOut) commits.run_after_commit(batch_number_, [this] { send_state(); });
     return size;
   }
 
-  void send_redirect(bool is_logout) {
+  void send_redirect() {
     check_condition(stream_ != nullptr, "the redirected account is not connected");
-    venue::append_message(server_.output, account_, venue::Report{});
-    server_.queue_output(*stream_);
-    is_logged_out_ = is_logout;
+    append_peer_message(server_.commits.get_output(), {PeerMessage::Type::kRedirect});
+    server_.commits.queue_output(stream_);
+    if (server_.implementation == Implementation::kTcpTlsReconnect) state_ = State::kLoggedOut;
   }
 
  private:
-  void append_record(ByteView messages) {
-    server_.log_payload.clear();
-    venue::append_log_payload(server_.log_payload,
-                              {account_name_, messages.subspan(std::exchange(unlogged_logon_size_, 0))});
-    server_.log->append({id_, Epoch{1}, offset_, offset_ + messages.size(), server_.log_payload});
-    offset_ += messages.size();
+  enum class State : std::uint8_t { kTrading, kAwaitingState, kLoggedOut };
+
+  void append_record(std::size_t size, ByteView payload) {
+    batch_number_ = server_.commits.append_record({id_, Epoch{1}, offset_, offset_ + size, payload});
+    offset_ += size;
   }
 
-  std::size_t handle_message(ByteView data) {
-    const venue::ParsedMessage parsed = venue::parse_message(data);
-    if (const auto* order = std::get_if<venue::Order>(&parsed.message)) {
-      check_condition(venue::verify_body(account_, *order, parsed.body), "an order is corrupt");
-      // The terminal resumes by sequence number, so servers need not exchange the order count.
-      venue::append_message(
-          server_.output, account_,
-          venue::Reply{order->reply_size, order->sequence, static_cast<std::uint32_t>(order->sequence)});
-    } else if (const auto* request = std::get_if<venue::LogonRequest>(&parsed.message)) {
-      const auto account =
-          venue::verify_token(server_.token_keys, request->token, std::chrono::system_clock::now());
-      check_condition(std::holds_alternative<std::string>(account), "a logon token is invalid");
-      account_name_ = std::get<std::string>(account);
-      account_ = venue::hash_account(account_name_);
-      unlogged_logon_size_ = parsed.size;
-      server_.sessions[account_] = this;
-      venue::append_message(server_.output, venue::LogonReply{});
-    } else {
-      check_condition(std::holds_alternative<venue::Incomplete>(parsed.message), "a message is malformed");
+  void handle_order(const venue::Order& order, ByteView body) {
+    check_condition(venue::verify_body(account_, order, body), "an order is corrupt");
+    // The other implementations transfer no state, so they trust the terminal's sequence number.
+    if (server_.implementation != Implementation::kTcpPipelined)
+      order_count_ = static_cast<std::uint32_t>(order.sequence);
+    venue::append_message(server_.commits.get_output(), account_,
+                          venue::Reply{order.reply_size, order.sequence, order_count_++});
+  }
+
+  void handle_logon(const venue::LogonRequest& request, std::size_t size) {
+    const auto account =
+        venue::verify_token(server_.token_keys, request.token, std::chrono::system_clock::now());
+    check_condition(std::holds_alternative<std::string>(account), "a logon token is invalid");
+    account_name_ = std::get<std::string>(account);
+    account_ = venue::hash_account(account_name_);
+    server_.sessions[account_] = this;
+    if (server_.commits.has_log()) append_record(size, {});
+    venue::append_message(server_.commits.get_output(), venue::LogonReply{});
+  }
+
+  void handle_peer_message(const PeerMessage& message) {
+    switch (message.type) {
+      case PeerMessage::Type::kContinue:
+        state_ = State::kAwaitingState;
+        return;
+      case PeerMessage::Type::kEnd:
+        state_ = State::kLoggedOut;
+        return;
+      case PeerMessage::Type::kState:
+        return server_.sessions.at(message.account)->restore_state(message.order_count);
+      case PeerMessage::Type::kRedirect:
+        throw std::runtime_error("a server received a redirect");
     }
-    return parsed.size;
+  }
+
+  void send_state() {
+    server_.state_link.value().send_message({PeerMessage::Type::kState, order_count_, account_});
+  }
+
+  void restore_state(std::uint32_t order_count) {
+    check_condition(state_ == State::kAwaitingState, "a session received its state twice");
+    state_ = State::kTrading;
+    order_count_ = order_count;
+    if (stream_ != nullptr) stream_->deliver_unread_data();
   }
 
   ServerState& server_;
@@ -109,27 +164,30 @@ class Session final : public StreamHandler {
   Stream* stream_ = nullptr;
   std::string account_name_;
   venue::AccountHash account_;
-  std::size_t unlogged_logon_size_ = 0;
   StreamOffset offset_;
-  bool is_logged_out_ = false;
+  std::uint64_t batch_number_ = 0;  // Of the last record.
+  std::uint32_t order_count_ = 0;
+  State state_ = State::kTrading;
 };
+
+SocketAddress get_next_gateway_address(const ClusterConfig& cluster, const ClusterNode& node) {
+  const std::vector<ClusterNode> gateways = cluster.get_nodes(NodeRole::kGateway);
+  const auto index = std::ranges::find(gateways, node.name, &ClusterNode::name) - gateways.begin();
+  return gateways[(index + 1) % gateways.size()].peer_address;
+}
 
 }  // namespace
 
 void run_peer_server(Implementation implementation, const ClusterConfig& cluster, const ClusterNode& node) {
-  ServerState server{load_token_keys(cluster)};
-  if (cluster.settings.is_log_enabled) {
-    server.log.emplace(node.log_directory,
-                       DeliveryLogConfig{.segment_size = cluster.settings.log_segment_size});
-  }
   EventLoop loop;
-  std::deque<Session> sessions;
+  ServerState server{implementation, load_token_keys(cluster), CommitQueue(cluster, node)};
+  std::deque<PeerSession> sessions;
   const auto create_session = [&]() -> StreamHandler& {
     return sessions.emplace_back(server, ConnectionId{sessions.size() + 1});
   };
   const auto transport = create_transport(implementation, {loop, cluster, &node, create_session});
   loop.set_batch_callback([&] {
-    server.commit_output();
+    server.commits.commit_output();
     transport->flush_output();
   });
 
@@ -138,9 +196,12 @@ void run_peer_server(Implementation implementation, const ClusterConfig& cluster
   bind_socket(control_socket, node.control_address);
   std::array<venue::AccountHash, kMaxRedirectCount> accounts;
   loop.watch_descriptor(control_socket.get(), {.is_readable = true}, [&](Readiness) {
+    // By the first request, the next gateway is listening.
+    if (implementation == Implementation::kTcpPipelined && !server.state_link)
+      server.state_link.emplace(TransportConfig{loop, cluster}, get_next_gateway_address(cluster, node));
     const std::size_t size = recv(control_socket.get(), accounts.data(), sizeof accounts, 0);
     for (const venue::AccountHash account : std::span{accounts}.first(size / sizeof accounts[0]))
-      server.sessions.at(account)->send_redirect(implementation == Implementation::kTcpTlsReconnect);
+      server.sessions.at(account)->send_redirect();
   });
   std::cout << "ready" << std::endl;
   loop.run();

@@ -10,7 +10,7 @@ inline constexpr std::size_t kMaxRedirectCount = 128;
 // cluster's log is enabled, and replies. Prints "ready", and runs until it is killed.
 //
 // A datagram with up to kMaxRedirectCount account hashes, sent to the node's control address, redirects those
-// accounts: the server sends each a venue::Report, upon which the terminal connects to the other gateway.
+// accounts: the server sends each a redirect, upon which the terminal connects to the other gateway.
 void run_peer_server(Implementation implementation, const ClusterConfig& cluster, const ClusterNode& node);
 
 }  // namespace hst::bench

@@ -35,18 +35,24 @@ void relay_direction(EventLoop& loop, const SharedSocket& source, const SharedSo
   });
 }
 
-}  // namespace
-
-void run_tcp_delay_relay(const ClusterNode& node, Duration rtt) {
-  EventLoop loop;
-  const OwnedDescriptor listener = create_listener(node.public_address);
-  loop.watch_descriptor(listener.get(), {.is_readable = true}, [&](Readiness) {
-    const auto client = std::make_shared<OwnedDescriptor>(accept_socket(listener, 0));
+void relay_connections(EventLoop& loop, const SocketAddress& address, const SocketAddress& server_address,
+                       Duration rtt) {
+  const auto listener = std::make_shared<OwnedDescriptor>(create_listener(address));
+  loop.watch_descriptor(listener->get(), {.is_readable = true}, [=, &loop](Readiness) {
+    const auto client = std::make_shared<OwnedDescriptor>(accept_socket(*listener, 0));
     const auto server = std::make_shared<OwnedDescriptor>(create_socket(SOCK_STREAM));
-    connect_socket(*server, node.listen_address);
+    connect_socket(*server, server_address);
     relay_direction(loop, client, server, rtt / 2, loop.get_time() + rtt);
     relay_direction(loop, server, client, rtt / 2, loop.get_time());
   });
+}
+
+}  // namespace
+
+void run_tcp_delay_relay(const ClusterNode& node, Duration client_rtt, Duration server_rtt) {
+  EventLoop loop;
+  relay_connections(loop, node.public_address, node.listen_address, client_rtt);
+  relay_connections(loop, node.peer_address, node.listen_address, server_rtt);
   std::cout << "ready" << std::endl;
   loop.run();
 }

@@ -1,7 +1,7 @@
 #include "bench/harness/terminal.h"
 
 #include "apps/venue/token.h"
-#include "bench/transports/sockets.h"
+#include "bench/harness/peer_message.h"
 
 namespace hst::bench {
 
@@ -46,6 +46,8 @@ void Terminal::handle_connect(Stream& stream) {
   const std::string token = venue::sign_token(context_.config.token_key, get_account_name(index_), expiry);
   context_.output.clear();
   venue::append_message(context_.output, venue::LogonRequest{token});
+  if (state_ == State::kPreparing && context_.config.implementation == Implementation::kTcpPipelined)
+    append_peer_message(context_.output, {PeerMessage::Type::kContinue});
   stream.send_data(context_.output);
   if (state_ != State::kReconnecting) return;
   state_ = State::kResuming;
@@ -55,6 +57,7 @@ void Terminal::handle_connect(Stream& stream) {
 
 std::size_t Terminal::handle_data(Stream& stream, ByteView data) {
   for (std::size_t size = 0;;) {
+    if (previous_stream_ != nullptr && &stream == stream_) return size;
     const venue::ParsedMessage parsed = venue::parse_message(data.subspan(size));
     if (std::holds_alternative<venue::Incomplete>(parsed.message)) return size;
     std::visit(Overloaded{[&](const venue::Reply& reply) { handle_reply(reply, parsed.body); },
@@ -84,6 +87,8 @@ void Terminal::handle_handoff() {
 void Terminal::handle_logon(Stream& stream) {
   if (state_ == State::kResuming) return handle_handoff();
   if (state_ == State::kPreparing) {
+    if (context_.config.implementation == Implementation::kTcpPipelined)
+      return switch_stream_immediately(stream);
     state_ = State::kSwitching;
     next_stream_ = &stream;
     return switch_stream_if_answered();
@@ -116,6 +121,10 @@ void Terminal::handle_reply(const venue::Reply& reply, ByteView body) {
     if (context_.load.closed_loop_depth > 0) submit_order(now);
   }
   if (state_ == State::kSwitching) switch_stream_if_answered();
+  if (previous_stream_ != nullptr && --previous_sent_count_ == 0) {
+    std::exchange(previous_stream_, nullptr)->close_stream();
+    stream_->deliver_unread_data();
+  }
 }
 
 void Terminal::handle_redirect() {
@@ -137,6 +146,16 @@ void Terminal::switch_stream_if_answered() {
   std::exchange(stream_, next_stream_)->close_stream();
   handle_handoff();
   send_unsent_orders();
+}
+
+void Terminal::switch_stream_immediately(Stream& stream) {
+  context_.output.clear();
+  append_peer_message(context_.output, {PeerMessage::Type::kEnd});
+  stream_->send_data(context_.output);
+  previous_stream_ = std::exchange(stream_, &stream);
+  previous_sent_count_ = sent_count_;
+  if (sent_count_ == 0) std::exchange(previous_stream_, nullptr)->close_stream();
+  handle_handoff();
 }
 
 void Terminal::record_order(PendingOrder& pending, TimePoint reply_time) {

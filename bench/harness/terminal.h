@@ -68,6 +68,7 @@ class Terminal final : public StreamHandler {
   void handle_reply(const venue::Reply& reply, ByteView body);
   void handle_redirect();
   void switch_stream_if_answered();
+  void switch_stream_immediately(Stream& stream);
   void send_unsent_orders();
   void record_order(PendingOrder& pending, TimePoint reply_time);
 
@@ -77,10 +78,13 @@ class Terminal final : public StreamHandler {
   State state_ = State::kLoggingOn;
   Stream* stream_ = nullptr;
   Stream* next_stream_ = nullptr;
+  // After an immediate switch, the replies to the first `previous_sent_count_` orders come on this stream.
+  Stream* previous_stream_ = nullptr;
+  std::size_t previous_sent_count_ = 0;
   std::size_t redirect_count_ = 0;
   std::uint64_t next_sequence_ = 0;
   std::deque<PendingOrder> pending_orders_;
-  std::size_t sent_count_ = 0;  // The leading pending orders that were sent on `stream_`.
+  std::size_t sent_count_ = 0;  // The leading pending orders that were sent.
 };
 
 }  // namespace hst::bench

@@ -9,7 +9,7 @@ namespace hst::bench {
 namespace {
 
 int read_ciphertext(BIO* bio, char* data, int capacity) {
-  ByteView& input = static_cast<TlsContext*>(BIO_get_data(bio))->ciphertext_input;
+  ByteView& input = static_cast<CiphertextBuffers*>(BIO_get_data(bio))->input;
   if (input.empty()) {
     BIO_set_retry_read(bio);
     return -1;
@@ -21,7 +21,7 @@ int read_ciphertext(BIO* bio, char* data, int capacity) {
 }
 
 int write_ciphertext(BIO* bio, const char* data, int size) {
-  Bytes& output = static_cast<TlsContext*>(BIO_get_data(bio))->ciphertext_output;
+  Bytes& output = static_cast<CiphertextBuffers*>(BIO_get_data(bio))->output;
   const ByteView bytes = to_bytes({data, static_cast<std::size_t>(size)});
   output.insert(output.end(), bytes.begin(), bytes.end());
   return size;
@@ -39,8 +39,14 @@ void free_connection(SSL* connection) {
 
 }  // namespace
 
-TlsContext::TlsContext(const TransportConfig& config, bool is_resumption_enabled)
-    : buffer_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "shared buffers"), BIO_meth_free),
+std::size_t check_tls_result(const TlsConnection& connection, int result) {
+  check_condition(result > 0 || SSL_get_error(connection.get(), result) == SSL_ERROR_WANT_READ, "TLS failed");
+  return std::max(result, 0);
+}
+
+TlsContext::TlsContext(const TransportConfig& config, CiphertextBuffers& buffers, bool is_resumption_enabled)
+    : buffers_(buffers),
+      buffer_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "shared buffers"), BIO_meth_free),
       context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   BIO_meth_set_read(buffer_method_.get(), read_ciphertext);
   BIO_meth_set_write(buffer_method_.get(), write_ciphertext);
@@ -86,7 +92,7 @@ void TlsContext::configure_client(const ClusterConfig& cluster) {
 TlsConnection TlsContext::create_connection() {
   TlsConnection connection(SSL_new(context_.get()), free_connection);
   BIO* bio = BIO_new(buffer_method_.get());
-  BIO_set_data(bio, this);
+  BIO_set_data(bio, &buffers_);
   SSL_set_bio(connection.get(), bio, bio);
   return connection;
 }

@@ -14,12 +14,20 @@ enum class Implementation : std::uint8_t {
   kEnet,
   kTcpTls,
   kTcpTlsReconnect,
-  kTcpTlsMakeBeforeBreak
+  kTcpTlsMakeBeforeBreak,
+  kTcpExportedKeys,
+  kTcpPipelined,
 };
 
 // Indexed by Implementation.
-inline constexpr std::array<std::string_view, 6> kImplementationNames{
-    "hst", "raw_udp", "enet", "tcp_tls", "tcp_tls_reconnect", "tcp_tls_make_before_break"};
+inline constexpr std::array<std::string_view, 8> kImplementationNames{"hst",
+                                                                      "raw_udp",
+                                                                      "enet",
+                                                                      "tcp_tls",
+                                                                      "tcp_tls_reconnect",
+                                                                      "tcp_tls_make_before_break",
+                                                                      "tcp_exported_keys",
+                                                                      "tcp_pipelined"};
 
 inline std::string to_string(Implementation implementation) {
   return std::string{kImplementationNames[static_cast<std::size_t>(implementation)]};
@@ -33,6 +41,8 @@ class Stream {
   virtual void send_data(ByteView data) = 0;
   // Only the TCP implementations replace connections.
   virtual void close_stream() {}
+  // Calls handle_data() with the bytes that it has not consumed.
+  virtual void deliver_unread_data() {}
 };
 
 class StreamHandler {
@@ -66,24 +76,13 @@ struct TransportConfig {
   HandlerFactory handler_factory;
 };
 
+class RecordLayerFactory;
+
+std::unique_ptr<Transport> create_transport(Implementation implementation, const TransportConfig& config);
 std::unique_ptr<Transport> create_hst_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_raw_udp_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_enet_transport(const TransportConfig& config);
-std::unique_ptr<Transport> create_tcp_tls_transport(const TransportConfig& config,
-                                                    bool is_resumption_enabled);
-
-inline std::unique_ptr<Transport> create_transport(Implementation implementation,
-                                                   const TransportConfig& config) {
-  switch (implementation) {
-    case Implementation::kHst:
-      return create_hst_transport(config);
-    case Implementation::kRawUdp:
-      return create_raw_udp_transport(config);
-    case Implementation::kEnet:
-      return create_enet_transport(config);
-    default:
-      return create_tcp_tls_transport(config, implementation != Implementation::kTcpTls);
-  }
-}
+std::unique_ptr<Transport> create_tcp_transport(const TransportConfig& config,
+                                                std::unique_ptr<RecordLayerFactory> layers);
 
 }  // namespace hst::bench

@@ -25,6 +25,14 @@ TEST(AnalysisTest, SearchEndsJustBelowTheLimit) {
   }
 }
 
+TEST(AnalysisTest, ConfirmationRetriesNoRate) {
+  std::vector<double> rates;
+  const auto is_sustained = [&](double rate) { return rates.emplace_back(rate) <= 920; };
+  EXPECT_EQ(confirm_rate(1000, is_sustained), 900);
+  EXPECT_EQ(rates, (std::vector<double>{1000, 950, 900}));
+  EXPECT_EQ(confirm_rate(1e6, is_sustained), 0);
+}
+
 TEST(AnalysisTest, WindowIncludesOnlyOverlappingOrders) {
   const TimePoint start;
   const OrderTimes orders[] = {

@@ -23,7 +23,7 @@ nlohmann::json run_case(const std::string& name) {
 
 TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
   const nlohmann::json results = run_case("order_cpu");
-  for (const char* name : {"hst", "raw_udp", "tcp_tls", "enet"}) {
+  for (const char* name : {"hst", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet"}) {
     EXPECT_GT(results.at(name).at("median"), 0) << name;
     EXPECT_EQ(results.at(name).at("unit"), "us") << name;
   }
@@ -32,6 +32,7 @@ TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
 TEST(BenchSmokeTest, EveryHandoffMethodMovesConnections) {
   const nlohmann::json results = run_case("handoff_delay");
   EXPECT_EQ(results.at("/hst/details/sample_count/min"_json_pointer), 16);
+  EXPECT_EQ(results.at("/tcp_pipelined/details/sample_count/min"_json_pointer), 16);
   EXPECT_GT(results.at("tcp_tls_make_before_break").at("min"), 20);
   EXPECT_GT(results.at("tcp_tls_reconnect").at("min"), 80);
 }

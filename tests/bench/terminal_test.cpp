@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "bench/harness/peer_message.h"
+
 namespace hst::bench {
 namespace {
 
@@ -50,6 +52,53 @@ TEST_F(BenchTerminalTest, CountsAnUnansweredOrderAsInfinite) {
   EXPECT_EQ(context.result.latency.get_count(), 3);
   EXPECT_TRUE(context.result.latency.get_percentile(0.5).has_value());
   EXPECT_FALSE(context.result.latency.get_max().has_value());
+}
+
+// The test calls the terminal's handlers itself.
+struct RecordingStream final : Transport, Stream {
+  void open_stream(std::uint32_t, const SocketAddress&, StreamHandler&) override {}
+  void send_data(ByteView data) override { last_data.assign(data.begin(), data.end()); }
+  void close_stream() override { is_closed = true; }
+  void deliver_unread_data() override { ++redelivery_count; }
+
+  Bytes last_data;
+  bool is_closed = false;
+  int redelivery_count = 0;
+};
+
+TEST(PipelinedTerminalTest, SendsAtOnceAndReadsTheSourceFirst) {
+  RecordingStream source;
+  RecordingStream target;
+  TerminalContext context{.config = {Implementation::kTcpPipelined,
+                                     {SocketAddress{}},
+                                     {SocketAddress{}},
+                                     {},
+                                     /*is_logon_skipped=*/true},
+                          .transport = &source};
+  Terminal terminal{context, 0};
+  const auto submit_order = [&](const RecordingStream& expected_stream) {
+    terminal.submit_order(read_clock());
+    const auto order = std::get<venue::Order>(venue::parse_message(expected_stream.last_data).message);
+    Bytes reply;
+    venue::append_message(
+        reply, venue::hash_account(get_account_name(0)),
+        venue::Reply{order.reply_size, order.sequence, static_cast<std::uint32_t>(order.sequence)});
+    return reply;
+  };
+  const Bytes source_reply = submit_order(source);
+  Bytes redirect;
+  append_peer_message(redirect, {PeerMessage::Type::kRedirect});
+  terminal.handle_data(source, redirect);
+  terminal.handle_connect(target);
+  EXPECT_EQ(parse_peer_message(venue::parse_message(source.last_data).body).type, PeerMessage::Type::kEnd);
+
+  const Bytes target_reply = submit_order(target);
+  EXPECT_EQ(terminal.handle_data(target, target_reply), 0);
+  EXPECT_FALSE(source.is_closed);
+  EXPECT_EQ(terminal.handle_data(source, source_reply), source_reply.size());
+  EXPECT_TRUE(source.is_closed);
+  EXPECT_EQ(target.redelivery_count, 1);
+  EXPECT_EQ(terminal.handle_data(target, target_reply), target_reply.size());
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
-// TCP with TLS 1.3. Each readiness event takes one recv and at most one send.
+// TCP under a RecordLayer. Each readiness event takes one recv and at most one send.
 #include <absl/container/node_hash_map.h>
 
+#include "bench/transports/record_layer.h"
 #include "bench/transports/sockets.h"
-#include "bench/transports/tls_context.h"
 
 namespace hst::bench {
 namespace {
@@ -12,21 +12,17 @@ constexpr std::size_t kReceiveSize = 256 << 10;
 // What the streams of one thread share.
 struct StreamContext {
   EventLoop& loop;
-  TlsContext tls;
+  CiphertextBuffers& buffers;
   Bytes ciphertext = Bytes(kReceiveSize);
   Bytes plaintext = Bytes(2 * kReceiveSize);
   std::vector<int> closed_descriptors;
 };
 
-class TlsStream final : public Stream {
+class TcpStream final : public Stream {
  public:
-  TlsStream(StreamContext& context, OwnedDescriptor socket, TlsConnection connection, bool must_resume,
+  TcpStream(StreamContext& context, OwnedDescriptor socket, std::unique_ptr<RecordLayer> layer,
             StreamHandler& handler)
-      : context_(context),
-        socket_(std::move(socket)),
-        connection_(std::move(connection)),
-        handler_(handler),
-        must_resume_(must_resume) {
+      : context_(context), socket_(std::move(socket)), layer_(std::move(layer)), handler_(handler) {
     update_interest();
   }
 
@@ -36,14 +32,17 @@ class TlsStream final : public Stream {
   }
 
   void send_data(ByteView data) override {
-    check_condition(SSL_write(connection_.get(), data.data(), static_cast<int>(data.size())) > 0,
-                    "SSL_write failed");
+    layer_->encrypt_output(data);
     send_ciphertext();
   }
 
   void close_stream() override {
     context_.loop.unwatch_descriptor(socket_.get());
     context_.closed_descriptors.push_back(socket_.get());
+  }
+
+  void deliver_unread_data() override {
+    if (!unread_.empty()) deliver_plaintext({});
   }
 
  private:
@@ -60,7 +59,7 @@ class TlsStream final : public Stream {
   }
 
   void send_ciphertext() {
-    Bytes& output = context_.tls.ciphertext_output;
+    Bytes& output = context_.buffers.output;
     if (output.empty()) return;
     const bool was_blocked = !backlog_.empty();
     backlog_.insert(backlog_.end(), output.begin() + (was_blocked ? 0 : send_bytes(output)), output.end());
@@ -74,41 +73,26 @@ class TlsStream final : public Stream {
   }
 
   void receive_ciphertext() {
-    const ssize_t size = recv(socket_.get(), context_.ciphertext.data(), kReceiveSize, 0);
+    const std::size_t offset = incomplete_record_.size();
+    const ssize_t size = recv(socket_.get(), &context_.ciphertext[offset], kReceiveSize - offset, 0);
     if (size < 0 && errno == EAGAIN) return;
     if (size <= 0) {
       close_stream();
       return handler_.handle_close("the TCP connection ended");
     }
-    context_.tls.ciphertext_input = ByteView{context_.ciphertext}.first(size);
+    std::ranges::copy(incomplete_record_, context_.ciphertext.begin());
+    context_.buffers.input = ByteView{context_.ciphertext}.first(offset + size);
     if (!is_connected_) continue_handshake();
-    const ByteView plaintext = decrypt_input();
+    const std::size_t plaintext_size = is_connected_ ? layer_->decrypt_input(context_.plaintext) : 0;
+    const ByteView remainder = std::exchange(context_.buffers.input, {});
+    incomplete_record_.assign(remainder.begin(), remainder.end());
     send_ciphertext();
-    if (!plaintext.empty()) deliver_plaintext(plaintext);
-  }
-
-  void check_result(int result) {
-    check_condition(result > 0 || SSL_get_error(connection_.get(), result) == SSL_ERROR_WANT_READ,
-                    "TLS failed");
+    if (plaintext_size > 0) deliver_plaintext(ByteView{context_.plaintext}.first(plaintext_size));
   }
 
   void continue_handshake() {
-    const int result = SSL_do_handshake(connection_.get());
-    check_result(result);
-    if (result != 1) return;
-    check_condition(!must_resume_ || SSL_session_reused(connection_.get()), "a TLS session was not resumed");
-    is_connected_ = true;
-    handler_.handle_connect(*this);
-  }
-
-  ByteView decrypt_input() {
-    MutableByteView space = context_.plaintext;
-    while (!context_.tls.ciphertext_input.empty()) {
-      const int result = SSL_read(connection_.get(), space.data(), static_cast<int>(space.size()));
-      check_result(result);
-      space = space.subspan(std::max(result, 0));
-    }
-    return {context_.plaintext.data(), space.data()};
+    is_connected_ = layer_->continue_handshake();
+    if (is_connected_) handler_.handle_connect(*this);
   }
 
   void deliver_plaintext(ByteView data) {
@@ -123,22 +107,22 @@ class TlsStream final : public Stream {
 
   StreamContext& context_;
   OwnedDescriptor socket_;
-  TlsConnection connection_;
+  std::unique_ptr<RecordLayer> layer_;
   StreamHandler& handler_;
-  bool must_resume_;
   bool is_connected_ = false;
   Bytes backlog_;  // Bounded by the load generator's outstanding orders.
+  Bytes incomplete_record_;
   Bytes unread_;
 };
 
-class TcpTlsTransport final : public Transport {
+class TcpTransport final : public Transport {
  public:
-  TcpTlsTransport(const TransportConfig& config, bool is_resumption_enabled)
-      : context_{config.loop, TlsContext(config, is_resumption_enabled)} {
+  TcpTransport(const TransportConfig& config, std::unique_ptr<RecordLayerFactory> layers)
+      : layers_(std::move(layers)), context_{config.loop, layers_->buffers} {
     if (config.node == nullptr) return;
     listener_ = create_listener(config.node->listen_address);
     config.loop.watch_descriptor(listener_.get(), {.is_readable = true}, [this, config](Readiness) {
-      add_stream(accept_socket(listener_, SOCK_NONBLOCK), context_.tls.create_server_connection(), false,
+      add_stream(accept_socket(listener_, SOCK_NONBLOCK), layers_->create_server_layer(),
                  config.handler_factory());
     });
   }
@@ -147,8 +131,7 @@ class TcpTlsTransport final : public Transport {
                    StreamHandler& handler) override {
     OwnedDescriptor socket = create_socket(SOCK_STREAM | SOCK_NONBLOCK);
     connect_socket(socket, address);
-    const bool must_resume = context_.tls.has_session(terminal_index);
-    add_stream(std::move(socket), context_.tls.create_client_connection(terminal_index), must_resume, handler)
+    add_stream(std::move(socket), layers_->create_client_layer(terminal_index, address), handler)
         .start_handshake();
   }
 
@@ -157,24 +140,23 @@ class TcpTlsTransport final : public Transport {
   }
 
  private:
-  TlsStream& add_stream(OwnedDescriptor socket, TlsConnection connection, bool must_resume,
-                        StreamHandler& handler) {
+  TcpStream& add_stream(OwnedDescriptor socket, std::unique_ptr<RecordLayer> layer, StreamHandler& handler) {
     const int descriptor = socket.get();
-    return streams_
-        .try_emplace(descriptor, context_, std::move(socket), std::move(connection), must_resume, handler)
+    return streams_.try_emplace(descriptor, context_, std::move(socket), std::move(layer), handler)
         .first->second;
   }
 
+  std::unique_ptr<RecordLayerFactory> layers_;
   StreamContext context_;
   OwnedDescriptor listener_;
-  absl::node_hash_map<int, TlsStream> streams_;
+  absl::node_hash_map<int, TcpStream> streams_;
 };
 
 }  // namespace
 
-std::unique_ptr<Transport> create_tcp_tls_transport(const TransportConfig& config,
-                                                    bool is_resumption_enabled) {
-  return std::make_unique<TcpTlsTransport>(config, is_resumption_enabled);
+std::unique_ptr<Transport> create_tcp_transport(const TransportConfig& config,
+                                                std::unique_ptr<RecordLayerFactory> layers) {
+  return std::make_unique<TcpTransport>(config, std::move(layers));
 }
 
 }  // namespace hst::bench
