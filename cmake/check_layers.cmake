@@ -12,6 +12,9 @@ set(layer_of_include/hst/delivery_log.h src/storage)
 set(layer_of_include/hst/log_file_system.h src/storage)
 set(layer_of_include/hst/hst.h src/c_api)
 
+set(server_library_layers src/support src/server src/cluster src/runtime)
+set(io_headers include/hst/credential_files.h include/hst/event_loop.h src/support/files.h)
+
 # Both paths are relative to SOURCE_DIRECTORY.
 function(check_include source header)
   string(REGEX MATCH "^[^/]+/[^/]+" source_layer ${source})
@@ -19,13 +22,16 @@ function(check_include source header)
     return()  # The build options exclude this directory.
   endif()
   string(REGEX MATCH "^[^/]+/[^/]+" header_layer ${header})
-  if(source MATCHES "^src/" AND DEFINED layer_of_${header})
+  if(source MATCHES "^src/" AND NOT source_layer IN_LIST server_library_layers AND DEFINED layer_of_${header})
     set(header_layer ${layer_of_${header}})
   endif()
   # The benchmark peers use the library's own cipher, so that it cannot decide a comparison.
-  if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/"
+  if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/" AND NOT header_layer STREQUAL src/support
+     AND NOT source_layer STREQUAL apps/node
      AND NOT "${source_layer} ${header_layer}" STREQUAL "bench/transports src/crypto")
-    message(SEND_ERROR " ${source} includes ${header}, but may use only the library's public API")
+    message(SEND_ERROR " ${source} includes ${header}, but may use only the public API and src/support")
+  elseif(source_layer STREQUAL src/server AND header IN_LIST io_headers)
+    message(SEND_ERROR " ${source} includes ${header}, but src/server is sans-I/O")
   elseif(NOT header_layer STREQUAL "include/hst" AND NOT header_layer IN_LIST dependencies_of_${source_layer})
     message(SEND_ERROR " ${source} includes ${header}, but ${source_layer} does not link ${header_layer}")
   endif()

@@ -57,3 +57,7 @@ if(HST_USE_IPSEC_MB)
 else()
   target_sources(hst_crypto PRIVATE crypto/aes_gcm/openssl_evp.cpp)
 endif()
+
+if(HST_BUILD_PROGRAM)
+  include(server_library.cmake)
+endif()

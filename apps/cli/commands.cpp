@@ -4,7 +4,7 @@
 #include "apps/cluster/token_command.h"
 #include "apps/cluster/up_command.h"
 #include "apps/connect/connect_command.h"
-#include "apps/control/ctl_command.h"
+#include "apps/ctl/ctl_command.h"
 #include "apps/log/log_command.h"
 #include "apps/node/node_command.h"
 #include "loadtest/proxy/proxy_command.h"

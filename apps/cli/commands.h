@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "apps/common/command.h"
+#include "support/command.h"
 
 namespace hst {
 

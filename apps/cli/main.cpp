@@ -4,9 +4,9 @@
 #include <cstdio>
 #include <cstring>
 
-#include "apps/cli/command_line.h"
 #include "apps/cli/commands.h"
-#include "apps/common/errors.h"
+#include "support/command_line.h"
+#include "support/errors.h"
 
 namespace {
 

@@ -1,1 +1,1 @@
-hst_add_module(hst_cluster hst_common hst_venue)
+hst_add_module(hst_cluster_commands hst_cluster)

@@ -1,7 +1,7 @@
 #include "apps/cluster/cluster_options.h"
 
-#include "apps/common/errors.h"
-#include "apps/common/units.h"
+#include "support/errors.h"
+#include "support/units.h"
 
 namespace hst {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "apps/cluster/cluster_file.h"
-#include "apps/common/command.h"
+#include "hst/cluster_file.h"
+#include "support/command.h"
 
 namespace hst {
 

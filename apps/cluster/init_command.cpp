@@ -1,10 +1,10 @@
 #include "apps/cluster/init_command.h"
 
-#include "apps/cluster/cluster_credentials.h"
 #include "apps/cluster/cluster_options.h"
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/errors.h"
-#include "apps/common/node_range.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
+#include "support/node_range.h"
+#include "support/port_reservation.h"
 
 namespace hst {
 namespace {

@@ -1,8 +1,8 @@
 #include "apps/cluster/token_command.h"
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
+#include "support/files.h"
 
 namespace hst {
 namespace {

@@ -4,14 +4,14 @@
 #include <cstdio>
 #include <list>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "apps/cluster/cluster_options.h"
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/child_process.h"
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
-#include "apps/common/signal_watcher.h"
-#include "apps/common/units.h"
+#include "hst/cluster_credentials.h"
+#include "support/child_process.h"
+#include "support/errors.h"
+#include "support/logging.h"
+#include "support/port_reservation.h"
+#include "support/signal_watcher.h"
+#include "support/units.h"
 
 namespace hst {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
+#include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {

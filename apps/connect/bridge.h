@@ -1,7 +1,7 @@
 #pragma once
 
-#include "apps/common/files.h"
 #include "apps/connect/logon_connector.h"
+#include "support/files.h"
 
 namespace hst {
 

@@ -6,10 +6,10 @@
 
 #include <cstring>
 
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
-#include "apps/common/standard_error.h"
 #include "apps/connect/socket_owner.h"
+#include "support/errors.h"
+#include "support/logging.h"
+#include "support/standard_error.h"
 
 namespace hst {
 namespace {

@@ -4,14 +4,14 @@
 
 #include <cstring>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
-#include "apps/common/logging.h"
-#include "apps/common/signal_watcher.h"
 #include "apps/connect/bridge_listener.h"
 #include "apps/connect/standard_streams.h"
 #include "apps/venue/messages.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
+#include "support/files.h"
+#include "support/logging.h"
+#include "support/signal_watcher.h"
 
 namespace hst {
 namespace {
@@ -118,7 +118,7 @@ int run_listener(VenueClient& client, const SocketAddress& address, bool allows_
 
 // Returns the first line. Other whitespace stays, because an account name may end in a space.
 std::string read_token_file(const std::filesystem::path& path) {
-  const std::string content = read_file(path, venue::kMaxLogonRequestSize - venue::kHeaderSize);
+  const std::string content = read_file(path, kMaxLogonRequestSize - venue::kHeaderSize);
   const auto text = absl::StripLeadingAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"));
   return std::string{text.substr(0, text.find_first_of("\r\n"))};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/common/command.h"
+#include "support/command.h"
 
 namespace hst {
 

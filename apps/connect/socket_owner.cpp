@@ -7,7 +7,7 @@
 
 #include <cstring>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 
 namespace hst {
 namespace {

@@ -4,8 +4,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "apps/common/errors.h"
 #include "hst/types.h"
+#include "support/errors.h"
 
 namespace hst {
 namespace {

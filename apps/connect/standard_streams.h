@@ -4,7 +4,7 @@
 #include <future>
 #include <optional>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 
 namespace hst {
 

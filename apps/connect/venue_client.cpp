@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <random>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
 #include "apps/venue/messages.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {
@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kFlushTimeout{1};
 EndpointConfig create_endpoint_config(const ClusterConfig& cluster) {
   EndpointConfig config = cluster.settings.endpoint;
   config.credentials = load_terminal_credentials(cluster);
-  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, venue::kMaxLogonRequestSize);
+  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, kMaxLogonRequestSize);
   return config;
 }
 

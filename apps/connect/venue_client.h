@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 #include "hst/event_loop.h"
 
 namespace hst {

@@ -5,12 +5,12 @@
 
 #include <cstdio>
 
-#include "apps/cluster/cluster_file.h"
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
 #include "apps/venue/log_payload.h"
 #include "apps/venue/messages.h"
+#include "hst/cluster_file.h"
 #include "hst/delivery_log.h"
+#include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {

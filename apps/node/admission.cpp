@@ -1,6 +1,6 @@
 #include "apps/node/admission.h"
 
-#include "apps/venue/token.h"
+#include "hst/token.h"
 
 namespace hst::node {
 namespace {
@@ -29,7 +29,7 @@ void Admission::serve_session(Session& session) {
     handle_logon(session, *request, parsed.size);
   } else if (const auto* malformed = std::get_if<venue::Malformed>(&parsed.message)) {
     reject_logon(context_, session, malformed->reason);
-  } else if (parsed.size > 0 || input.size() >= venue::kMaxLogonRequestSize ||
+  } else if (parsed.size > 0 || input.size() >= kMaxLogonRequestSize ||
              context_.endpoint.is_peer_finished(session.handle)) {
     reject_logon(context_, session, "the stream does not start with a logon request");
   }
@@ -48,8 +48,8 @@ void Admission::handle_logon_timeout(Session& session) {
 }
 
 void Admission::handle_logon(Session& session, const venue::LogonRequest& request, std::size_t message_size) {
-  auto account = venue::verify_token(token_keys_, request.token, std::chrono::system_clock::now());
-  if (const auto* error = std::get_if<venue::TokenError>(&account))
+  auto account = verify_token(token_keys_, request.token, std::chrono::system_clock::now());
+  if (const auto* error = std::get_if<TokenError>(&account))
     return reject_logon(context_, session, to_string(*error));
 
   ++context_.metrics.verified_logon_count;

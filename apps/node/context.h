@@ -2,9 +2,9 @@
 
 #include <random>
 
-#include "apps/directory/directory.h"
 #include "apps/node/metrics.h"
 #include "apps/node/session.h"
+#include "cluster/directory_watcher.h"
 
 namespace hst::node {
 
@@ -14,7 +14,7 @@ struct Context {
   const NodeSettings& settings;
   EventLoop& loop;
   Endpoint& endpoint;
-  Directory& directory;
+  DirectoryWatcher& directory;
   SessionTable& sessions;
   Metrics& metrics;
   std::mt19937_64& random_generator;

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "apps/common/logging.h"
-#include "apps/common/units.h"
+#include "support/logging.h"
+#include "support/units.h"
 
 namespace hst::node {
 namespace {

@@ -2,13 +2,13 @@
 
 #include <list>
 
-#include "apps/control/line_channel.h"
 #include "apps/node/drainer.h"
 #include "apps/node/role.h"
+#include "server/line_channel.h"
 
 namespace hst::node {
 
-// The node's side of apps/control/protocol.h. An operation continues if its operator disconnects.
+// The node's side of hst/control.h. An operation continues if its operator disconnects.
 class ControlServer {
  public:
   ControlServer(const Context& context, Role& role, const Targets& targets, Mover& mover, Drainer& drainer);

@@ -7,9 +7,9 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "apps/common/files.h"
-#include "apps/common/logging.h"
 #include "apps/node/timer.h"
+#include "support/files.h"
+#include "support/logging.h"
 
 namespace hst::node {
 namespace {

@@ -1,6 +1,6 @@
 #include "apps/node/drainer.h"
 
-#include "apps/common/logging.h"
+#include "support/logging.h"
 
 namespace hst::node {
 namespace {
@@ -49,7 +49,7 @@ void Drainer::start_shutdown() {
 }
 
 void Drainer::follow_drain_mark() {
-  const bool has_drain_mark = context_.directory.get_placement().has_drain_mark(context_.self.name);
+  const bool has_drain_mark = context_.directory.get_directory().has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();
   if (!is_draining()) start_drain({});

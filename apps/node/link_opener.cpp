@@ -21,7 +21,7 @@ LinkOpener::LinkOpener(const Context& context)
 void LinkOpener::open_next_link() {
   if (unopened_links_.empty()) {
     link_interval_ = kMachineLinkInterval;
-    for (const ClusterNode& member : context_.directory.get_placement().get_state().members) {
+    for (const ClusterNode& member : context_.directory.get_directory().get_state().members) {
       if (member.name == context_.self.name) continue;
       if (member.peer_address.ip == context_.self.peer_address.ip) link_interval_ += kMachineLinkInterval;
       if (member.role == NodeRole::kGateway) unopened_links_.push_back(member.to_handoff_target());

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "apps/control/protocol.h"
 #include "apps/node/rate_meter.h"
+#include "hst/control.h"
 #include "hst/event_loop.h"
 #include "loadtest/node_results/node_results.h"
 

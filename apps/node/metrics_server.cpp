@@ -2,7 +2,7 @@
 
 #include <httplib.h>
 
-#include "apps/common/errors.h"
+#include "support/errors.h"
 
 namespace hst::node {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "apps/control/protocol.h"
+#include "hst/control.h"
 #include "hst/event_loop.h"
 
 namespace httplib {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "apps/common/logging.h"
+#include "support/logging.h"
 
 namespace hst::node {
 namespace {

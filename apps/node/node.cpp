@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <thread>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/logging.h"
 #include "apps/node/admission.h"
 #include "apps/node/debug_files.h"
 #include "apps/node/gateway.h"
+#include "hst/cluster_credentials.h"
+#include "support/logging.h"
 
 namespace hst::node {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "apps/common/signal_watcher.h"
 #include "apps/node/control_server.h"
 #include "apps/node/link_opener.h"
 #include "apps/node/metrics_server.h"
 #include "apps/node/recorder.h"
+#include "support/signal_watcher.h"
 
 namespace hst::node {
 
@@ -59,7 +59,7 @@ class Node {
   std::unique_ptr<DeliveryLog> log_;
   Endpoint endpoint_;
   UdpDriver driver_;
-  Directory directory_;
+  DirectoryWatcher directory_;
   std::unique_ptr<node_results::NodeResultsWriter> results_;
   Context context_{self_,      cluster_.settings, loop_,    endpoint_,
                    directory_, sessions_,         metrics_, random_generator_};

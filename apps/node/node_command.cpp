@@ -2,8 +2,8 @@
 
 #include <iostream>
 
-#include "apps/common/logging.h"
 #include "apps/node/node.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {

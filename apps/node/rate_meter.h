@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::node {
 

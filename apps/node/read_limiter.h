@@ -4,7 +4,7 @@
 #include <limits>
 #include <optional>
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::node {
 

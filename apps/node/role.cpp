@@ -1,6 +1,6 @@
 #include "apps/node/role.h"
 
-#include "apps/common/logging.h"
+#include "support/logging.h"
 
 namespace hst::node {
 

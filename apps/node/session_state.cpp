@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "apps/venue/little_endian.h"
-#include "apps/venue/token.h"
+#include "hst/token.h"
+#include "support/little_endian.h"
 
 namespace hst::node {
 namespace {
@@ -14,7 +14,7 @@ struct Encoder {
   template <std::unsigned_integral Integer>
   void visit_field(Integer value) {
     output.resize(output.size() + sizeof(value));
-    venue::store_integer(&output[output.size() - sizeof(value)], value);
+    store_integer(&output[output.size() - sizeof(value)], value);
   }
   void visit_field(double value) { visit_field(std::bit_cast<std::uint64_t>(value)); }
   // Account and node names have at most 64 bytes.
@@ -35,7 +35,7 @@ struct Decoder {
   template <std::unsigned_integral Integer>
   Integer take_integer() {
     const ByteView bytes = take_bytes(sizeof(Integer));
-    return is_truncated ? 0 : venue::load_integer<Integer>(bytes.data());
+    return is_truncated ? 0 : load_integer<Integer>(bytes.data());
   }
   template <std::unsigned_integral Integer>
   void visit_field(Integer& value) {
@@ -63,7 +63,7 @@ void visit_fields(auto& codec, auto& state) {
 }
 
 bool is_valid_state(const SessionState& state) {
-  return venue::is_valid_account(state.account) && state.report_rate >= 0 &&
+  return is_valid_account(state.account) && state.report_rate >= 0 &&
          state.report_rate <= venue::kMaxReportRate && state.output.is_valid();
 }
 

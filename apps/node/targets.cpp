@@ -48,11 +48,11 @@ void Targets::record_refusal(const std::string& name, const std::string& reason)
 }
 
 const ClusterNode* Targets::find_target(std::string_view account, const MovePlan& plan,
-                                        const Placement::GatewayFilter& filter) const {
+                                        const Directory::GatewayFilter& filter) const {
   const auto is_eligible = [&](const ClusterNode& gateway) {
     return gateway.name != context_.self.name && plan.allows_target(gateway.name) && filter(gateway);
   };
-  const Placement& placement = context_.directory.get_placement();
+  const Directory& placement = context_.directory.get_directory();
   if (plan.allows_fallback) return placement.find_gateway(account, is_eligible);
   const ClusterNode* gateway = placement.find_gateway(account);
   return gateway != nullptr && is_eligible(*gateway) ? gateway : nullptr;

@@ -46,7 +46,7 @@ class Targets {
   };
 
   const ClusterNode* find_target(std::string_view account, const MovePlan& plan,
-                                 const Placement::GatewayFilter& filter) const;
+                                 const Directory::GatewayFilter& filter) const;
   const Refusal* find_refusal(const std::string& name) const;
 
   Context context_;

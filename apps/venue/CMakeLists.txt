@@ -1,1 +1,1 @@
-hst_add_module(hst_venue hst::hst absl::strings fmt::fmt OpenSSL::Crypto)
+hst_add_module(hst_venue hst_cluster)

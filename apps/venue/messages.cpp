@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "apps/venue/little_endian.h"
+#include "support/little_endian.h"
 
 namespace hst::venue {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "apps/venue/little_endian.h"
-#include "apps/venue/mix_bits.h"
+#include "support/little_endian.h"
+#include "support/mix_bits.h"
 
 namespace hst::venue {
 namespace {

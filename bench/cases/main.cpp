@@ -1,10 +1,10 @@
 #include <CLI/CLI.hpp>
 
-#include "apps/common/errors.h"
 #include "bench/cases/catalog.h"
 #include "bench/cases/summary.h"
 #include "bench/harness/peer_server.h"
 #include "bench/harness/tcp_delay_relay.h"
+#include "support/errors.h"
 
 namespace hst::bench {
 namespace {

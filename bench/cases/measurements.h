@@ -3,8 +3,8 @@
 
 #include <limits>
 
-#include "apps/common/units.h"
 #include "bench/harness/testbed.h"
+#include "support/units.h"
 
 namespace hst::bench {
 

@@ -1,8 +1,8 @@
 // Cases without a peer: `hst run` measures them and checks the history.
 #include <nlohmann/json.hpp>
 
-#include "apps/common/errors.h"
 #include "bench/cases/measurements.h"
+#include "support/errors.h"
 
 namespace hst::bench {
 namespace {

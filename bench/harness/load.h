@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "apps/common/latency_histogram.h"
+#include "support/latency_histogram.h"
 
 namespace hst::bench {
 

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::bench {
 

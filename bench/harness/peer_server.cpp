@@ -4,11 +4,11 @@
 #include <iostream>
 #include <unordered_map>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "apps/venue/log_payload.h"
-#include "apps/venue/token.h"
 #include "bench/harness/commit_queue.h"
 #include "bench/harness/peer_message.h"
+#include "hst/cluster_credentials.h"
+#include "hst/token.h"
 
 namespace hst::bench {
 namespace {
@@ -123,8 +123,7 @@ class PeerSession final : public StreamHandler {
   }
 
   void handle_logon(const venue::LogonRequest& request, std::size_t size) {
-    const auto account =
-        venue::verify_token(server_.token_keys, request.token, std::chrono::system_clock::now());
+    const auto account = verify_token(server_.token_keys, request.token, std::chrono::system_clock::now());
     check_condition(std::holds_alternative<std::string>(account), "a logon token is invalid");
     account_name_ = std::get<std::string>(account);
     account_ = venue::hash_account(account_name_);

@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/units.h"
 #include "bench/transports/sockets.h"
+#include "hst/cluster_credentials.h"
+#include "support/units.h"
 
 namespace hst::bench {
 namespace {

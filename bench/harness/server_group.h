@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/child_process.h"
 #include "bench/transports/transport.h"
+#include "support/child_process.h"
+#include "support/port_reservation.h"
 #include "tests/support/temporary_directory.h"
 
 namespace hst::bench {

@@ -1,7 +1,7 @@
 #include "bench/harness/terminal.h"
 
-#include "apps/venue/token.h"
 #include "bench/harness/peer_message.h"
+#include "hst/token.h"
 
 namespace hst::bench {
 
@@ -43,7 +43,7 @@ void Terminal::expire_orders() {
 void Terminal::handle_connect(Stream& stream) {
   if (context_.config.is_logon_skipped) return handle_logon(stream);
   const auto expiry = std::chrono::system_clock::now() + std::chrono::hours{1};
-  const std::string token = venue::sign_token(context_.config.token_key, get_account_name(index_), expiry);
+  const std::string token = sign_token(context_.config.token_key, get_account_name(index_), expiry);
   context_.output.clear();
   venue::append_message(context_.output, venue::LogonRequest{token});
   if (state_ == State::kPreparing && context_.config.implementation == Implementation::kTcpPipelined)

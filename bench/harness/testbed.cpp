@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "apps/venue/log_payload.h"
 #include "bench/harness/peer_server.h"
 #include "bench/transports/sockets.h"
+#include "hst/cluster_credentials.h"
 #include "hst/delivery_log.h"
 
 namespace hst::bench {

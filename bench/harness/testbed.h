@@ -1,10 +1,10 @@
 // The servers and terminals of one measurement, with the same operations for every implementation.
 #pragma once
 
-#include "apps/control/cluster_controller.h"
 #include "bench/harness/load_generator.h"
 #include "bench/harness/server_group.h"
 #include "bench/harness/system_usage.h"
+#include "hst/cluster_controller.h"
 
 namespace hst::bench {
 

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "bench/transports/message_cipher.h"
 #include "bench/transports/sockets.h"
 #include "bench/transports/transport.h"
+#include "hst/cluster_credentials.h"
 
 namespace hst::bench {
 namespace {

@@ -1,8 +1,8 @@
 #include <map>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "bench/transports/sockets.h"
 #include "bench/transports/transport.h"
+#include "hst/cluster_credentials.h"
 
 namespace hst::bench {
 namespace {

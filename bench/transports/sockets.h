@@ -5,9 +5,9 @@
 
 #include <stdexcept>
 
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
 #include "hst/address.h"
+#include "support/errors.h"
+#include "support/files.h"
 
 namespace hst::bench {
 

@@ -2,8 +2,8 @@
 
 #include <cstring>
 
-#include "apps/cluster/cluster_credentials.h"
 #include "bench/transports/sockets.h"
+#include "hst/cluster_credentials.h"
 
 namespace hst::bench {
 namespace {

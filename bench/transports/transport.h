@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 #include "hst/event_loop.h"
 
 namespace hst::bench {

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <future>
 
-#include "apps/common/logging.h"
 #include "loadtest/history/history_file.h"
 #include "loadtest/history/log_reducer.h"
+#include "support/logging.h"
 
 namespace hst::history {
 namespace {

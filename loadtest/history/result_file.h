@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
+#include "support/errors.h"
+#include "support/files.h"
 
 namespace hst::history {
 

@@ -3,12 +3,12 @@
 #include <iostream>
 #include <set>
 
-#include "apps/cluster/cluster_file.h"
-#include "apps/common/errors.h"
-#include "apps/common/node_range.h"
-#include "apps/common/signal_watcher.h"
-#include "apps/common/start_watcher.h"
+#include "hst/cluster_file.h"
 #include "loadtest/proxy/relay.h"
+#include "support/errors.h"
+#include "support/node_range.h"
+#include "support/signal_watcher.h"
+#include "support/start_watcher.h"
 
 namespace hst {
 namespace {

@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "apps/common/errors.h"
 #include "hst/event_loop.h"
+#include "support/errors.h"
 
 namespace hst::proxy {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "apps/common/files.h"
 #include "hst/address.h"
 #include "hst/types.h"
+#include "support/files.h"
 
 namespace hst::proxy {
 

@@ -1,1 +1,1 @@
-hst_add_module(hst_report hst_common hst_history hst_scenario)
+hst_add_module(hst_report hst_support hst_history hst_scenario)

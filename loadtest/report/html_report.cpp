@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "apps/common/units.h"
 #include "loadtest/report/chart.h"
+#include "support/units.h"
 
 namespace hst::report {
 namespace {

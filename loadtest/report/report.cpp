@@ -3,8 +3,8 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "apps/common/files.h"
 #include "loadtest/report/html_report.h"
+#include "support/files.h"
 
 namespace hst::report {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "apps/common/command.h"
 #include "loadtest/scenario/scenario.h"
+#include "support/command.h"
 
 namespace hst::report {
 

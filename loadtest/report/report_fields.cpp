@@ -5,9 +5,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/units.h"
 #include "loadtest/history/handoff_trace.h"
 #include "loadtest/report/report.h"
+#include "support/units.h"
 
 namespace hst::report {
 namespace {

@@ -1,8 +1,8 @@
 #include "loadtest/report/run_results.h"
 
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
 #include "loadtest/history/history_file.h"
+#include "support/errors.h"
+#include "support/files.h"
 
 namespace hst::report {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::report {
 namespace {

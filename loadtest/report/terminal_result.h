@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "apps/common/latency_histogram.h"
+#include "support/latency_histogram.h"
 
 namespace hst::report {
 

@@ -1,2 +1,2 @@
-hst_add_module(hst_runner hst_cluster hst_common hst_control hst_history hst_node_results hst_report
+hst_add_module(hst_runner hst_cluster hst_support hst_cluster hst_history hst_node_results hst_report
                hst_scenario absl::time)

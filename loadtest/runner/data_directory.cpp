@@ -4,9 +4,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/errors.h"
-#include "apps/common/logging.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst::runner {
 namespace {

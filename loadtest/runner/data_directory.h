@@ -1,7 +1,7 @@
 #pragma once
 
-#include "apps/common/files.h"
 #include "loadtest/runner/run_config.h"
+#include "support/files.h"
 
 namespace hst::runner {
 

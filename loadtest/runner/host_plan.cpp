@@ -4,8 +4,8 @@
 #include <cmath>
 #include <set>
 
-#include "apps/common/errors.h"
 #include "loadtest/runner/load_estimate.h"
+#include "support/errors.h"
 
 namespace hst::runner {
 namespace {

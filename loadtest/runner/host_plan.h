@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 #include "loadtest/runner/hosts_file.h"
 #include "loadtest/scenario/scenario.h"
 

@@ -1,10 +1,11 @@
 #include "loadtest/runner/host_run.h"
 
-#include "apps/common/errors.h"
-#include "apps/common/signal_watcher.h"
-#include "apps/common/units.h"
+#include "hst/directory_store.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/shard_group.h"
+#include "support/errors.h"
+#include "support/signal_watcher.h"
+#include "support/units.h"
 
 namespace hst::runner {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "apps/common/errors.h"
-#include "apps/common/node_range.h"
-#include "apps/common/toml_file.h"
+#include "hst/toml_value.h"
+#include "support/errors.h"
+#include "support/node_range.h"
 
 namespace hst::runner {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::runner {
 namespace {

@@ -5,7 +5,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "apps/common/units.h"
+#include "support/units.h"
 
 namespace hst::runner {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "apps/control/cluster_controller.h"
+#include "hst/cluster_controller.h"
 #include "loadtest/runner/run_context.h"
 #include "loadtest/runner/supervised_process.h"
 

@@ -1,7 +1,7 @@
 #include "loadtest/runner/node_totals.h"
 
-#include "apps/common/units.h"
 #include "loadtest/scenario/scenario.h"
+#include "support/units.h"
 
 namespace hst::runner {
 namespace {

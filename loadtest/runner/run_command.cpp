@@ -4,12 +4,12 @@
 
 #include <thread>
 
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/errors.h"
 #include "loadtest/history/log_reader.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/host_run.h"
 #include "loadtest/runner/node_totals.h"
+#include "support/errors.h"
+#include "support/port_reservation.h"
 
 namespace hst::runner {
 namespace {

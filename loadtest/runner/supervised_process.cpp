@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "apps/common/errors.h"
+#include "support/errors.h"
 
 namespace hst::runner {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "apps/common/child_process.h"
-#include "apps/common/files.h"
 #include "hst/event_loop.h"
+#include "support/child_process.h"
+#include "support/files.h"
 
 namespace hst::runner {
 

@@ -1,1 +1,1 @@
-hst_add_module(hst_scenario hst_cluster hst_common hst_venue)
+hst_add_module(hst_scenario hst_cluster hst_support hst_venue)

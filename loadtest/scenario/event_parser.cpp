@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
-#include "apps/common/errors.h"
-#include "apps/common/node_range.h"
-#include "apps/common/units.h"
 #include "loadtest/scenario/value_parser.h"
+#include "support/errors.h"
+#include "support/node_range.h"
+#include "support/units.h"
 
 namespace hst::scenario {
 namespace {

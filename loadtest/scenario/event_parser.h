@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/common/toml_file.h"
+#include "hst/toml_value.h"
 #include "loadtest/scenario/scenario.h"
 
 namespace hst::scenario {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <list>
 
-#include "apps/cluster/node_settings.h"
-#include "apps/common/errors.h"
-#include "apps/common/units.h"
 #include "apps/venue/messages.h"
+#include "hst/node_settings.h"
 #include "loadtest/scenario/event_parser.h"
 #include "loadtest/scenario/value_parser.h"
+#include "support/errors.h"
+#include "support/units.h"
 
 namespace hst::scenario {
 namespace {

@@ -1,7 +1,7 @@
 // Parsers for the values that occur in several tables of a scenario file.
 #pragma once
 
-#include "apps/common/toml_file.h"
+#include "hst/toml_value.h"
 #include "loadtest/scenario/scenario.h"
 
 namespace hst::scenario {

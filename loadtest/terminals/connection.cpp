@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "apps/common/logging.h"
-#include "apps/venue/token.h"
+#include "hst/token.h"
+#include "support/logging.h"
 
 namespace hst::terminals {
 namespace {
@@ -56,7 +56,7 @@ Connection::Connection(ShardContext& context, const TerminalIdentity& terminal, 
   const auto expiry =
       std::chrono::system_clock::now() + (terminal.has_valid_token ? kTokenValidity : -kTokenValidity);
   const std::string token =
-      venue::sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
+      sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
   stream_.append_logon({.token = token,
                         .report_rate = terminal_class.report_rate / terminal_class.count,
                         .min_report_size = terminal_class.report_size.min,

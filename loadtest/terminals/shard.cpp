@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/errors.h"
+#include "hst/cluster_credentials.h"
+#include "support/errors.h"
 
 namespace hst::terminals {
 namespace {

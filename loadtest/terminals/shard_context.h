@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 #include "hst/event_loop.h"
 #include "loadtest/history/history.h"
 #include "loadtest/report/terminal_result.h"

@@ -4,13 +4,13 @@
 
 #include <iostream>
 
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
-#include "apps/common/logging.h"
-#include "apps/common/signal_watcher.h"
-#include "apps/common/start_watcher.h"
 #include "loadtest/history/history_file.h"
 #include "loadtest/terminals/shard.h"
+#include "support/errors.h"
+#include "support/files.h"
+#include "support/logging.h"
+#include "support/signal_watcher.h"
+#include "support/start_watcher.h"
 
 namespace hst::terminals {
 namespace {

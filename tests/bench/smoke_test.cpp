@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/child_process.h"
-#include "apps/common/files.h"
+#include "support/child_process.h"
+#include "support/files.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 #include "tests/support/program.h"
 
 namespace hst {

@@ -5,7 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/support/program.h"
 
 namespace hst {

@@ -1,8 +1,8 @@
-#include "apps/cluster/cluster_credentials.h"
+#include "hst/cluster_credentials.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

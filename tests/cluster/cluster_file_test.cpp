@@ -1,8 +1,8 @@
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 
 #include <gmock/gmock.h>
 
-#include "apps/cluster/port_reservation.h"
+#include "support/port_reservation.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "apps/common/latency_histogram.h"
+#include "support/latency_histogram.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "apps/common/node_range.h"
-#include "apps/common/toml_file.h"
-#include "apps/common/units.h"
+#include "hst/toml_value.h"
+#include "support/node_range.h"
+#include "support/units.h"
 #include "tests/support/assertions.h"
 
 namespace hst {

@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "apps/common/child_process.h"
-#include "apps/common/files.h"
-#include "apps/common/logging.h"
-#include "apps/common/signal_watcher.h"
+#include "support/child_process.h"
+#include "support/files.h"
+#include "support/logging.h"
+#include "support/signal_watcher.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

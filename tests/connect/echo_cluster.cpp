@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 
 namespace hst {
 

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <future>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/connect/echo_cluster.h"
 
 namespace hst {

@@ -4,8 +4,8 @@
 #include <csignal>
 #include <future>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/common/files.h"
+#include "hst/cluster_credentials.h"
+#include "support/files.h"
 #include "tests/connect/echo_cluster.h"
 
 namespace hst {

@@ -1,1 +1,1 @@
-hst_add_test(control_test hst_control hst_test_support)
+hst_add_test(control_test hst_ctl hst_test_support)

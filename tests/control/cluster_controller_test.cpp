@@ -1,13 +1,14 @@
-#include "apps/control/cluster_controller.h"
+#include "hst/cluster_controller.h"
 
 #include <gmock/gmock.h>
 
 #include <deque>
 #include <thread>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/cluster/port_reservation.h"
-#include "apps/control/line_channel.h"
+#include "hst/cluster_credentials.h"
+#include "hst/directory_store.h"
+#include "server/line_channel.h"
+#include "support/port_reservation.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

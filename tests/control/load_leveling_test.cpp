@@ -1,4 +1,4 @@
-#include "apps/control/load_leveling.h"
+#include "apps/ctl/load_leveling.h"
 
 #include <gtest/gtest.h>
 

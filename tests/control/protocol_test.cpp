@@ -1,6 +1,6 @@
-#include "apps/control/protocol.h"
-
 #include <gtest/gtest.h>
+
+#include "hst/control.h"
 
 namespace hst {
 namespace {

@@ -1,11 +1,11 @@
-#include "apps/directory/etcd_store.h"
+#include "cluster/etcd_store.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/child_process.h"
-#include "apps/directory/directory.h"
+#include "cluster/directory_watcher.h"
+#include "support/child_process.h"
+#include "support/port_reservation.h"
 #include "tests/directory/gateways.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
@@ -94,7 +94,7 @@ class EtcdStoreTest : public testing::Test {
 };
 
 TEST_F(EtcdStoreTest, ViewFollowsMembersMarksAndOverrides) {
-  const Directory view{loop, cluster, directory.get_path() / "view.toml", {}};
+  const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
   DirectoryState expected{.members = make_gateways(1000)};
   store.save_members(expected.members);
   DirectoryChange additions{.drain_marks = {{"gateway-1", true}}};
@@ -104,25 +104,25 @@ TEST_F(EtcdStoreTest, ViewFollowsMembersMarksAndOverrides) {
   for (const DirectoryChange& change : {DirectoryChange{}, additions, removals}) {
     store.save_change(change);
     expected.apply_change(change);
-    ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().get_state() == expected; }));
+    ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().get_state() == expected; }));
   }
   EXPECT_EQ(store.load_state(), expected);
 }
 
 TEST_F(EtcdStoreTest, ViewRecoversAfterOutageAndAfterDataLoss) {
   etcd.reset();
-  const Directory view{loop, cluster, directory.get_path() / "view.toml", {}};
-  EXPECT_NE(view.get_placement().find_gateway("alice"), nullptr);
+  const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  EXPECT_NE(view.get_directory().find_gateway("alice"), nullptr);
   for (const auto& [data_name, node] :
        {std::pair{"data", "a"}, std::pair{"data", "b"}, std::pair{"empty", "c"}}) {
     EXPECT_THAT(get_error_message([&] { store.load_state(); }), HasSubstr(url));
     start_etcd(data_name);
     store.save_change({.drain_marks = {{node, true}}});
     const DirectoryState expected = store.load_state();
-    ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().get_state() == expected; })) << node;
+    ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().get_state() == expected; })) << node;
     etcd.reset();
   }
-  EXPECT_THAT(view.get_placement().get_state().drain_marks, testing::ElementsAre("c"));
+  EXPECT_THAT(view.get_directory().get_state().drain_marks, testing::ElementsAre("c"));
 }
 
 TEST_F(EtcdStoreTest, WatchReloadsAfterCompaction) {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "apps/directory/directory.h"
+#include "cluster/directory_watcher.h"
 #include "tests/directory/gateways.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
@@ -11,10 +11,10 @@ namespace {
 class FileStoreTest : public testing::Test {
  protected:
   bool wait_for_mark(std::string_view name, bool is_marked, Duration timeout = kTestTimeout) {
-    return run_until(loop, [&] { return view.get_placement().has_drain_mark(name) == is_marked; }, timeout);
+    return run_until(loop, [&] { return view.get_directory().has_drain_mark(name) == is_marked; }, timeout);
   }
   bool has_mark_after_restart(std::string_view name) {
-    return Directory{loop, cluster, view_file, {}}.get_placement().has_drain_mark(name);
+    return DirectoryWatcher{loop, cluster, view_file, {}}.get_directory().has_drain_mark(name);
   }
 
   TemporaryDirectory directory;
@@ -23,7 +23,7 @@ class FileStoreTest : public testing::Test {
   std::unique_ptr<DirectoryStore> store = open_directory_store(cluster);
   EventLoop loop;
   int change_count = 0;
-  Directory view{loop, cluster, view_file, [this] { ++change_count; }};
+  DirectoryWatcher view{loop, cluster, view_file, [this] { ++change_count; }};
 };
 
 TEST_F(FileStoreTest, SavedChangeReachesTheView) {
@@ -31,7 +31,7 @@ TEST_F(FileStoreTest, SavedChangeReachesTheView) {
                                .overrides = {{"a.b \"c\" \u00e9", "gateway-2"}}};
   store->save_change(change);
   ASSERT_TRUE(wait_for_mark("gateway-1", true));
-  EXPECT_EQ(view.get_placement().get_state().overrides.at(change.overrides.begin()->first), "gateway-2");
+  EXPECT_EQ(view.get_directory().get_state().overrides.at(change.overrides.begin()->first), "gateway-2");
   EXPECT_EQ(change_count, 1);
 }
 
@@ -51,8 +51,8 @@ TEST_F(FileStoreTest, MembershipChangeKeepsDirectlyAppliedMarks) {
   ASSERT_TRUE(wait_for_mark("gateway-0", true));
   view.apply_change({.drain_marks = {{"gateway-1", true}}});
   write_cluster_file(cluster.path, make_gateways(4), "");
-  ASSERT_TRUE(run_until(loop, [&] { return view.get_placement().find_node("gateway-3") != nullptr; }));
-  EXPECT_TRUE(view.get_placement().has_drain_mark("gateway-1"));
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().find_node("gateway-3") != nullptr; }));
+  EXPECT_TRUE(view.get_directory().has_drain_mark("gateway-1"));
 }
 
 TEST_F(FileStoreTest, SettingsChangeKeepsDirectlyAppliedMarks) {
@@ -78,10 +78,10 @@ TEST_F(FileStoreTest, RepairedDirectoryFileOverrulesTheRestoredView) {
   const auto path = directory.write_file("restored.toml", "drained = 'gateway-1'");
   last_write_time(path, last_write_time(path) - std::chrono::hours{1});
   last_write_time(cluster.directory_file, last_write_time(path) - std::chrono::hours{1});
-  const Directory restored{loop, cluster, path, {}};
-  ASSERT_TRUE(restored.get_placement().has_drain_mark("gateway-1"));
+  const DirectoryWatcher restored{loop, cluster, path, {}};
+  ASSERT_TRUE(restored.get_directory().has_drain_mark("gateway-1"));
   directory.write_file("directory.toml", "drained = []");
-  EXPECT_TRUE(run_until(loop, [&] { return !restored.get_placement().has_drain_mark("gateway-1"); }));
+  EXPECT_TRUE(run_until(loop, [&] { return !restored.get_directory().has_drain_mark("gateway-1"); }));
 }
 
 TEST_F(FileStoreTest, InvalidViewFileDoesNotPreventAStart) {

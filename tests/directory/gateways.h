@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/cluster/cluster_file.h"
+#include "hst/cluster_file.h"
 
 namespace hst {
 

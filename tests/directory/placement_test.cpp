@@ -1,9 +1,8 @@
-#include "apps/directory/placement.h"
-
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
+#include "hst/directory.h"
 #include "tests/directory/gateways.h"
 
 namespace hst {
@@ -12,8 +11,8 @@ namespace {
 constexpr int kAccountCount = 40'000;
 
 std::vector<std::string> assign_accounts(const DirectoryState& state,
-                                         const Placement::GatewayFilter& filter = {}) {
-  const Placement placement{state};
+                                         const Directory::GatewayFilter& filter = {}) {
+  const Directory placement{state};
   std::vector<std::string> gateways;
   for (int index = 0; index < kAccountCount; ++index) {
     gateways.push_back(placement.find_gateway("account." + std::to_string(index), filter)->name);
@@ -53,13 +52,13 @@ TEST(PlacementTest, FilterDrainMarkAndRemovalGiveTheSameFallback) {
 
 TEST(PlacementTest, OverrideAppliesOnlyWhileItsGatewayIsEligible) {
   DirectoryState state{.members = make_gateways(100)};
-  const auto find_name = [&] { return Placement{state}.find_gateway("alice")->name; };
+  const auto find_name = [&] { return Directory{state}.find_gateway("alice")->name; };
   // The literal also detects a change of the hash, which would move every account during an upgrade.
   const std::string hashed_gateway = "gateway-64";
   EXPECT_EQ(find_name(), hashed_gateway);
   state.apply_change({.overrides = {{"alice", "gateway-1"}}});
   EXPECT_EQ(find_name(), "gateway-1");
-  EXPECT_EQ(Placement{state}.find_gateway("alice", [](const ClusterNode&) { return false; }), nullptr);
+  EXPECT_EQ(Directory{state}.find_gateway("alice", [](const ClusterNode&) { return false; }), nullptr);
   state.apply_change({.drain_marks = {{"gateway-1", true}}});
   EXPECT_EQ(find_name(), hashed_gateway);
   state.apply_change({.overrides = {{"alice", "removed"}}});

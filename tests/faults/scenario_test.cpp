@@ -1,7 +1,7 @@
 // Fault scenarios. Those from scenarios/ have less load, and the same events and timing.
 #include <absl/strings/str_replace.h>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/runner/run_fixture.h"
 
 namespace hst {

@@ -8,8 +8,8 @@
 #include <set>
 #include <thread>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/cluster/port_reservation.h"
+#include "hst/cluster_credentials.h"
+#include "support/port_reservation.h"
 #include "tests/fix/message_log.h"
 #include "tests/support/program.h"
 

@@ -1,7 +1,7 @@
 // The input is a terminal's stream.
 #include "apps/venue/messages.h"
-#include "apps/venue/token.h"
 #include "base/check.h"
+#include "hst/token.h"
 
 namespace hst::venue {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

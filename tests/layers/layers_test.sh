@@ -28,10 +28,10 @@ check_include() {
 
 check_include accepted src/endpoint/a.cpp '"wire/codec.h"' src/wire/codec.h
 check_include accepted src/io/a.cpp '"hst/endpoint.h"' include/hst/endpoint.h
-check_include accepted apps/node/a.cpp '"hst/event_loop.h"' include/hst/event_loop.h
-check_include accepted apps/node/a.cpp '"apps/common/files.h"' apps/common/files.h
+check_include accepted apps/ctl/a.cpp '"hst/event_loop.h"' include/hst/event_loop.h
+check_include accepted apps/ctl/a.cpp '"support/files.h"' src/support/files.h
 check_include accepted sim/cli/a.cpp '"handoff/transitions.h"' src/handoff/transitions.h
-check_include accepted bench/not_built/a.cpp '"apps/common/files.h"' apps/common/files.h
+check_include accepted bench/not_built/a.cpp '"support/files.h"' src/support/files.h
 
 check_include rejected src/wire/a.h '"handoff/transitions.h"' src/handoff/transitions.h
 check_include rejected src/wire/a.h '<handoff/transitions.h>' src/handoff/transitions.h
@@ -39,7 +39,9 @@ check_include rejected src/wire/a.h '"../handoff/transitions.h"' src/handoff/tra
 check_include rejected src/crypto/aes_gcm/a.cpp '"wire/codec.h"' src/wire/codec.h
 check_include rejected src/endpoint/a.cpp '"hst/event_loop.h"' include/hst/event_loop.h
 check_include rejected include/hst/a.h '"base/check.h"' src/base/check.h
-check_include rejected apps/node/a.cpp '"src/base/range_set.h"' src/base/range_set.h
-check_include rejected apps/common/a.cpp '"apps/node/timer.h"' apps/node/timer.h
+check_include rejected apps/ctl/a.cpp '"src/base/range_set.h"' src/base/range_set.h
+check_include rejected src/support/a.cpp '"apps/venue/messages.h"' apps/venue/messages.h
+check_include rejected apps/venue/a.cpp '"server/context.h"' src/server/context.h
+check_include rejected src/server/a.cpp '"hst/event_loop.h"' include/hst/event_loop.h
 
 ((failure_count == 0))

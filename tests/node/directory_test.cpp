@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/node/node_fixture.h"
 
 namespace hst::node {

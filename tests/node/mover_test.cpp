@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "hst/directory_store.h"
 #include "loadtest/node_results/node_results.h"
 #include "tests/node/node_fixture.h"
 

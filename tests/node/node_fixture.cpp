@@ -132,7 +132,7 @@ ProgramResult NodeFixture::run_command(std::vector<std::string> arguments, std::
 std::string NodeFixture::choose_account(const std::string& gateway_name) {
   while (true) {
     std::string account = "account-" + std::to_string(next_account_index_++);
-    if (controller_->get_placement().find_gateway(account)->name == gateway_name) return account;
+    if (controller_->get_directory().find_gateway(account)->name == gateway_name) return account;
   }
 }
 

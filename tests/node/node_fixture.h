@@ -4,9 +4,9 @@
 
 #include <list>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/cluster/port_reservation.h"
-#include "apps/control/cluster_controller.h"
+#include "hst/cluster_controller.h"
+#include "hst/cluster_credentials.h"
+#include "support/port_reservation.h"
 #include "tests/node/terminal.h"
 #include "tests/support/program.h"
 

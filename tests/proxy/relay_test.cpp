@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "apps/cluster/port_reservation.h"
+#include "support/port_reservation.h"
 
 namespace hst::proxy {
 namespace {

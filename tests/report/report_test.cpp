@@ -5,10 +5,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/files.h"
 #include "loadtest/history/history_file.h"
 #include "loadtest/report/machine_result.h"
 #include "loadtest/report/terminal_result.h"
+#include "support/files.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

@@ -4,8 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "apps/cluster/port_reservation.h"
-#include "apps/common/errors.h"
+#include "support/errors.h"
+#include "support/port_reservation.h"
 #include "tests/runner/run_fixture.h"
 
 namespace hst::runner {

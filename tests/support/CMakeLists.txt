@@ -1,5 +1,6 @@
 add_library(hst_test_support STATIC assertions.cpp temporary_directory.cpp)
-target_link_libraries(hst_test_support PUBLIC hst_common)
+target_link_libraries(hst_test_support PUBLIC hst_support)
+target_include_directories(hst_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_library(hst_program_support STATIC program.cpp)
 target_link_libraries(hst_program_support PUBLIC hst_test_support)

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 
 namespace hst {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "apps/common/child_process.h"
+#include "support/child_process.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 

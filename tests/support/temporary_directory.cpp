@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "apps/common/errors.h"
-#include "apps/common/files.h"
+#include "support/errors.h"
+#include "support/files.h"
 
 namespace hst {
 

@@ -1,4 +1,4 @@
-#include "apps/venue/token.h"
+#include "hst/token.h"
 
 #include <gtest/gtest.h>
 

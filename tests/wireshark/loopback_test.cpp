@@ -4,8 +4,8 @@
 #include <csignal>
 #include <list>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/cluster/port_reservation.h"
+#include "hst/cluster_credentials.h"
+#include "support/port_reservation.h"
 #include "tests/support/program.h"
 #include "tests/wireshark/tshark.h"
 

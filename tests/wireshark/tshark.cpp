@@ -7,7 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/common/files.h"
+#include "support/files.h"
 #include "tests/support/program.h"
 
 namespace hst {

@@ -1,1 +1,0 @@
-hst_add_module(hst_control hst_directory hst_venue)

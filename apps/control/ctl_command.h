@@ -1,9 +1,0 @@
-#pragma once
-
-#include "apps/common/command.h"
-
-namespace hst {
-
-Command make_ctl_command();
-
-}  // namespace hst

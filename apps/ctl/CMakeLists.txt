@@ -1,0 +1,1 @@
+hst_add_module(hst_ctl hst_cluster)

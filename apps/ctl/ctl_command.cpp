@@ -1,0 +1,88 @@
+#include "apps/ctl/ctl_command.h"
+
+#include "apps/ctl/ctl_session.h"
+
+namespace hst {
+namespace {
+
+std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options) {
+  const auto bind_method = [&](int (CtlSession::*method)()) {
+    return [options, method] { return (CtlSession{*options}.*method)(); };
+  };
+  const CommandOption nodes{"NODE", &options->node_ranges, "Node names or ranges such as 'gateway-[0-29]'",
+                            Presence::kRequired};
+  const CommandOption account{"ACCOUNT", &options->account, "Account name", Presence::kRequired};
+  const CommandOption rate{"--rate", &options->policy.rate,
+                           "Connections to move per second, in total; 0 is unpaced"};
+  const CommandOption duration{"--duration", &options->policy.duration,
+                               "Without --rate, spread the moves over this time"};
+  const CommandOption timeout{"--timeout", &options->policy.timeout,
+                              "How long to retry after the last move is due"};
+  return {
+      {.name = "status",
+       .summary = "Show each node's state, connections and load",
+       .run = bind_method(&CtlSession::show_status)},
+      {.name = "locate",
+       .summary = "Show an account's placement and connections",
+       .options = {account},
+       .run = bind_method(&CtlSession::locate_account)},
+      {.name = "drain",
+       .summary = "Move every connection off nodes, so that they can exit",
+       .details =
+           "After the timeout it lists the remaining connections with the reasons and exits with status 1.\n"
+           "The nodes refuse connections until \"undrain\", also after a restart.",
+       .options = {nodes,
+                   {"--targets", &options->policy.targets, "Gateways to move to (default: all)"},
+                   rate,
+                   duration,
+                   timeout},
+       .run = bind_method(&CtlSession::drain_nodes)},
+      {.name = "undrain",
+       .summary = "Return nodes to service and move their accounts back",
+       .options = {nodes, rate, duration, timeout},
+       .run = bind_method(&CtlSession::undrain_nodes)},
+      {.name = "move",
+       .summary = "Move an account to a gateway",
+       .details = "Sets an override, so that later logons and rebalances also use that gateway.",
+       .options = {account, {"NODE", &options->gateway, "Target gateway", Presence::kRequired}, timeout},
+       .run = bind_method(&CtlSession::move_account)},
+      {.name = "rebalance",
+       .summary = "Move every connection to its account's placement",
+       .options = {{"--by-load", &options->is_by_load,
+                    "First set overrides that level the measured order rates"},
+                   {"--tolerance", &options->load_tolerance,
+                    "With --by-load, the allowed fraction above the mean"},
+                   {"--dry-run", &options->is_dry_run, "Show what would move, and change nothing"},
+                   rate,
+                   duration,
+                   timeout},
+       .run = bind_method(&CtlSession::rebalance_connections)},
+      {.name = "clear-override",
+       .summary = "Return accounts to placement by hash",
+       .details = "Existing connections stay until \"rebalance\".",
+       .options = {{"ACCOUNT", &options->account, "Account name"},
+                   {"--all", &options->should_clear_all, "Clear every override"}},
+       .run = bind_method(&CtlSession::clear_overrides)},
+      {.name = "publish",
+       .summary = "Write the cluster file's node list to etcd",
+       .run = bind_method(&CtlSession::publish_members)},
+  };
+}
+
+}  // namespace
+
+Command make_ctl_command() {
+  const auto options = std::make_shared<CtlOptions>();
+  return {
+      .name = "ctl",
+      .summary = "Inspect a cluster and move its connections",
+      .details =
+          "Needs the operator certificate. Each command waits for completion.\n\n"
+          "Example:\n  hst ctl --cluster venue/cluster.toml drain 'gateway-[0-1]' --rate 2000",
+      .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
+                  {"--json", &options->is_json, "Print the result as JSON"},
+                  {"--reply-timeout", &options->reply_timeout, "Silence after which a node is unreachable"}},
+      .subcommands = make_subcommands(options)};
+}
+
+}  // namespace hst

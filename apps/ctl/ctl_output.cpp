@@ -1,0 +1,149 @@
+#include "apps/ctl/ctl_output.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/units.h"
+
+namespace hst {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Each command builds both forms together, so that they have the same content.
+struct Output {
+  Json json;
+  std::string text;
+
+  void add_row(const char* list_name, Json row, std::string_view line) {
+    json[list_name].push_back(std::move(row));
+    text.append(line).push_back('\n');
+  }
+
+  void add_failures(const OperationResult& result) {
+    json["failures"] = Json::array();
+    for (const auto& [name, reason] : result.failures) {
+      add_row("failures", {{"node", name}, {"reason", reason}}, fmt::format("{} failed: {}", name, reason));
+    }
+  }
+
+  void print_as(OutputFormat format) const {
+    fmt::print("{}", format == OutputFormat::kText
+                         ? text
+                         : json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+  }
+};
+
+std::string format_id(ConnectionId id) { return fmt::format("{:016x}", id.get_value()); }
+
+void add_unmoved_connections(Output& output, const std::string& name, const MoveProgress& progress) {
+  for (const auto& [id, account, reason] : progress.unmoved) {
+    output.add_row(
+        "unmoved",
+        {{"node", name}, {"connection_id", format_id(id)}, {"account", account}, {"reason", reason}},
+        fmt::format("not moved: node={} connection={} account={:?} reason={:?}", name, format_id(id), account,
+                    reason));
+  }
+  if (progress.unmoved_count > progress.unmoved.size()) {
+    output.text +=
+        fmt::format("not moved: {} more on {}\n", progress.unmoved_count - progress.unmoved.size(), name);
+  }
+}
+
+}  // namespace
+
+NodeStatus get_node_status(const OperationResult& result, const std::string& name) {
+  const auto reply = result.replies.find(name);
+  return reply == result.replies.end() ? NodeStatus{.state = NodeState::kUnreachable}
+                                       : std::get<NodeStatus>(reply->second);
+}
+
+void print_status(OutputFormat format, const Directory& placement, const OperationResult& result) {
+  constexpr const char* kRowFormat = "{:<15} {:<11} {:>8} {:>11} {:>9}  {}";
+  Output output{.text =
+                    fmt::format(kRowFormat, "NAME", "STATE", "PID", "CONNECTIONS", "ORDERS/S", "ADDRESS\n")};
+  for (const ClusterNode& node : placement.get_state().members) {
+    const NodeStatus status = get_node_status(result, node.name);
+    const bool is_reachable = status.state != NodeState::kUnreachable;
+    const auto to_value = [&](auto number) { return is_reachable ? Json(number) : Json(); };
+    const auto to_cell = [&](auto number) {
+      return is_reachable ? std::to_string(std::llround(number)) : "-";
+    };
+    const std::string address = to_string(node.control_address);
+    output.add_row("nodes",
+                   {{"name", node.name},
+                    {"pid", to_value(status.pid)},
+                    {"state", to_string(status.state)},
+                    {"connection_count", status.connection_count},
+                    {"order_rate", status.order_rate},
+                    {"role", to_string(node.role)},
+                    {"address", address}},
+                   fmt::format(kRowFormat, node.name, to_string(status.state), to_cell(status.pid),
+                               to_cell(status.connection_count), to_cell(status.order_rate), address));
+  }
+  output.add_failures(result);
+  output.print_as(format);
+}
+
+void print_location(OutputFormat format, const Directory& placement, const std::string& account,
+                    const OperationResult& result) {
+  const ClusterNode* gateway = placement.find_gateway(account);
+  const auto& overrides = placement.get_state().overrides;
+  const bool has_override = overrides.contains(account);
+  Output output{.json = {{"account", account},
+                         {"placement", gateway != nullptr ? Json(gateway->name) : Json()},
+                         {"override", has_override ? Json(overrides.at(account)) : Json()},
+                         {"connections", Json::array()}},
+                .text = fmt::format("placement={} override={}\n", gateway != nullptr ? gateway->name : "none",
+                                    has_override ? overrides.at(account) : "none")};
+  for (const auto& [name, reply] : result.replies) {
+    for (const auto& [id, epoch, address] : std::get<AccountLocation>(reply).connections) {
+      output.add_row("connections",
+                     {{"node", name},
+                      {"connection_id", format_id(id)},
+                      {"epoch", epoch.get_value()},
+                      {"client_address", address}},
+                     fmt::format("node={} connection={} epoch={} client={}", name, format_id(id),
+                                 epoch.get_value(), address));
+    }
+  }
+  if (output.json["connections"].empty()) output.text += "no connection found\n";
+  output.add_failures(result);
+  output.print_as(format);
+}
+
+void print_moves(OutputFormat format, const OperationResult& result, bool is_dry_run,
+                 const std::vector<AccountMove>& plan) {
+  const MoveProgress total = result.sum_progress();
+  Output output{.json = {{"dry_run", is_dry_run},
+                         {"selected_count", total.selected_count},
+                         {"moved_count", total.moved_count},
+                         {"unmoved_count", total.unmoved_count},
+                         {"duration_s", to_seconds(result.duration)},
+                         {"overrides", Json::array()},
+                         {"unmoved", Json::array()}}};
+  for (const auto& [load, source, target] : plan) {
+    output.add_row(
+        "overrides",
+        {{"account", load.account}, {"from", source}, {"to", target}, {"order_rate", load.order_rate}},
+        fmt::format("override: account={:?} from={} to={} order_rate={:.0f}", load.account, source, target,
+                    load.order_rate));
+  }
+  for (const auto& [name, reply] : result.replies) {
+    if (const auto* progress = std::get_if<MoveProgress>(&reply))
+      add_unmoved_connections(output, name, *progress);
+  }
+  output.add_failures(result);
+  output.text += is_dry_run ? fmt::format("would move {} misplaced connections and set {} overrides\n",
+                                          total.selected_count, plan.size())
+                            : fmt::format("moved {} of {} connections in {:.2f}s\n", total.moved_count,
+                                          total.selected_count, to_seconds(result.duration));
+  output.print_as(format);
+}
+
+void print_count(OutputFormat format, const std::string& name, std::size_t count) {
+  Output{.json = {{name, count}}, .text = fmt::format("{}={}\n", name, count)}.print_as(format);
+}
+
+}  // namespace hst

@@ -1,0 +1,175 @@
+#include "apps/ctl/ctl_session.h"
+
+#include <algorithm>
+
+#include "hst/token.h"
+#include "support/command.h"
+#include "support/errors.h"
+#include "support/node_range.h"
+
+namespace hst {
+namespace {
+
+constexpr Duration kProgressLineInterval = std::chrono::milliseconds{500};
+constexpr std::uint64_t kLevelingAccountsPerGateway = 100;
+constexpr const char* kNoReplyProblem = "no node replied; check that the cluster is running";
+
+}  // namespace
+
+CtlSession::CtlSession(CtlOptions options)
+    : options_(std::move(options)),
+      format_(options_.is_json ? OutputFormat::kJson : OutputFormat::kText),
+      cluster_(load_cluster_file(options_.cluster_path)),
+      controller_(loop_, cluster_, options_.reply_timeout) {
+  options_.policy.targets = expand_node_ranges(options_.policy.targets);
+  check_move_policy(options_.policy);
+  if (options_.load_tolerance < 0) throw_invalid_input("--tolerance must not be negative");
+  controller_.set_progress_callback([this](const OperationResult& result) { show_progress(result); });
+}
+
+int CtlSession::show_status() {
+  const OperationResult result = query_nodes(controller_.get_node_names(), StatusRequest{});
+  print_status(format_, controller_.get_directory(), result);
+  return finish_command(result.replies.empty() ? kNoReplyProblem : "");
+}
+
+int CtlSession::locate_account() {
+  const OperationResult result =
+      query_nodes(controller_.get_node_names(NodeRole::kGateway), LocateRequest{get_account()});
+  print_location(format_, controller_.get_directory(), get_account(), result);
+  return finish_command(result.replies.empty() ? kNoReplyProblem : "");
+}
+
+int CtlSession::drain_nodes() {
+  const NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  return finish_moves(run_operation([&](const Callback& callback) {
+                        controller_.drain_nodes(nodes, options_.policy, callback);
+                      }),
+                      nodes);
+}
+
+int CtlSession::undrain_nodes() {
+  const NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  return finish_moves(run_operation([&](const Callback& callback) {
+                        controller_.undrain_nodes(nodes, options_.policy, callback);
+                      }),
+                      nodes);
+}
+
+int CtlSession::move_account() {
+  const std::string& account = get_account();
+  const std::string& gateway = options_.gateway;
+  controller_.check_nodes({gateway}, NodeRole::kGateway);
+  const NodeState state = get_node_status(query_nodes({gateway}, StatusRequest{}), gateway).state;
+  if (state != NodeState::kServing) {
+    throw Error(ErrorKind::kSystem,
+                fmt::format("cannot move {:?} to {}, which is {}", account, gateway, to_string(state)));
+  }
+  const OperationResult result = run_operation([&](const Callback& callback) {
+    controller_.move_account(account, gateway, options_.policy.timeout, callback);
+  });
+  if (result.failures.empty()) return finish_moves(result, {});
+
+  // An account that is not on the target now may be on a gateway that did not reply.
+  const OperationResult location = query_nodes({gateway}, LocateRequest{account});
+  const bool is_on_target = location.failures.empty() &&
+                            !std::get<AccountLocation>(location.replies.at(gateway)).connections.empty();
+  return finish_moves(result, is_on_target ? NodeNames{} : controller_.get_node_names());
+}
+
+int CtlSession::rebalance_connections() {
+  const OperationResult statuses =
+      query_nodes(controller_.get_node_names(),
+                  StatusRequest{.account_limit = options_.is_by_load ? kLevelingAccountsPerGateway : 0});
+  NodeNames reachable_nodes;
+  std::vector<GatewayLoad> loads;
+  RebalanceRequest request{options_.is_dry_run, options_.policy};
+  for (const auto& [name, reply] : statuses.replies) {
+    reachable_nodes.push_back(name);
+    const auto& status = std::get<NodeStatus>(reply);
+    const ClusterNode& node = *controller_.get_directory().find_node(name);
+    if (node.role != NodeRole::kGateway || status.state != NodeState::kServing) continue;
+    request.policy.targets.push_back(name);
+    loads.push_back({name, node.weight, status.order_rate, status.busiest_accounts});
+  }
+  if (loads.empty()) throw Error(ErrorKind::kSystem, R"(no gateway is serving; see "hst ctl status")");
+  controller_.restrict_to_nodes(reachable_nodes);
+
+  std::vector<AccountMove> plan;
+  if (options_.is_by_load) plan = plan_load_leveling(std::move(loads), options_.load_tolerance);
+  if (!plan.empty() && !options_.is_dry_run) {
+    DirectoryChange change;
+    for (const AccountMove& move : plan) change.overrides[move.load.account] = move.target;
+    controller_.update_directory(change);
+  }
+  OperationResult result =
+      run_operation([&](const Callback& callback) { controller_.rebalance_connections(request, callback); });
+  result.failures.insert(statuses.failures.begin(), statuses.failures.end());
+  return finish_moves(result, reachable_nodes, plan);
+}
+
+int CtlSession::clear_overrides() {
+  if (options_.should_clear_all != options_.account.empty())
+    throw_invalid_input("give either ACCOUNT or --all");
+  DirectoryChange change;
+  if (options_.should_clear_all) {
+    for (const auto& [account, gateway] : controller_.get_directory().get_state().overrides)
+      change.overrides[account] = "";
+  } else {
+    change.overrides[get_account()] = "";
+  }
+  controller_.update_directory(change);
+  print_count(format_, "remaining_override_count", controller_.get_directory().get_state().overrides.size());
+  return finish_command();
+}
+
+int CtlSession::publish_members() {
+  hst::publish_members(cluster_);
+  print_count(format_, "member_count", cluster_.nodes.size());
+  return finish_command();
+}
+
+OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {
+  std::optional<OperationResult> final_result;
+  start_operation([&](const OperationResult& result) { final_result = result; });
+  while (!final_result) loop_.run_once(kNever);
+  return *std::move(final_result);
+}
+
+OperationResult CtlSession::query_nodes(const NodeNames& nodes, const ControlRequest::Body& request) {
+  return run_operation([&](const Callback& callback) { controller_.send_request(nodes, request, callback); });
+}
+
+const std::string& CtlSession::get_account() const {
+  if (!is_valid_account(options_.account)) {
+    throw_invalid_input("ACCOUNT must have 1 to {} bytes and no control character, found {:?}",
+                        kMaxAccountSize, options_.account);
+  }
+  return options_.account;
+}
+
+void CtlSession::show_progress(const OperationResult& result) {
+  if (loop_.get_time() < next_progress_time_) return;
+  const MoveProgress total = result.sum_progress();
+  if (total.selected_count == 0) return;
+  next_progress_time_ = loop_.get_time() + kProgressLineInterval;
+  fmt::print(stderr, "moving connections: {} of {}\n", total.moved_count, total.selected_count);
+}
+
+int CtlSession::finish_moves(const OperationResult& result, const NodeNames& required_nodes,
+                             const std::vector<AccountMove>& plan) {
+  print_moves(format_, result, options_.is_dry_run, plan);
+  for (const std::string& name : required_nodes) {
+    if (result.failures.contains(name)) return finish_command(name + ": " + result.failures.at(name));
+  }
+  const std::uint64_t unmoved_count = result.sum_progress().unmoved_count;
+  return finish_command(unmoved_count > 0 ? fmt::format("connections not moved: {}", unmoved_count) : "");
+}
+
+int CtlSession::finish_command(std::string_view problem) {
+  controller_.close_connections();
+  if (!problem.empty()) fmt::print(stderr, "hst: {}\n", problem);
+  return problem.empty() && !controller_.has_unsaved_change() ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace hst

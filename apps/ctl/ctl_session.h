@@ -1,0 +1,59 @@
+#pragma once
+
+#include "apps/ctl/ctl_output.h"
+#include "hst/cluster_controller.h"
+
+namespace hst {
+
+struct CtlOptions {
+  std::filesystem::path cluster_path;
+  bool is_json = false;
+  Duration reply_timeout = kDefaultReplyTimeout;
+
+  std::vector<std::string> node_ranges;
+  std::string account;
+  std::string gateway;
+  MovePolicy policy;  // Its targets may be ranges.
+  bool is_dry_run = false;
+  bool is_by_load = false;
+  double load_tolerance = 0.1;
+  bool should_clear_all = false;
+};
+
+// One invocation of `hst ctl`. Each public method is a subcommand: it blocks, prints the result and returns
+// the exit status.
+class CtlSession {
+ public:
+  explicit CtlSession(CtlOptions options);
+
+  int show_status();
+  int locate_account();
+  int drain_nodes();
+  int undrain_nodes();
+  int move_account();
+  int rebalance_connections();
+  int clear_overrides();
+  int publish_members();
+
+ private:
+  using Callback = ClusterController::Callback;
+  using NodeNames = ClusterController::NodeNames;
+
+  OperationResult run_operation(const std::function<void(const Callback&)>& start_operation);
+  OperationResult query_nodes(const NodeNames& nodes, const ControlRequest::Body& request);
+  const std::string& get_account() const;
+  void show_progress(const OperationResult& result);
+  // Succeeds if no connection is unmoved and none of `required_nodes` failed.
+  int finish_moves(const OperationResult& result, const NodeNames& required_nodes,
+                   const std::vector<AccountMove>& plan = {});
+  int finish_command(std::string_view problem = {});
+
+  CtlOptions options_;
+  OutputFormat format_;
+  ClusterConfig cluster_;
+  EventLoop loop_;
+  ClusterController controller_;
+  TimePoint next_progress_time_;
+};
+
+}  // namespace hst

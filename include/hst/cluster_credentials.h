@@ -1,0 +1,32 @@
+// The files in a cluster's credentials directory. Every function reads them anew and throws Error on failure.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "hst/cluster_file.h"
+#include "hst/control.h"
+
+namespace hst {
+
+inline constexpr Duration kDefaultCertificateValidity = std::chrono::days{365};
+
+// Creates the files that do not exist yet, and never replaces one.
+void create_missing_credentials(const ClusterConfig& cluster,
+                                Duration validity = kDefaultCertificateValidity);
+// Issues new node and operator certificates from the same authority. Status secrets stay.
+void rotate_certificates(const ClusterConfig& cluster, Duration validity = kDefaultCertificateValidity);
+// Signs with a key that verifiers already hold, so signers and verifiers may be one rotation apart.
+void rotate_token_keys(const ClusterConfig& cluster);
+
+std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster, std::string_view name);
+std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster);
+// Anonymous: needs only the authority certificate.
+std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster);
+std::chrono::sys_seconds load_certificate_expiry(const ClusterConfig& cluster, std::string_view name);
+Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);
+// The first key signs logon tokens. A token is valid under any of them.
+std::vector<Secret> load_token_keys(const ClusterConfig& cluster);
+std::string issue_token(const ClusterConfig& cluster, std::string_view account, Duration validity);
+
+}  // namespace hst

@@ -1,0 +1,163 @@
+// The control protocol: one JSON object per line, on an HST connection to a node's own port whose client
+// holds the operator certificate. A node starts requests in order, and several may be in progress at once.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "hst/credentials.h"
+#include "hst/directory.h"
+
+namespace hst {
+
+// The name in the kClient certificate that may issue control requests.
+inline constexpr std::string_view kOperatorName = "operator";
+inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{250};
+inline constexpr std::size_t kMaxUnmovedConnections = 1000;
+
+// How a node moves the connections that a request selects.
+struct MovePolicy {
+  // The gateways to choose from, by the account's placement. Empty allows all.
+  std::vector<std::string> targets;
+  double rate = 0;      // Connections started per second. If zero, `duration` paces them.
+  Duration duration{};  // The starts are spread evenly over it. Zero is unpaced.
+  // Failed attempts are retried until this long after the last scheduled start.
+  Duration timeout = std::chrono::seconds{30};
+};
+
+// --- Requests that are answered with MoveProgress: at once, every kControlProgressInterval, and at the end.
+
+// Refuses new connections and moves all away. Finishes when the node is drained or the timeout expires; the
+// node refuses connections until UndrainRequest either way. Control connections do not delay a drain.
+struct DrainRequest {
+  MovePolicy policy;
+};
+
+// Moves connections to another gateway. If this node is the only target, they count as moved.
+struct MoveRequest {
+  std::vector<std::string> accounts;  // If empty, every account that starts with `account_prefix`.
+  std::string account_prefix;
+  // The random share of those connections to move. If the policy has both a rate and a duration, the node
+  // instead moves a random one of its current matching connections at that rate, for that duration.
+  double fraction = 1;
+  std::uint64_t hop_count = 1;  // Each further hop starts when the previous target activates.
+  // With a rate and a duration: if nonzero, the rate applies to this many matching connections and scales
+  // with the node's current number, so that the cluster's total rate stays constant while connections move.
+  std::uint64_t reference_connection_count = 0;
+  MovePolicy policy;
+};
+
+// Moves each connection whose placement is another gateway, provided that the policy's targets allow it.
+struct RebalanceRequest {
+  bool is_dry_run = false;  // Only reports selected_count.
+  MovePolicy policy;
+};
+
+// --- Requests that can get an unfinished MoveProgress before Acknowledged.
+
+// The node applies the change and sends an unfinished MoveProgress at once, so that a slow disk does not make
+// it unreachable. Acknowledged follows when the change is saved, or RequestFailed if it cannot be.
+struct UpdateDirectoryRequest {
+  DirectoryChange change;
+};
+
+// Acknowledged waits for the handoffs in progress, which a following rebalance would otherwise miss.
+struct UndrainRequest {};
+
+// --- Requests that are answered once, with Acknowledged unless stated.
+
+struct RefuseHandoffsRequest {
+  Duration duration{};
+};
+
+struct PauseReaderRequest {
+  Duration duration{};
+};
+
+// Answered with NodeStatus.
+struct StatusRequest {
+  std::string account_prefix;       // Restricts connection_count to these accounts.
+  std::uint64_t account_limit = 0;  // The maximum size of busiest_accounts.
+};
+
+// Answered with AccountLocation.
+struct LocateRequest {
+  std::string account;
+};
+
+struct ControlRequest {
+  using Body =
+      std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
+                   UpdateDirectoryRequest, RefuseHandoffsRequest, PauseReaderRequest>;
+  std::uint64_t id = 0;
+  Body body;
+};
+
+// --- Replies
+
+struct Acknowledged {};
+
+struct RequestFailed {
+  std::string reason;
+};
+
+enum class NodeState : std::uint8_t { kServing, kDraining, kDrained, kUnreachable };
+std::string_view to_string(NodeState state);
+
+struct AccountLoad {
+  std::string account;
+  double order_rate = 0;
+};
+
+struct NodeStatus {
+  std::uint64_t pid = 0;
+  NodeState state = NodeState::kServing;
+  std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
+  double order_rate = 0;               // Per second, over the last few seconds.
+  std::vector<AccountLoad> busiest_accounts;
+};
+
+struct LocatedConnection {
+  ConnectionId id;
+  Epoch epoch;
+  std::string client_address;
+};
+
+struct AccountLocation {
+  std::vector<LocatedConnection> connections;
+};
+
+struct UnmovedConnection {
+  ConnectionId id;
+  std::string account;
+  std::string reason;
+};
+
+struct MoveProgress {
+  bool is_finished = false;
+  std::uint64_t selected_count = 0;
+  std::uint64_t moved_count = 0;
+  // Set when finished. A selected connection that closed is neither moved nor unmoved. A drain that times
+  // out with no connection left to list is answered with RequestFailed.
+  std::uint64_t unmoved_count = 0;
+  std::vector<UnmovedConnection> unmoved;  // The first kMaxUnmovedConnections.
+};
+
+struct ControlReply {
+  using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress>;
+  std::uint64_t id = 0;  // That of the request.
+  Body body;
+};
+
+bool is_operator(const PeerIdentity& peer);
+// Throws Error if a value is out of range.
+void check_move_policy(const MovePolicy& policy);
+
+// Lines exclude the newline. The decoders throw Error, also for a value that is out of range.
+std::string encode_control_request(const ControlRequest& request);
+std::string encode_control_reply(const ControlReply& reply);
+ControlRequest decode_control_request(std::string_view line);
+ControlReply decode_control_reply(std::string_view line);
+
+}  // namespace hst

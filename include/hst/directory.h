@@ -1,0 +1,85 @@
+// The members of a cluster, and which gateway serves an account: weighted rendezvous hashing, drain marks and
+// overrides.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "hst/endpoint.h"
+
+namespace hst {
+
+inline constexpr std::size_t kMaxAccountSize = 64;
+
+// An account name has 1 to kMaxAccountSize bytes and no ASCII control character.
+bool is_valid_account(std::string_view account);
+
+enum class NodeRole : std::uint8_t { kAdmission, kGateway };
+std::string_view to_string(NodeRole role);
+
+struct ClusterNode {
+  std::string name;  // Also the name in its certificate.
+  NodeRole role = NodeRole::kGateway;
+  double weight = 1;  // A gateway's relative share of the accounts.
+  SocketAddress listen_address;
+  SocketAddress public_address;                  // Where terminals reach the node, possibly through a proxy.
+  SocketAddress peer_address;                    // Where servers reach the node, possibly through a proxy.
+  SocketAddress control_address;                 // Where operators reach the node.
+  std::optional<SocketAddress> metrics_address;  // TCP.
+  std::filesystem::path log_directory;
+  std::string failure_domain;  // The members of a log group differ in it where the cluster allows.
+
+  HandoffTarget to_handoff_target() const { return {name, peer_address, public_address}; }
+  bool operator==(const ClusterNode&) const = default;
+};
+
+struct DirectoryChange {
+  std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
+  // Account to gateway name. An empty name removes the override.
+  std::map<std::string, std::string> overrides;
+};
+
+struct DirectoryState {
+  std::vector<ClusterNode> members;
+  std::set<std::string, std::less<>> drain_marks;
+  std::map<std::string, std::string, std::less<>> overrides;
+
+  void apply_change(const DirectoryChange& change);
+  bool operator==(const DirectoryState&) const = default;
+};
+
+// An immutable index of a DirectoryState. The pointers that it returns live as long as it does.
+class Directory {
+ public:
+  using GatewayFilter = std::function<bool(const ClusterNode&)>;
+
+  explicit Directory(DirectoryState state);
+
+  const DirectoryState& get_state() const { return state_; }
+  const ClusterNode* find_node(std::string_view name) const;
+  bool has_drain_mark(std::string_view name) const { return state_.drain_marks.contains(name); }
+
+  // The highest-ranked gateway for `account` that has no drain mark and passes `is_eligible`, or null. The
+  // override ranks first. To get a fallback, exclude the gateways that failed: every node computes the same.
+  const ClusterNode* find_gateway(std::string_view account, const GatewayFilter& is_eligible = {}) const;
+
+ private:
+  struct Candidate {
+    std::uint64_t name_hash;
+    double inverse_weight;
+    std::size_t member_index;
+  };
+
+  bool is_candidate(const ClusterNode& node) const;
+
+  DirectoryState state_;
+  std::map<std::string, std::size_t, std::less<>> member_indexes_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace hst

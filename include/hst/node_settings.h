@@ -1,0 +1,47 @@
+// The [node] table of cluster files and scenario files.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "hst/endpoint_config.h"
+#include "hst/toml_value.h"
+
+namespace hst {
+
+enum class ApplicationKind : std::uint8_t { kOrders, kEcho };
+
+struct NodeSettings {
+  // Only the timeouts and limits are set, under the names of their fields.
+  EndpointConfig endpoint;
+  std::string key_exchange_group = "X25519";
+  std::size_t socket_buffer_size = std::size_t{4} << 20;
+
+  ApplicationKind application = ApplicationKind::kOrders;
+  std::size_t max_message_size = std::size_t{1} << 20;
+  // How long an admission node waits for a logon request.
+  Duration logon_timeout = std::chrono::seconds{20};
+  // Orders per second that a gateway consumes. Empty is unlimited.
+  std::optional<double> read_rate_limit;
+  // The key is "verify_order_bodies". It lets a load test without the log verify every byte. It is off
+  // because real orders have no generated body.
+  bool should_verify_order_bodies = false;
+
+  bool is_log_enabled = true;  // The key is "log".
+  // Both are unlimited, because the log is the only record of the placed orders.
+  Duration log_retention = Duration::max();
+  std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
+  std::size_t log_segment_size = std::size_t{64} << 20;
+  // The shortest time from one commit to the next. 1 ms saves a third of the CPU at 3,333 orders/s. It is
+  // zero because 1 ms also adds 0.5 ms to the median latency; set it where CPU matters more
+  // (journal/log-sync.md).
+  Duration log_commit_interval{};
+
+  bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
+};
+
+// Returns the defaults, overridden by the keys of `table`. The caller rejects unknown keys.
+NodeSettings read_node_settings(const TomlValue& table);
+
+}  // namespace hst

@@ -1,0 +1,290 @@
+#include "hst/cluster_controller.h"
+
+#include <algorithm>
+
+#include "cluster/control_client.h"
+#include "cluster/etcd_store.h"
+#include "support/errors.h"
+#include "support/logging.h"
+
+namespace hst {
+namespace {
+
+DirectoryState load_initial_state(DirectoryStore& store, const ClusterConfig& cluster) {
+  try {
+    return store.load_state();
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kInvalidArgument) throw;
+    log_warning("directory is unavailable; using the cluster file", {{"error", error.what()}});
+    return {.members = cluster.nodes};
+  }
+}
+
+DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked) {
+  DirectoryChange change;
+  for (const std::string& name : nodes) change.drain_marks[name] = is_marked;
+  return change;
+}
+
+std::uint64_t get_connection_count(const ControlReply::Body& reply) {
+  const auto* status = std::get_if<NodeStatus>(&reply);
+  return status != nullptr ? status->connection_count : std::get<MoveProgress>(reply).selected_count;
+}
+
+// Returns `callback`, with the failures and the duration of an earlier step added to its result.
+ClusterController::Callback include_step(const OperationResult& step,
+                                         const ClusterController::Callback& callback) {
+  return [failures = step.failures, duration = step.duration, callback](OperationResult result) {
+    result.failures.insert(failures.begin(), failures.end());
+    result.duration += duration;
+    callback(result);
+  };
+}
+
+}  // namespace
+
+MoveProgress OperationResult::sum_progress() const {
+  MoveProgress total{.is_finished = true};
+  for (const auto& [name, reply] : replies) {
+    const auto* progress = std::get_if<MoveProgress>(&reply);
+    if (progress == nullptr) continue;
+    total.is_finished &= progress->is_finished;
+    total.selected_count += progress->selected_count;
+    total.moved_count += progress->moved_count;
+    total.unmoved_count += progress->unmoved_count;
+    total.unmoved.insert(total.unmoved.end(), progress->unmoved.begin(), progress->unmoved.end());
+  }
+  return total;
+}
+
+ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
+    : loop_(loop),
+      store_(open_directory_store(cluster)),
+      directory_(load_initial_state(*store_, cluster)),
+      client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {}
+
+ClusterController::~ClusterController() = default;
+
+ClusterController::NodeNames ClusterController::get_node_names(std::optional<NodeRole> role) const {
+  NodeNames names;
+  for (const ClusterNode& node : directory_.get_state().members) {
+    if (!role || node.role == role) names.push_back(node.name);
+  }
+  return names;
+}
+
+void ClusterController::check_nodes(const NodeNames& nodes, std::optional<NodeRole> role) const {
+  for (const std::string& name : nodes) {
+    const ClusterNode* node = directory_.find_node(name);
+    if (node == nullptr)
+      throw_invalid_input("unknown node {:?}{}", name, suggest_name(name, get_node_names()));
+    if (role && node->role != role)
+      throw_invalid_input("{} does not have the role {}", name, to_string(*role));
+  }
+}
+
+void ClusterController::send_requests(const NodeNames& nodes, const RequestFactory& make_request,
+                                      const Callback& callback, const std::function<void()>& start_callback) {
+  struct Operation {
+    OperationResult result;
+    TimePoint start_time;
+    std::size_t unstarted_count;
+    std::size_t unfinished_count;
+    Callback callback;
+    std::function<void()> start_callback;
+  };
+  const std::size_t node_count = count_in_scope(nodes);
+  if (node_count == 0) {
+    return loop_.post([=, client = std::weak_ptr{client_}] {
+      if (client.expired()) return;
+      if (start_callback) start_callback();
+      callback({});
+    });
+  }
+
+  const std::size_t running_count = count_in_scope(select_running_nodes(nodes));
+  const auto operation = std::make_shared<Operation>(
+      Operation{{}, read_clock(), running_count, node_count, callback, start_callback});
+  for (const std::string& name : nodes) {
+    if (!is_in_scope(name)) continue;
+    const ControlRequest::Body request = make_request(name);
+    client_->send_request(
+        *directory_.find_node(name), request,
+        [this, operation, name, is_running = !paused_nodes_.contains(name)](const ControlReply::Body& reply) {
+          OperationResult& result = operation->result;
+          const bool is_first_reply = result.replies.insert_or_assign(name, reply).second;
+          if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
+            result.replies.erase(name);
+            result.failures[name] = failure->reason;
+          }
+          result.duration = read_clock() - operation->start_time;
+          if (is_first_reply && is_running && --operation->unstarted_count == 0 && operation->start_callback)
+            operation->start_callback();
+          if (!is_last_reply(reply)) {
+            if (progress_callback_) progress_callback_(result);
+          } else if (--operation->unfinished_count == 0) {
+            operation->callback(result);
+          }
+        });
+  }
+  if (running_count == 0 && start_callback) start_callback();
+}
+
+ClusterController::NodeNames ClusterController::select_running_nodes(NodeNames nodes) const {
+  std::erase_if(nodes, [this](const std::string& name) { return paused_nodes_.contains(name); });
+  return nodes;
+}
+
+std::size_t ClusterController::count_in_scope(const NodeNames& nodes) const {
+  return std::ranges::count_if(nodes, [this](const std::string& name) { return is_in_scope(name); });
+}
+
+// Each node gets a share of the rate in proportion to its answer to `count_request`, so all finish together.
+template <typename Request>
+void ClusterController::send_paced_request(const NodeNames& nodes, const Request& request,
+                                           const ControlRequest::Body& count_request,
+                                           const Callback& callback,
+                                           const std::function<void()>& start_callback) {
+  check_nodes(nodes);
+  check_nodes(request.policy.targets, NodeRole::kGateway);
+  if (request.policy.rate == 0) {
+    return send_requests(nodes, [&](const std::string&) { return request; }, callback, start_callback);
+  }
+  send_request(select_running_nodes(nodes), count_request, [=, this](const OperationResult& counts) {
+    NodeNames reachable_nodes;
+    std::uint64_t total_count = 0;
+    for (const auto& [name, reply] : counts.replies) {
+      reachable_nodes.push_back(name);
+      total_count += get_connection_count(reply);
+    }
+    // A paused node is assumed to have the mean count.
+    const std::uint64_t mean_count =
+        std::max<std::uint64_t>(total_count / std::max<std::size_t>(reachable_nodes.size(), 1), 1);
+    for (const std::string& name : nodes) {
+      if (!is_in_scope(name) || counts.replies.contains(name) || counts.failures.contains(name)) continue;
+      reachable_nodes.push_back(name);
+      total_count += mean_count;
+    }
+    const double scope_rate = request.policy.rate * count_in_scope(nodes) / nodes.size();
+    const auto make_request = [&](const std::string& name) {
+      // A node without connections may still receive some, and a rate of zero would be unpaced.
+      const auto reply = counts.replies.find(name);
+      const auto count = reply == counts.replies.end()
+                             ? mean_count
+                             : std::max<std::uint64_t>(get_connection_count(reply->second), 1);
+      Request node_request = request;
+      node_request.policy.rate = scope_rate * count / std::max(total_count, count);
+      if constexpr (std::is_same_v<Request, MoveRequest>) {
+        if (nodes == get_node_names(NodeRole::kGateway)) node_request.reference_connection_count = count;
+      }
+      return node_request;
+    };
+    send_requests(reachable_nodes, make_request, include_step(counts, callback), start_callback);
+  });
+}
+
+void ClusterController::send_request(const NodeNames& nodes, const ControlRequest::Body& request,
+                                     const Callback& callback) {
+  check_nodes(nodes);
+  send_requests(nodes, [&](const std::string&) { return request; }, callback);
+}
+
+void ClusterController::send_change(const std::string& name, const DirectoryChange& change) {
+  if (!is_in_scope(name)) return;
+  const auto handle_reply = [this, name,
+                             has_replied = std::make_shared<bool>()](const ControlReply::Body& reply) {
+    // A failure before the first reply is an unreachable node, which does not fail a command.
+    const bool is_reachable = std::exchange(*has_replied, true);
+    const auto* failure = std::get_if<RequestFailed>(&reply);
+    if (failure == nullptr || !is_reachable) return;
+    has_unsaved_change_ = true;
+    log_error("a node did not save the directory change, and may lose it at its next start",
+              {{"node", name}, {"error", failure->reason}});
+  };
+  client_->send_request(*directory_.find_node(name), UpdateDirectoryRequest{change}, handle_reply);
+}
+
+void ClusterController::update_directory(const DirectoryChange& change) {
+  try {
+    store_->save_change(change);
+  } catch (const std::exception& error) {
+    has_unsaved_change_ = true;
+    log_error("cannot save the directory change; the nodes apply it only temporarily",
+              {{"error", error.what()}});
+  }
+  DirectoryState state = directory_.get_state();
+  state.apply_change(change);
+  directory_ = Directory{std::move(state)};
+  for (const std::string& name : get_node_names()) send_change(name, change);
+}
+
+// A node that saw its own mark first would drain without `policy`, so the marks are saved only after every
+// node has the request. Until then each node needs the others' marks, or it would choose them as targets.
+void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& policy,
+                                    const Callback& callback) {
+  check_nodes(nodes);
+  check_nodes(policy.targets, NodeRole::kGateway);
+  DirectoryChange change = make_mark_change(nodes, true);
+  for (const std::string& name : nodes) {
+    auto own_mark = change.drain_marks.extract(name);
+    send_change(name, change);
+    change.drain_marks.insert(std::move(own_mark));
+  }
+  send_paced_request(nodes, DrainRequest{policy}, StatusRequest{}, callback,
+                     [this, change] { update_directory(change); });
+}
+
+void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,
+                                      const Callback& callback) {
+  check_nodes(nodes);
+  check_nodes(policy.targets, NodeRole::kGateway);
+  update_directory(make_mark_change(nodes, false));
+  send_request(nodes, UndrainRequest{}, [=, this](const OperationResult& result) {
+    RebalanceRequest request{.policy = policy};
+    if (policy.targets.empty()) {
+      std::ranges::copy_if(nodes, std::back_inserter(request.policy.targets), [&](const std::string& name) {
+        return directory_.find_node(name)->role == NodeRole::kGateway && !result.failures.contains(name);
+      });
+    }
+    if (request.policy.targets.empty()) return callback(result);
+    rebalance_connections(request, include_step(result, callback));
+  });
+}
+
+void ClusterController::move_connections(const NodeNames& nodes, const MoveRequest& request,
+                                         const Callback& callback) {
+  send_paced_request(nodes, request, StatusRequest{.account_prefix = request.account_prefix}, callback);
+}
+
+void ClusterController::move_account(const std::string& account, const std::string& gateway, Duration timeout,
+                                     const Callback& callback) {
+  check_nodes({gateway}, NodeRole::kGateway);
+  update_directory({.overrides = {{account, gateway}}});
+  NodeNames sources = get_node_names(NodeRole::kGateway);
+  std::erase(sources, gateway);
+  move_connections(sources, {.accounts = {account}, .policy = {.targets = {gateway}, .timeout = timeout}},
+                   callback);
+}
+
+void ClusterController::rebalance_connections(const RebalanceRequest& request, const Callback& callback) {
+  const RebalanceRequest count_request{.is_dry_run = true, .policy = {.targets = request.policy.targets}};
+  send_paced_request(get_node_names(NodeRole::kGateway), request, count_request, callback);
+}
+
+void ClusterController::disconnect_node(const std::string& name) { client_->disconnect_node(name); }
+
+void ClusterController::close_connections() {
+  while (client_->has_pending_requests()) loop_.run_once(kNever);
+  for (const std::string& name : get_node_names()) client_->disconnect_node(name);
+  loop_.run_once(read_clock());
+}
+
+void publish_members(const ClusterConfig& cluster) {
+  if (!cluster.etcd) {
+    throw_invalid_input("{} has no [etcd] table; the nodes read the membership from that file",
+                        cluster.path.string());
+  }
+  EtcdStore{*cluster.etcd, {}}.save_members(cluster.nodes);
+}
+
+}  // namespace hst

@@ -1,0 +1,182 @@
+#include "hst/cluster_credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/pem.h>
+
+#include <algorithm>
+
+#include "hst/token.h"
+#include "support/errors.h"
+#include "support/files.h"
+
+namespace hst {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr std::chrono::days kAuthorityValidity{20 * 365};
+constexpr const char* kAuthorityCertificateFile = "authority.pem";
+constexpr const char* kAuthorityKeyFile = "authority.key";
+constexpr const char* kTokenKeysFile = "token-keys";
+
+// A certificate and its key share one file, so that a rotation replaces both atomically.
+Path get_identity_path(const ClusterConfig& cluster, const PeerIdentity& identity) {
+  return cluster.credentials_directory / (identity.role == PeerRole::kServer ? "nodes" : "") /
+         (identity.name + ".pem");
+}
+
+Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name) {
+  return cluster.credentials_directory / "nodes" / fmt::format("{}.status-secret", name);
+}
+
+PeerIdentity get_operator_identity() { return {PeerRole::kClient, std::string{kOperatorName}}; }
+
+std::vector<PeerIdentity> list_identities(const ClusterConfig& cluster) {
+  std::vector<PeerIdentity> identities{get_operator_identity()};
+  for (const ClusterNode& node : cluster.nodes) identities.push_back({PeerRole::kServer, node.name});
+  return identities;
+}
+
+std::string read_credential_file(const Path& path) {
+  if (!std::filesystem::exists(path)) {
+    throw_invalid_input(
+        "{} does not exist; create it with \"hst init\" on the machine that has {}, and copy it here",
+        path.string(), kAuthorityKeyFile);
+  }
+  return read_file(path, std::size_t{1} << 20);
+}
+
+Secret generate_secret() {
+  Secret secret;
+  fill_random(secret);
+  return secret;
+}
+
+void write_secrets(const Path& path, const std::vector<Secret>& secrets) {
+  std::string text;
+  for (const Secret& secret : secrets) text += absl::BytesToHexString(std::string{to_text(secret)}) + '\n';
+  write_file_atomically(path, text, kSecretFileMode);
+}
+
+std::vector<Secret> read_secrets(const Path& path) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(read_credential_file(path), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty{});
+  const auto is_valid = [](const std::string& line) {
+    return line.size() == 2 * sizeof(Secret) && std::ranges::all_of(line, absl::ascii_isxdigit);
+  };
+  if (lines.empty() || !std::ranges::all_of(lines, is_valid)) {
+    throw_invalid_input("{}: expected lines of {} hexadecimal digits", path.string(), 2 * sizeof(Secret));
+  }
+  std::vector<Secret> secrets;
+  for (const std::string& line : lines)
+    std::ranges::copy(absl::HexStringToBytes(line), secrets.emplace_back().begin());
+  return secrets;
+}
+
+void create_missing_authority(const Path& directory) {
+  if (std::filesystem::create_directories(directory)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  }
+  if (exists(directory / kAuthorityCertificateFile) || exists(directory / kAuthorityKeyFile)) return;
+  const CertifiedKey authority = create_authority("HST cluster authority", kAuthorityValidity);
+  write_file_atomically(directory / kAuthorityKeyFile, authority.private_key_pem, kSecretFileMode);
+  write_file_atomically(directory / kAuthorityCertificateFile, authority.certificate_pem);
+}
+
+void write_identity(const ClusterConfig& cluster, const PeerIdentity& identity, Duration validity) {
+  const CertifiedKey authority{
+      read_credential_file(cluster.credentials_directory / kAuthorityCertificateFile),
+      read_file(cluster.credentials_directory / kAuthorityKeyFile)};
+  const CertifiedKey key =
+      issue_certificate(authority, identity, std::chrono::ceil<std::chrono::seconds>(validity));
+  write_file_atomically(get_identity_path(cluster, identity), key.certificate_pem + key.private_key_pem,
+                        kSecretFileMode);
+}
+
+std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster,
+                                                    const PeerIdentity& identity) {
+  Path path = cluster.credentials_directory / kAuthorityCertificateFile;
+  TlsConfig config{.authority_pem = read_credential_file(path),
+                   .key_exchange_group = cluster.settings.key_exchange_group};
+  if (identity.role != PeerRole::kAnonymous) {
+    path = get_identity_path(cluster, identity);
+    config.certificate_pem = config.private_key_pem = read_credential_file(path);
+  }
+  try {
+    return create_tls_credentials(config);
+  } catch (const Error& error) {
+    const bool is_renewable =
+        error.get_kind() == ErrorKind::kCredentials && identity.role != PeerRole::kAnonymous;
+    throw Error(
+        error.get_kind(),
+        fmt::format("{}: {}{}", path.string(), error.what(),
+                    is_renewable ? R"( ("hst init --rotate-certificates" issues new certificates))" : ""));
+  }
+}
+
+}  // namespace
+
+void create_missing_credentials(const ClusterConfig& cluster, Duration validity) {
+  create_missing_authority(cluster.credentials_directory);
+  for (const PeerIdentity& identity : list_identities(cluster)) {
+    if (!exists(get_identity_path(cluster, identity))) write_identity(cluster, identity, validity);
+  }
+  for (const ClusterNode& node : cluster.nodes) {
+    const Path path = get_status_secret_path(cluster, node.name);
+    if (!exists(path)) write_secrets(path, {generate_secret()});
+  }
+  const Path token_keys_path = cluster.credentials_directory / kTokenKeysFile;
+  if (!exists(token_keys_path)) write_secrets(token_keys_path, {generate_secret(), generate_secret()});
+}
+
+void rotate_certificates(const ClusterConfig& cluster, Duration validity) {
+  for (const PeerIdentity& identity : list_identities(cluster)) write_identity(cluster, identity, validity);
+}
+
+// The file lists the current, the next and the previous key.
+void rotate_token_keys(const ClusterConfig& cluster) {
+  const std::vector<Secret> keys = load_token_keys(cluster);
+  write_secrets(cluster.credentials_directory / kTokenKeysFile,
+                {keys.size() > 1 ? keys[1] : generate_secret(), generate_secret(), keys[0]});
+}
+
+std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster,
+                                                         std::string_view name) {
+  return load_credentials(cluster, {PeerRole::kServer, std::string{name}});
+}
+
+std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster) {
+  return load_credentials(cluster, get_operator_identity());
+}
+
+std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster) {
+  return load_credentials(cluster, {});
+}
+
+std::chrono::sys_seconds load_certificate_expiry(const ClusterConfig& cluster, std::string_view name) {
+  const Path path = get_identity_path(cluster, {PeerRole::kServer, std::string{name}});
+  const std::string pem = read_credential_file(path);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input{BIO_new_mem_buf(pem.c_str(), -1), BIO_free};
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate{
+      input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free};
+  std::tm expiry{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
+    throw_invalid_input("{}: expected a PEM certificate", path.string());
+  return std::chrono::sys_seconds{std::chrono::seconds{timegm(&expiry)}};
+}
+
+Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {
+  return read_secrets(get_status_secret_path(cluster, name)).front();
+}
+
+std::vector<Secret> load_token_keys(const ClusterConfig& cluster) {
+  return read_secrets(cluster.credentials_directory / kTokenKeysFile);
+}
+
+std::string issue_token(const ClusterConfig& cluster, std::string_view account, Duration validity) {
+  return sign_token(load_token_keys(cluster).front(), account, std::chrono::system_clock::now() + validity);
+}
+
+}  // namespace hst

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "hst/control.h"
+#include "hst/event_loop.h"
+#include "server/line_channel.h"
+
+namespace hst {
+
+// Whether no further reply to the same request follows.
+bool is_last_reply(const ControlReply::Body& reply);
+
+// Requests to single nodes, over one socket and one connection per node.
+class ControlClient {
+ public:
+  using ReplyCallback = std::function<void(const ControlReply::Body&)>;
+
+  ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout);
+  ~ControlClient();
+
+  // `callback` receives each reply. A timeout or a lost connection is reported as RequestFailed.
+  void send_request(const ClusterNode& node, const ControlRequest::Body& request, ReplyCallback callback);
+  // Its requests in progress fail in a later callback of the loop.
+  void disconnect_node(const std::string& name);
+  bool has_pending_requests() const { return !requests_.empty(); }
+
+ private:
+  struct NodeConnection {
+    std::string name;
+    SocketAddress address;
+    LineChannel channel;
+    std::set<std::uint64_t> request_ids;
+  };
+
+  struct PendingRequest {
+    ConnectionHandle handle;
+    ReplyCallback callback;
+    TimerId reply_timer;  // Until the first reply. After that, the liveness timeout applies.
+  };
+
+  void handle_event(const Event& event);
+  void read_replies(ConnectionHandle handle);
+  void handle_close(ConnectionHandle handle, const Closed& closed);
+  void start_reply_timer(std::uint64_t id, int remaining_step_count);
+  void handle_reply_timeout(std::uint64_t id);
+  void deliver_reply(const ControlReply& reply);
+  void abort_connection(ConnectionHandle handle);
+
+  EventLoop& loop_;
+  Duration reply_timeout_;
+  Endpoint endpoint_;
+  UdpDriver driver_;
+  std::map<std::string, ConnectionHandle> handle_by_name_;  // The connections that take new requests.
+  std::map<ConnectionHandle, NodeConnection> connections_;
+  std::map<std::uint64_t, PendingRequest> requests_;
+  std::uint64_t last_request_id_ = 0;
+  std::uint64_t handshake_count_ = 0;
+};
+
+}  // namespace hst

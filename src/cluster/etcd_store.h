@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/etcd_client.h"
+#include "hst/directory_store.h"
+
+namespace hst {
+
+// The keys are "members", "drained/NODE" and "overrides/ACCOUNT".
+class EtcdStore final : public DirectoryStore {
+ public:
+  // `default_members` apply while etcd has no membership.
+  EtcdStore(EtcdConfig config, std::vector<ClusterNode> default_members)
+      : client_(std::move(config)), default_members_(std::move(default_members)) {}
+
+  DirectoryState load_state() override;
+  void save_change(const DirectoryChange& change) override;
+  void watch_state(const std::stop_token& stop, const StateCallback& callback) override;
+  // Replaces the membership atomically, so that no node places accounts on a partial list.
+  void save_members(const std::vector<ClusterNode>& members);
+
+ private:
+  DirectoryState decode_state(const EtcdSnapshot& snapshot) const;
+
+  EtcdClient client_;
+  std::vector<ClusterNode> default_members_;
+};
+
+}  // namespace hst

@@ -1,0 +1,69 @@
+#include "hst/node_settings.h"
+
+#include "hst/endpoint.h"
+#include "hst/logon.h"
+
+namespace hst {
+namespace {
+
+constexpr std::uint64_t kGibibyte = std::uint64_t{1} << 30;
+
+void read_timeout(const TomlValue& table, std::string_view key, Duration& timeout) {
+  if (const auto value = table.find(key))
+    timeout = value->as_duration(std::chrono::milliseconds{1}, std::chrono::days{1});
+}
+
+void read_size(const TomlValue& table, std::string_view key, std::size_t& size, std::uint64_t min,
+               std::uint64_t max = kGibibyte) {
+  if (const auto value = table.find(key)) size = value->as_size(min, max);
+}
+
+EndpointConfig read_endpoint_settings(const TomlValue& table) {
+  EndpointConfig config;
+  read_timeout(table, "liveness_timeout", config.liveness_timeout);
+  read_timeout(table, "prepare_timeout", config.prepare_timeout);
+  read_timeout(table, "freeze_timeout", config.freeze_timeout);
+  read_timeout(table, "vote_timeout", config.vote_timeout);
+  read_timeout(table, "final_offset_timeout", config.final_offset_timeout);
+  read_size(table, "send_buffer_size", config.send_buffer_size, 4096);
+  read_size(table, "receive_buffer_size", config.receive_buffer_size, 4096);
+  read_size(table, "max_buffered_bytes", config.max_buffered_bytes, 4096, 1024 * kGibibyte);
+  read_size(table, "max_application_state_size", config.max_application_state_size, 1024);
+  read_size(table, "max_mtu", config.max_mtu, 1280, kMaxDatagramSize);
+  if (const auto value = table.find("max_connections"))
+    config.max_connections = value->as_integer(1, 2'000'000);
+  if (const auto value = table.find("max_pending_handshakes")) {
+    config.max_pending_handshakes = value->as_integer(1, 250'000);
+  }
+  return config;
+}
+
+}  // namespace
+
+NodeSettings read_node_settings(const TomlValue& table) {
+  NodeSettings settings{.endpoint = read_endpoint_settings(table)};
+  if (const auto value = table.find("key_exchange_group")) settings.key_exchange_group = value->as_string();
+  read_size(table, "socket_buffer_size", settings.socket_buffer_size, 4096);
+
+  if (const auto value = table.find("application")) {
+    settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
+  }
+  read_size(table, "max_message_size", settings.max_message_size, kMaxLogonRequestSize);
+  read_timeout(table, "logon_timeout", settings.logon_timeout);
+  if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
+  if (const auto value = table.find("verify_order_bodies"))
+    settings.should_verify_order_bodies = value->as_bool();
+
+  if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
+  if (const auto value = table.find("log_retention"))
+    settings.log_retention = value->as_duration(std::chrono::seconds{1});
+  if (const auto value = table.find("log_retention_size")) settings.log_retention_size = value->as_size(4096);
+  read_size(table, "log_segment_size", settings.log_segment_size, 4096);
+  if (const auto value = table.find("log_commit_interval"))
+    settings.log_commit_interval = value->as_duration(Duration::zero(), std::chrono::milliseconds{4});
+
+  if (const auto value = table.find("metrics")) settings.is_metrics_enabled = value->as_bool();
+  return settings;
+}
+
+}  // namespace hst

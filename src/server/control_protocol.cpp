@@ -1,0 +1,167 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "hst/control.h"
+#include "support/errors.h"
+
+constexpr std::chrono::days kMaxDuration{365};
+
+// Nanoseconds.
+template <>
+struct nlohmann::adl_serializer<hst::Duration> {
+  static void to_json(json& value, hst::Duration duration) { value = duration.count(); }
+  static void from_json(const json& value, hst::Duration& duration) {
+    duration = hst::Duration{value.is_number_integer() ? value.get<std::int64_t>() : -1};
+    if (duration < hst::Duration::zero() || duration > kMaxDuration) {
+      hst::throw_invalid_input("a duration must be from 0 to {}d, found {}ns", kMaxDuration.count(),
+                               value.dump());
+    }
+  }
+};
+
+template <typename Tag>
+struct nlohmann::adl_serializer<hst::StrongInteger<Tag>> {
+  static void to_json(json& value, hst::StrongInteger<Tag> integer) { value = integer.get_value(); }
+  static void from_json(const json& value, hst::StrongInteger<Tag>& integer) {
+    integer = hst::StrongInteger<Tag>{value.get<std::uint64_t>()};
+  }
+};
+
+namespace hst {
+
+// Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, account_prefix, fraction, hop_count,
+                                                reference_connection_count, policy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebalanceRequest, is_dry_run, policy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UpdateDirectoryRequest, change)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RefuseHandoffsRequest, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PauseReaderRequest, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusRequest, account_prefix, account_limit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, account)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestFailed, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLoad, account, order_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
+                                                busiest_accounts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnmovedConnection, id, account, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveProgress, is_finished, selected_count, moved_count,
+                                                unmoved_count, unmoved)
+
+namespace {
+
+using Json = nlohmann::json;
+using TypeNames = std::span<const std::string_view>;
+
+// In the order of the variants' alternatives.
+constexpr std::string_view kRequestTypes[] = {
+    "status",    "locate",           "drain",           "undrain",     "move",
+    "rebalance", "update_directory", "refuse_handoffs", "pause_reader"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed", "status", "location", "progress"};
+static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
+static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
+
+constexpr double kMinRate = 1e-6;
+constexpr double kMaxRate = 1e9;
+constexpr std::uint64_t kMaxHopCount = 1'000'000;
+
+template <typename Message>
+std::string encode_message(const Message& message, TypeNames type_names) {
+  Json object;
+  std::visit(
+      [&]<typename Body>(const Body& body) {
+        if constexpr (!std::is_empty_v<Body>) object = body;
+      },
+      message.body);
+  object["id"] = message.id;
+  object["type"] = type_names[message.body.index()];
+  return object.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+template <typename Variant, std::size_t... Indexes>
+Variant make_alternative(std::size_t index, std::index_sequence<Indexes...>) {
+  return std::array{Variant{std::in_place_index<Indexes>}...}[index];
+}
+
+template <typename Message>
+Message decode_message(std::string_view line, TypeNames type_names) try {
+  using Variant = typename Message::Body;
+  const Json object = Json::parse(line);
+  const auto type_name = object.at("type").get<std::string>();
+  const auto type = std::ranges::find(type_names, type_name);
+  if (type == type_names.end()) throw_invalid_input("unknown control message type {:.100?}", type_name);
+  Message message{object.at("id").get<std::uint64_t>(),
+                  make_alternative<Variant>(type - type_names.begin(),
+                                            std::make_index_sequence<std::variant_size_v<Variant>>{})};
+  std::visit(
+      [&]<typename Body>(Body& body) {
+        if constexpr (!std::is_empty_v<Body>) object.get_to(body);
+      },
+      message.body);
+  return message;
+} catch (const Json::exception& error) {
+  throw_invalid_input("malformed control message: {:.200}", error.what());
+}
+
+template <typename Number>
+void check_range(std::string_view field, Number value, Number min, Number max) {
+  if (value < min || value > max)
+    throw_invalid_input("{} must be from {} to {}, found {}", field, min, max, value);
+}
+
+template <typename Request>
+void check_request(const Request& request) {
+  if constexpr (requires { request.policy; }) check_move_policy(request.policy);
+  if constexpr (std::is_same_v<Request, MoveRequest>) {
+    check_range("fraction", request.fraction, 0.0, 1.0);
+    check_range("hop_count", request.hop_count, std::uint64_t{1}, kMaxHopCount);
+  }
+}
+
+}  // namespace
+
+std::string_view to_string(NodeState state) {
+  switch (state) {
+    case NodeState::kServing:
+      return "serving";
+    case NodeState::kDraining:
+      return "draining";
+    case NodeState::kDrained:
+      return "drained";
+    case NodeState::kUnreachable:
+      break;
+  }
+  return "unreachable";
+}
+
+void check_move_policy(const MovePolicy& policy) {
+  if (policy.rate != 0) check_range("rate", policy.rate, kMinRate, kMaxRate);
+  if (std::max(policy.duration, policy.timeout) > kMaxDuration) {
+    throw_invalid_input("duration and timeout must be at most {}d", kMaxDuration.count());
+  }
+}
+
+bool is_operator(const PeerIdentity& peer) {
+  return peer.role == PeerRole::kClient && peer.name == kOperatorName;
+}
+
+std::string encode_control_request(const ControlRequest& request) {
+  return encode_message(request, kRequestTypes);
+}
+
+std::string encode_control_reply(const ControlReply& reply) { return encode_message(reply, kReplyTypes); }
+
+ControlRequest decode_control_request(std::string_view line) {
+  auto request = decode_message<ControlRequest>(line, kRequestTypes);
+  std::visit([](const auto& body) { check_request(body); }, request.body);
+  return request;
+}
+
+ControlReply decode_control_reply(std::string_view line) {
+  return decode_message<ControlReply>(line, kReplyTypes);
+}
+
+}  // namespace hst

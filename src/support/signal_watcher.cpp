@@ -1,0 +1,50 @@
+#include "support/signal_watcher.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "support/errors.h"
+
+namespace hst {
+namespace {
+
+// A pipe instead of signalfd, which would need the signals blocked in the threads of every library.
+std::array<std::atomic<int>, NSIG> pipe_by_signal;
+
+void forward_signal(int signal) {
+  const int error_number = errno;
+  [[maybe_unused]] const ssize_t size = write(pipe_by_signal[signal], &signal, sizeof signal);
+  errno = error_number;
+}
+
+}  // namespace
+
+SignalWatcher::SignalWatcher(EventLoop& loop, std::vector<int> signals, std::function<void(int)> callback)
+    : loop_(loop), signals_(std::move(signals)) {
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) throw_from_errno("cannot create a signal pipe");
+  read_end_ = OwnedDescriptor{pipe_ends[0]};
+  write_end_ = OwnedDescriptor{pipe_ends[1]};
+  loop_.watch_descriptor(read_end_.get(), {.is_readable = true},
+                         [this, callback = std::move(callback)](Readiness) {
+                           int signal = 0;
+                           if (read(read_end_.get(), &signal, sizeof signal) == sizeof signal)
+                             callback(signal);
+                         });
+  for (const int signal : signals_) {
+    pipe_by_signal.at(signal) = write_end_.get();
+    struct sigaction action{};
+    action.sa_handler = forward_signal;
+    action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
+    sigaction(signal, &action, nullptr);
+  }
+}
+
+SignalWatcher::~SignalWatcher() {
+  for (const int signal : signals_) std::signal(signal, SIG_DFL);
+  loop_.unwatch_descriptor(read_end_.get());
+}
+
+}  // namespace hst
