@@ -113,6 +113,20 @@ class ConnectionChecker {
     }
   }
 
+  // A resume divides the stream: earlier epochs delivered the bytes before its final offset, and no others.
+  void check_resumes() {
+    for (const Resume& resume : connection_.resumes) {
+      StreamOffset end_offset;
+      for (const OwnedRange& range : ranges_) {
+        if (range.epoch < resume.epoch) end_offset = std::max(end_offset, range.end_offset);
+      }
+      if (end_offset == resume.final_offset) continue;
+      add_violation(ViolationKind::kResumeMismatch,
+                    "epoch {} resumed at final_offset={}, but the earlier epochs end at offset {}",
+                    resume.epoch.get_value(), resume.final_offset.get_value(), end_offset.get_value());
+    }
+  }
+
   void check_content() {
     if (ranges_.empty() || lacks_answered_orders()) return;
     const StreamPrefix written = find_written_prefix(logged_.end_offset);
@@ -217,6 +231,7 @@ CheckResult check_history(const History& history, const CheckOptions& options) {
     checker.check_ownership();
     checker.check_rejection();
     checker.check_offsets();
+    checker.check_resumes();
     checker.check_content();
     if (const std::uint64_t lost_count = checker.count_lost_orders(); lost_count > 0) {
       result.lost_order_counts[connection.terminal_index] += lost_count;

@@ -18,7 +18,13 @@ using Digest = std::uint32_t;
 // verified where the log is read.
 Digest compute_digest(venue::AccountHash account, StreamOffset begin_offset, const venue::Order& order);
 
-// One connection as its terminal saw it. The stream is a logon request followed by orders.
+struct Resume {
+  StreamOffset final_offset;  // What the terminal was told before it resumed.
+  Epoch epoch;                // Of the ownership that continued the stream.
+};
+
+// One connection as its terminal saw it, across all its resumes. The stream is a logon request followed by
+// orders.
 struct ConnectionHistory {
   std::uint32_t terminal_index = 0;
   ConnectionId id;
@@ -33,6 +39,7 @@ struct ConnectionHistory {
   StreamOffset saved_offset;
   StreamOffset sent_offset;
   std::optional<StreamOffset> final_offset;
+  std::vector<Resume> resumes;
 };
 
 // Adjacent log records of one ownership. They hold orders with consecutive sequence numbers, or no orders.

@@ -19,6 +19,14 @@ static void from_json(const nlohmann::json& row, Order& order) {
 
 namespace hst::history {
 
+static void to_json(nlohmann::json& row, const Resume& resume) {
+  row = {resume.final_offset.get_value(), resume.epoch.get_value()};
+}
+
+static void from_json(const nlohmann::json& row, Resume& resume) {
+  resume = {StreamOffset{row.at(0).get<std::uint64_t>()}, Epoch{row.at(1).get<std::uint64_t>()}};
+}
+
 static void to_json(nlohmann::json& row, const ConnectionHistory& connection) {
   const auto encode_offset = [&](std::optional<StreamOffset> offset) -> nlohmann::json {
     if (!offset) return nullptr;
@@ -33,7 +41,8 @@ static void to_json(nlohmann::json& row, const ConnectionHistory& connection) {
          connection.unanswered_orders,
          encode_offset(connection.saved_offset),
          encode_offset(connection.sent_offset),
-         encode_offset(connection.final_offset)};
+         encode_offset(connection.final_offset),
+         connection.resumes};
 }
 
 static void from_json(const nlohmann::json& row, ConnectionHistory& connection) {
@@ -49,7 +58,8 @@ static void from_json(const nlohmann::json& row, ConnectionHistory& connection) 
                 .answered_digest = row.at(5),
                 .unanswered_orders = row.at(6),
                 .saved_offset = decode_offset(7),
-                .sent_offset = decode_offset(8)};
+                .sent_offset = decode_offset(8),
+                .resumes = row.at(10)};
   if (!row.at(9).is_null()) connection.final_offset = decode_offset(9);
 }
 

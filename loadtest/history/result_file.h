@@ -8,7 +8,7 @@
 
 namespace hst::history {
 
-inline constexpr int kResultFormatVersion = 1;
+inline constexpr int kResultFormatVersion = 2;
 
 std::string encode_document(const nlohmann::json& document);
 // Throws nlohmann::json::exception if `frame` is truncated or corrupt.

@@ -22,6 +22,7 @@ enum class ViolationKind : std::uint8_t {
   kDuplicateOrder,
   kRejectedLogonDelivered,
   kUnknownConnection,
+  kResumeMismatch,
   kInvalidReply,
 };
 

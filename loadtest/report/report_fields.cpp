@@ -67,10 +67,12 @@ ReportFields describe_totals(const Totals& totals, Duration duration) {
   fields["connections"] = {{"established", terminals.connections.established},
                            {"rejected", terminals.connections.rejected},
                            {"failed", terminals.connections.failed},
+                           {"resumed", terminals.connections.resumed},
                            {"disconnected", terminals.connections.disconnected},
                            {"final_offset_resolved", terminals.connections.final_offset_resolved},
                            {"final_offset_unknown", terminals.connections.final_offset_unknown},
-                           {"logon_ms", describe_distribution(terminals.logon_time)}};
+                           {"logon_ms", describe_distribution(terminals.logon_time)},
+                           {"failover_delay_ms", describe_distribution(terminals.failover_delay)}};
   fields["orders"] = {{"sent", terminals.orders.sent},
                       {"answered", terminals.orders.answered},
                       {"lost", terminals.orders.lost + totals.unlogged_order_count},

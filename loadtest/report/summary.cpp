@@ -55,6 +55,7 @@ Table make_latency_table(const ReportFields& fields) {
   Groups groups;
   for (const auto& [heading, path] : {std::pair{"handoff delay", "/handoffs/delay_ms"},
                                       {"handoff duration", "/handoffs/duration_ms"},
+                                      {"failover delay", "/connections/failover_delay_ms"},
                                       {"background latency", "/background_latency_ms"}}) {
     std::ranges::copy(list_groups(fields, heading, path), std::back_inserter(groups));
   }

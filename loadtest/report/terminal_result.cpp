@@ -25,6 +25,7 @@ void ConnectionCounts::merge(const ConnectionCounts& other) {
   established += other.established;
   rejected += other.rejected;
   failed += other.failed;
+  resumed += other.resumed;
   disconnected += other.disconnected;
   final_offset_resolved += other.final_offset_resolved;
   final_offset_unknown += other.final_offset_unknown;
@@ -53,6 +54,7 @@ void ClassResult::merge(const ClassResult& other) {
   committed_handoff_count += other.committed_handoff_count;
   outstanding_sizes.merge(other.outstanding_sizes);
   logon_time.merge(other.logon_time);
+  failover_delay.merge(other.failover_delay);
   handoff_delay.merge(other.handoff_delay);
   admission_handoff_delay.merge(other.admission_handoff_delay);
   background_latency.merge(other.background_latency);
@@ -88,14 +90,14 @@ ClassResult TerminalResult::get_total() const {
   return total;
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionCounts, established, rejected, failed, disconnected,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionCounts, established, rejected, failed, resumed, disconnected,
                                    final_offset_resolved, final_offset_unknown)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OrderCounts, sent, resent, answered, lost, in_doubt, saved_unanswered,
                                    undelivered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBounds, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassResult, connections, orders, answered_during_run, report_count,
                                    payload_bytes, committed_handoff_count, outstanding_sizes, logon_time,
-                                   handoff_delay, admission_handoff_delay, background_latency)
+                                   failover_delay, handoff_delay, admission_handoff_delay, background_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, sent, answered, excess_latency, handoff_delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminalResult, shard_index, shard_count, seed, is_interrupted,
                                    is_restarted, classes, intervals, generator_lag, datagrams_sent,

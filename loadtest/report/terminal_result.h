@@ -14,6 +14,7 @@ struct ConnectionCounts {
   std::uint64_t established = 0;
   std::uint64_t rejected = 0;
   std::uint64_t failed = 0;
+  std::uint64_t resumed = 0;  // Of the failed connections.
   std::uint64_t disconnected = 0;
   std::uint64_t final_offset_resolved = 0;
   std::uint64_t final_offset_unknown = 0;
@@ -54,6 +55,7 @@ struct ClassResult {
   std::uint64_t committed_handoff_count = 0;  // Between gateways.
   SizeBounds outstanding_sizes;               // When a handoff between gateways began.
   LatencyHistogram logon_time;
+  LatencyHistogram failover_delay;
   LatencyHistogram handoff_delay;
   LatencyHistogram admission_handoff_delay;
   LatencyHistogram background_latency;

@@ -112,8 +112,15 @@ struct Disconnect {
   bool is_graceful = false;
 };
 
+// The terminals send and read no packet, as if their machines were suspended.
+struct PauseTerminals {
+  ClassIndex class_index = 0;
+  double fraction = 1;
+  Duration duration{};
+};
+
 using Action = std::variant<Drain, Undrain, Move, Kill, Restart, Pause, RefuseHandoffs, PauseReader, Cut,
-                            SetLink, SetRate, Burst, Rebind, Disconnect>;
+                            SetLink, SetRate, Burst, Rebind, Disconnect, PauseTerminals>;
 
 struct Event {
   Duration at{};  // Since the start time.

@@ -33,7 +33,7 @@ class EventParser {
         {"move", &EventParser::parse_move},
         {"kill", &EventParser::parse_kill},
         {"restart", &EventParser::parse_restart},
-        {"pause", &EventParser::parse_node_fault<Pause>},
+        {"pause", &EventParser::parse_pause},
         {"refuse_handoffs", &EventParser::parse_node_fault<RefuseHandoffs>},
         {"pause_reader", &EventParser::parse_pause_reader},
         {"cut", &EventParser::parse_cut},
@@ -99,6 +99,13 @@ class EventParser {
   template <typename Fault>
   Action parse_node_fault() {
     return Fault{parse_nodes("nodes"), parse_required_duration()};
+  }
+
+  Action parse_pause() {
+    if (select_key("class", "nodes") == "nodes") return parse_node_fault<Pause>();
+    PauseTerminals pause{.class_index = parse_class("class"), .duration = parse_required_duration()};
+    parse_optional_key(table_, "fraction", pause.fraction, parse_fraction);
+    return pause;
   }
 
   Action parse_pause_reader() {

@@ -29,6 +29,7 @@ struct TerminalClass {
   std::uint32_t pipelined_order_count = 0;
   double invalid_token_fraction = 0;
   bool reconnect = true;
+  std::optional<Duration> failover_timeout;  // If set, a terminal resumes after it has lost its owner.
   Link link;
 };
 

@@ -95,6 +95,7 @@ TerminalClass parse_terminal_class(const TomlValue& table, const Scenario& scena
   parse_optional_key(table, "pipelined_order_count", result.pipelined_order_count, parse_count);
   parse_optional_key(table, "invalid_token_fraction", result.invalid_token_fraction, parse_fraction);
   parse_optional_key(table, "reconnect", result.reconnect, parse_bool);
+  parse_optional_key(table, "failover_timeout", result.failover_timeout, parse_positive_time);
   parse_optional_key(table, "link", result.link, parse_link);
   return result;
 }

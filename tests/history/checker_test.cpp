@@ -237,6 +237,25 @@ TEST(CheckerTest, DetectsIncorrectOffsets) {
   });
 }
 
+TEST(CheckerTest, VerifiesTheFinalOffsetOfEachResume) {
+  run_test_cases({
+      {"exact", [](Recording& run) { run.first.resumes = {{get_offset(3), Epoch{4}}}; }, {}},
+      {"resumed owner delivered nothing",
+       [](Recording& run) { run.first.resumes = {{get_offset(3), Epoch{3}}, {get_offset(3), Epoch{4}}}; },
+       {}},
+      {"too low", [](Recording& run) { run.first.resumes = {{get_offset(2), Epoch{4}}}; }, {kResumeMismatch}},
+      {"too high",
+       [](Recording& run) { run.first.resumes = {{get_offset(4), Epoch{4}}}; },
+       {kResumeMismatch}},
+      {"fenced owner delivered the resent order too",
+       [](Recording& run) {
+         run.first.resumes = {{get_offset(3), Epoch{4}}};
+         run.source.push_back(make_record(kFirstId, 2, 3, {3}));
+       },
+       {kResumeMismatch, kOverlap, kContentMismatch, kDuplicateOrder}},
+  });
+}
+
 TEST(CheckerTest, CountsAnOrderInDoubtThatWasResentAsDuplicated) {
   Recording recording;
   recording.first.final_offset.reset();
