@@ -13,7 +13,6 @@ constexpr std::size_t kMaxLineSize = 4096;
 
 struct LineCounter {
   hst::Endpoint& endpoint;
-  hst::DeliveryLog& log;
   std::string name;
   hst::HandoffTarget next_server;
   std::unordered_map<hst::ConnectionHandle, std::uint64_t> line_counts;
@@ -23,8 +22,8 @@ struct LineCounter {
     const hst::Overloaded handle_details{
         [&](const hst::Readable&) { answer_lines(handle); },
         [&](const hst::Writable&) { answer_lines(handle); },
-        [&](const hst::FreezeRequested&) {
-          endpoint.freeze(handle, hst::to_bytes(std::to_string(line_counts[handle])));
+        [&](const hst::FreezeRequested& request) {
+          endpoint.freeze(handle, request.epoch, hst::to_bytes(std::to_string(line_counts[handle])));
         },
         [&](const hst::HandoffOffered&) { endpoint.accept_handoff(handle); },
         [&](const hst::HandoffActivated& activated) {
@@ -57,9 +56,7 @@ struct LineCounter {
       endpoint.request_writable(handle);
       return false;
     }
-    const hst::ConnectionInfo info = endpoint.get_info(handle).value();
-    log.append({info.id, info.epoch, info.consumed_offset, info.consumed_offset + line.size(), line});
-    endpoint.consume(handle, line.size());
+    endpoint.consume(handle, line.size(), line);
     std::ignore = endpoint.write(handle, hst::to_bytes(reply));  // It fits the send capacity.
     if (++line_counts[handle] % 3 == 0) endpoint.start_handoff(handle, next_server);
     return true;
@@ -82,14 +79,13 @@ int main(int argc, char** argv) try {
                          hst::read_clock());
   const hst::SocketAddress next_address = hst::resolve_address(argv[5]);
   LineCounter counter{endpoint,
-                      log,
                       credentials->get_identity().name,
                       {.peer_address = next_address, .public_address = next_address}};
 
   hst::EventLoop loop;
   const hst::UdpDriver driver(loop, endpoint, {.bind_address = hst::resolve_address(argv[4])},
                               [&](hst::Event& event) { counter.handle_event(event); });
-  loop.set_batch_callback([&] { log.commit(); });  // No reply or acknowledgement is sent before this.
+
   std::cout << "ready" << std::endl;
   loop.run();
 } catch (const hst::Error& error) {

@@ -48,6 +48,8 @@ add_library(hst::hst ALIAS hst_static)
 # ipsec-mb protects a packet in a third of OpenSSL's time (journal/packet-cipher.md), but exists only for x86-64.
 string(COMPARE EQUAL "${CMAKE_SYSTEM_PROCESSOR}" x86_64 is_x86_64)
 option(HST_USE_IPSEC_MB "Protect packets with ipsec-mb instead of OpenSSL" ${is_x86_64})
+# A test replaces this object.
+set_source_files_properties(crypto/aes_gcm/ipsec_mb.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(HST_USE_IPSEC_MB)
   find_library(HST_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_sources(hst_crypto PRIVATE crypto/aes_gcm/ipsec_mb.cpp)

@@ -29,7 +29,7 @@ Examples:
   echo hello | hst connect --cluster demo/cluster.toml --account alice
   hst connect --cluster demo/cluster.toml --token-file alice.token --listen 127.0.0.1:9878)";
 
-struct ConnectOptions {
+struct ConnectArguments {
   std::filesystem::path cluster_path;
   std::string account;
   std::filesystem::path token_path;
@@ -123,7 +123,7 @@ std::string read_token_file(const std::filesystem::path& path) {
   return std::string{text.substr(0, text.find_first_of("\r\n"))};
 }
 
-int run_connect(const ConnectOptions& options) {
+int run_connect(const ConnectArguments& options) {
   if (options.account.empty() == options.token_path.empty())
     throw_invalid_input("exactly one of --account and --token-file is required");
   if (options.listen_address && !options.listen_address->is_loopback() && !options.allows_remote_peers) {
@@ -148,7 +148,7 @@ int run_connect(const ConnectOptions& options) {
 }  // namespace
 
 Command make_connect_command() {
-  const auto options = std::make_shared<ConnectOptions>();
+  const auto options = std::make_shared<ConnectArguments>();
   const auto parse_listen_address = [options](const std::string& text) {
     options->listen_address = resolve_address(text);
   };

@@ -61,7 +61,7 @@ class RecordFormatter {
   void append_orders(ByteView stream_bytes) {
     ranges_.clear();
     while (true) {
-      const venue::ParsedMessage parsed = venue::parse_message(stream_bytes, DeliveryLog::kMaxPayloadSize);
+      const venue::ParsedMessage parsed = venue::parse_message(stream_bytes, DeliveryRecord::kMaxPayloadSize);
       const auto* order = std::get_if<venue::Order>(&parsed.message);
       if (order == nullptr) break;
       if (ranges_.empty() || ranges_.back().second + 1 != order->sequence)

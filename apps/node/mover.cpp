@@ -66,13 +66,13 @@ void Mover::start_attempts() {
   if (!queue_.empty()) limiter_timer_.set_deadline(limiter_.get_deadline());
 }
 
-void Mover::handle_freeze_request(Session& session) {
+void Mover::handle_freeze_request(Session& session, Epoch epoch) {
   Request& request = requests_.at(session.handle);
   TransferredState state{session.state};
   if (request.plan->hop_count > 1)
     state.chain = {request.plan->hop_count - 1, context_.self.name, request.plan->targets};
   if (session.phase != SessionPhase::kActive ||
-      context_.endpoint.freeze(session.handle, encode_state(state)) != Status::kOk) {
+      context_.endpoint.freeze(session.handle, epoch, encode_state(state)) != Status::kOk) {
     context_.endpoint.cancel_handoff(session.handle);
     return;
   }

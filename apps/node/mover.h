@@ -47,7 +47,7 @@ class Mover {
 
   // Call it once in each loop iteration.
   void start_attempts();
-  void handle_freeze_request(Session& session);
+  void handle_freeze_request(Session& session, Epoch epoch);
   void handle_outcome(Session& session, const HandoffFinished& event);
   void handle_close(Session& session, CloseCause cause);
 

@@ -53,6 +53,7 @@ EndpointConfig make_endpoint_config(const ClusterConfig& cluster, const ClusterN
   config.credentials = load_node_credentials(cluster, self.name);
   config.status_secret = load_status_secret(cluster, self.name);
   config.delivery_store = log;
+  config.recording_filter = [](const PeerIdentity& peer) { return !is_operator(peer); };
   config.max_connections += kReservedConnectionCount;
   if (self.role == NodeRole::kAdmission)
     config.receive_buffer_size = std::min(config.receive_buffer_size, kAdmissionBufferSize);
@@ -145,19 +146,19 @@ void Node::handle_event(const Event& event) {
 
 void Node::handle_session_event(Session& session, const Event& event) {
   if (session.phase == SessionPhase::kOffered) --offered_session_count_;  // HandoffActivated or Closed.
-  std::visit(Overloaded{[&](const Readable&) { role_->serve_session(session); },
-                        [&](const Writable&) { role_->serve_session(session); },
-                        [&](const HandoffActivated& activated) {
-                          handle_activation(session, activated.application_state);
-                        },
-                        [&](const FreezeRequested&) { mover_.handle_freeze_request(session); },
-                        [&](const HandoffFinished& finished) {
-                          mover_.handle_outcome(session, finished);
-                          role_->serve_session(session);
-                        },
-                        [&](const Closed& closed) { handle_close(session, closed); },
-                        [](const auto&) {}},  // The other events are a client's, or precede the session.
-             event.details);
+  std::visit(
+      Overloaded{
+          [&](const Readable&) { role_->serve_session(session); },
+          [&](const Writable&) { role_->serve_session(session); },
+          [&](const HandoffActivated& activated) { handle_activation(session, activated.application_state); },
+          [&](const FreezeRequested& request) { mover_.handle_freeze_request(session, request.epoch); },
+          [&](const HandoffFinished& finished) {
+            mover_.handle_outcome(session, finished);
+            role_->serve_session(session);
+          },
+          [&](const Closed& closed) { handle_close(session, closed); },
+          [](const auto&) {}},  // The other events are a client's, or precede the session.
+      event.details);
 }
 
 void Node::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) {

@@ -19,16 +19,12 @@ void Recorder::commit_records() {
   if (log_ == nullptr || !log_->has_uncommitted_records()) return;
   const TimePoint start_time = read_clock();
   next_commit_time_ = start_time + context_.settings.log_commit_interval;
-  log_->commit();
+  log_->flush_records();
   context_.metrics.log_sync_duration.Observe(to_seconds(read_clock() - start_time));
 }
 
 void Recorder::consume_range(ConnectionHandle handle, std::size_t size, ByteView payload) {
-  if (log_ != nullptr) {
-    const ConnectionInfo info = context_.endpoint.get_info(handle).value();
-    log_->append({info.id, info.epoch, info.consumed_offset, info.consumed_offset + size, payload});
-  }
-  context_.endpoint.consume(handle, size);
+  context_.endpoint.consume(handle, size, payload);
 }
 
 }  // namespace hst::node

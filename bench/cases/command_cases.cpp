@@ -56,9 +56,9 @@ void write_order_log(const std::filesystem::path& directory, std::uint32_t conne
       Bytes payload;
       venue::append_log_payload(payload, {account, order});
       const StreamOffset offset{sequence * kOrderSize};
-      log.append({ConnectionId{index + 1}, Epoch{1}, offset, offset + kOrderSize, payload});
+      log.append_record({ConnectionId{index + 1}, Epoch{1}, offset, offset + kOrderSize, payload});
     }
-    log.commit();
+    log.flush_records();
   }
 }
 

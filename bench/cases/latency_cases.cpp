@@ -113,9 +113,9 @@ Measurement measure_stall_floor(const RunOptions&) {
   const Bytes order(160);
   LatencyHistogram sync_times;
   for (StreamOffset offset; sync_times.get_count() < 500; offset += order.size()) {
-    log.append({ConnectionId{1}, Epoch{1}, offset, offset + order.size(), order});
+    log.append_record({ConnectionId{1}, Epoch{1}, offset, offset + order.size(), order});
     const TimePoint start_time = read_clock();
-    log.commit();
+    log.flush_records();
     sync_times.record(read_clock() - start_time);
   }
   const double sync_ms = to_milliseconds(sync_times.get_percentile(0.5).value());

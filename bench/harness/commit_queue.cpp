@@ -8,7 +8,7 @@ CommitQueue::CommitQueue(const ClusterConfig& cluster, const ClusterNode& node) 
 }
 
 std::uint64_t CommitQueue::append_record(const DeliveryRecord& record) {
-  log_->append(record);
+  log_->append_record(record);
   return open_batch_.number;
 }
 
@@ -24,7 +24,7 @@ void CommitQueue::run_after_commit(std::uint64_t batch_number, std::function<voi
 }
 
 void CommitQueue::commit_output() {
-  if (log_) log_->commit();
+  if (log_) log_->flush_records();
   release_batch(open_batch_);
   ++open_batch_.number;
 }

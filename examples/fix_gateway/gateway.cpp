@@ -28,7 +28,6 @@ Gateway::Gateway(hst::EventLoop& loop, GatewayConfig config)
       driver_(loop, endpoint_, {.bind_address = config_.listen_address},
               [this](const hst::Event& event) { handle_event(event); }) {
   // No acknowledgement, execution report or handoff state leaves before the orders are durable.
-  loop_.set_batch_callback([this] { log_.commit(); });
 }
 
 void Gateway::handle_event(const hst::Event& event) {
@@ -41,8 +40,9 @@ void Gateway::handle_event(const hst::Event& event) {
                       },
                       [&](const hst::Readable&) { read_messages(handle); },
                       [&](const hst::Writable&) { read_messages(handle); },
-                      [&](const hst::FreezeRequested&) {
-                        endpoint_.freeze(handle, hst::to_bytes(clients_.at(handle).session.encode_state()));
+                      [&](const hst::FreezeRequested& request) {
+                        endpoint_.freeze(handle, request.epoch,
+                                         hst::to_bytes(clients_.at(handle).session.encode_state()));
                       },
                       [&](const hst::Closed&) {
                         if (const auto client = clients_.extract(handle))
@@ -98,10 +98,7 @@ void Gateway::consume_input(hst::ConnectionHandle handle, const Session::Respons
     payload =
         fmt::format("{:c}{}{}", account.size(), account, hst::to_text(endpoint_.peek(handle).first(size)));
   }
-  const hst::ConnectionInfo info = endpoint_.get_info(handle).value();
-  log_.append(
-      {info.id, info.epoch, info.consumed_offset, info.consumed_offset + size, hst::to_bytes(payload)});
-  endpoint_.consume(handle, size);
+  endpoint_.consume(handle, size, hst::to_bytes(payload));
 }
 
 // False while the connection is frozen, so the sequence numbers never advance beyond the state that was sent.

@@ -1,6 +1,4 @@
 // The durable record of what a server consumed. docs/delivery-log.md describes the format and recovery.
-//
-// In each event loop iteration: append() what was consumed, commit() once, then acknowledge and reply.
 #pragma once
 
 #include <memory>
@@ -28,21 +26,10 @@ struct DeliveryLogConfig {
   std::uint64_t recovery_size = std::uint64_t{2} << 30;
 };
 
-// The owner of `epoch` consumed the stream bytes [begin_offset, end_offset).
-struct DeliveryRecord {
-  ConnectionId connection;
-  Epoch epoch;
-  StreamOffset begin_offset;
-  StreamOffset end_offset;
-  ByteView payload;  // Chosen by the application, and of any size up to DeliveryLog::kMaxPayloadSize.
-};
-
-// Not thread-safe. Storage failures throw Error with ErrorKind::kStorage and are fatal: every later append()
-// and commit() throws too, and the process must not acknowledge the uncommitted records.
+// Not thread-safe. Storage failures throw Error with ErrorKind::kStorage and are fatal: every later
+// commit throws too.
 class DeliveryLog final : public DeliveryStore {
  public:
-  static constexpr std::size_t kMaxPayloadSize = std::size_t{1} << 30;
-
   // Creates and locks `directory`, recovers the earlier incarnations and makes a new one durable. Damage to
   // existing segments is not an error: see get_recovery_warnings().
   explicit DeliveryLog(const std::string& directory, const DeliveryLogConfig& config = {});
@@ -51,11 +38,8 @@ class DeliveryLog final : public DeliveryStore {
   // Discards uncommitted records, as a crash does.
   ~DeliveryLog() override;
 
-  // Buffers a copy of `record`. If the buffer would exceed one segment, commits the earlier records first.
-  void append(const DeliveryRecord& record);
-  // Makes every appended record durable with one write and one fdatasync, and applies retention. It is cheap
-  // when nothing was appended.
-  void commit();
+  // Submits the open batch, and waits until every record is durable. An Endpoint never needs it.
+  void flush_records();
   // Commits, and records that the incarnation has ended, so that a copy of the directory can answer for it.
   // Optional. Nothing can be appended afterwards.
   void close();
@@ -67,9 +51,11 @@ class DeliveryLog final : public DeliveryStore {
   const std::vector<std::string>& get_recovery_warnings() const;
 
   Incarnation get_incarnation() const override;
-  std::uint64_t get_position() const override;
+  void append_record(const DeliveryRecord& record) override;
+  std::uint64_t submit_batch() override;
+  std::uint64_t poll_committed_position() override;
+  void set_commit_callback(std::function<void()> callback) override;
   DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) override;
-  void commit_pending_records() override;
 
  private:
   class Implementation;

@@ -37,6 +37,12 @@ struct HandoffTarget {
   SocketAddress public_address;  // Where the client reaches the target.
 };
 
+struct ConnectOptions {
+  // If set, an owner with a replicated log also records what a resume needs. The connection fails, and can
+  // be resumed, once its owner has been silent for this long and a member of the log group confirms that.
+  std::optional<Duration> failover_timeout;
+};
+
 struct ConnectionInfo {
   ConnectionId id;  // Zero until the handshake is complete.
   Epoch epoch;
@@ -49,6 +55,8 @@ struct ConnectionInfo {
   // Incoming direction: acknowledged_offset <= consumed_offset, which is the offset of peek()'s first byte.
   StreamOffset acknowledged_offset;
   StreamOffset consumed_offset;
+  // Server: the client has a failover_timeout and the store is replicated, so the state must be recorded.
+  bool is_resumable = false;
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.
@@ -73,60 +81,81 @@ class Endpoint {
 
   // --- Driver ---
 
-  // Sets the time that all other calls use, and applies expired deadlines. An earlier time is ignored.
+  // Sets the time that all other calls use, and applies expired deadlines and the store's commits. An earlier
+  // time is ignored. Like every driver call, it throws Error if the delivery store has failed.
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   std::optional<Event> poll_event();
-  // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. Throws Error if the
-  // delivery store cannot commit.
+  // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. It first submits the new
+  // records to the delivery store, as one batch.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
-  // Optional: like poll_transmit, but only for handoff votes, and for the state of a frozen connection whose
-  // ACK and written bytes have all been sent. These may leave before the application's group commit.
-  std::optional<Transmit> poll_vote_transmit(MutableByteView buffer);
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
   // `callback` runs inside any call that gives an endpoint without waiting events or datagrams some, so a
   // driver of many endpoints need not poll them all. It must not call the Endpoint.
   void set_wakeup_callback(std::function<void()> callback);
+  // With a delivery store: `callback` runs, on any thread, when the store has committed. It must make the
+  // driver repeat its steps, and must not call the Endpoint.
+  void set_commit_callback(std::function<void()> callback);
 
   // --- Stream ---
 
   // Starts a connection, which can be written to at once. An empty `server_name` accepts any cluster server.
-  ConnectionHandle connect(const SocketAddress& address, const std::string& server_name = {});
+  ConnectionHandle connect(const SocketAddress& address, const std::string& server_name = {},
+                           const ConnectOptions& options = {});
+  // Continues a failed connection under a new handle: it resends the written bytes from the final offset, and
+  // receives from the consumed offset. Connected follows, or Closed and usually a new ResumeState.
+  ConnectionHandle resume(const ResumeState& state);
+  // With a delivery store, the bytes leave when every record up to the next poll_transmit() is committed.
   WriteResult write(ConnectionHandle handle, ByteView data);
   // The number of bytes that write() would accept now.
   std::size_t get_send_capacity(ConnectionHandle handle) const;
-  // Asks for one Writable event when the saved offset next advances.
+  // Asks for one Writable event when the saved offset advances or the send capacity grows.
   Status request_writable(ConnectionHandle handle);
   // All unread bytes, contiguous. Empty while delivery is stopped. The view is valid until the next driver
-  // call or consume() on this handle.
+  // call.
   ByteView peek(ConnectionHandle handle) const;
   // Delivers the first `size` bytes of peek(). Bytes that are not consumed move with the connection.
-  Status consume(ConnectionHandle handle, std::size_t size);
+  // With a delivery store it appends their record, with a copy of `record_payload`, and their ACK waits for
+  // its commit.
+  Status consume(ConnectionHandle handle, std::size_t size, ByteView record_payload = {});
   // With deferred acknowledgement: reports that the consumed bytes before `offset` are saved. Every consumed
   // byte must be acknowledged, also after close() or abort().
   Status acknowledge(ConnectionHandle handle, StreamOffset offset);
   // Whether the peer has finished its direction, so that no byte will follow those in peek().
   bool is_peer_finished(ConnectionHandle handle) const;
+  // The next three calls also apply to a frozen connection, at whichever server owns it after the vote.
   // Ends the outgoing direction (half-close). Idempotent. When both have ended, Closed reports kCompleted.
   Status finish(ConnectionHandle handle);
   // Stops delivery, waits at most the liveness timeout until the written bytes are saved, and then aborts.
-  Status close(ConnectionHandle handle, std::string_view reason = {});
-  // Ends the connection without waiting. The peer receives the first 256 bytes of `reason`.
-  Status abort(ConnectionHandle handle, std::string_view reason = {});
+  Status close(ConnectionHandle handle, const Reason& reason = {});
+  // Ends the connection without waiting.
+  Status abort(ConnectionHandle handle, const Reason& reason = {});
   std::optional<ConnectionInfo> get_info(ConnectionHandle handle) const;
   ReceiveBudgetState get_receive_budget_state(ConnectionHandle handle) const;
+
+  // --- Resumable state ---
+
+  // A connection can be resumed only if one of these two calls follows its last consume(), write() and
+  // finish() before each poll_transmit(). Both do nothing unless ConnectionInfo::is_resumable.
+  Status record_checkpoint(ConnectionHandle handle, ByteView application_state);
+  // Records how the state differs from the last checkpoint and the changes since; empty if it does not. The
+  // state of HandoffActivated is the first checkpoint, and that of Accepted is empty.
+  Status record_change(ConnectionHandle handle, ByteView change);
+  // Whether the changes have outgrown their checkpoint. A checkpoint at that time costs O(1) per change.
+  bool is_checkpoint_due(ConnectionHandle handle) const;
 
   // --- Handoff ---
 
   // Starts to move a server connection. Data flows until FreezeRequested. One attempt runs at a time.
   Status start_handoff(ConnectionHandle handle, const HandoffTarget& target);
-  // Answers FreezeRequested. Returns kInvalidState if a consumed byte is unacknowledged or the attempt ended.
-  Status freeze(ConnectionHandle handle, ByteView application_state);
+  // Answers FreezeRequested. Returns kInvalidState if the attempt of `epoch` has ended, or if a deferred
+  // acknowledgement is missing.
+  Status freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state);
   // Votes to abort. A frozen connection may still commit; HandoffFinished tells.
   Status cancel_handoff(ConnectionHandle handle);
   Status accept_handoff(ConnectionHandle handle);
-  Status refuse_handoff(ConnectionHandle handle, std::string_view reason);
+  Status refuse_handoff(ConnectionHandle handle, const Reason& reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
   void open_peer_link(const HandoffTarget& target);
   // How long the peer link to `target` has been overdue for an answer; zero if it is not. It tells a dead
@@ -137,6 +166,10 @@ class Endpoint {
 
   // Replaces the credentials for later handshakes. The status secret stays.
   void set_credentials(std::shared_ptr<const Credentials> credentials);
+  // Applies EndpointConfig::peer_filter to the open peer links, and aborts those that it rejects.
+  void apply_peer_filter();
+  // Whether peek() is empty for all recorded connections, because the store is behind or cannot commit.
+  bool is_delivery_stalled() const;
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, and no peer
   // is waiting for a last packet.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;

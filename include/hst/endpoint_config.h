@@ -6,6 +6,7 @@
 
 #include "hst/credentials.h"
 #include "hst/delivery_store.h"
+#include "hst/events.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -33,14 +34,18 @@ struct KeyLogRecord {
 struct EndpointConfig {
   // Required. An endpoint with a kServer certificate accepts connections and handoffs.
   std::shared_ptr<const Credentials> credentials;
-  // Server: answers final-offset queries and supplies the incarnation. It must outlive the Endpoint and
-  // record every consumed byte range. Without it, the final offset after a crash is unknown.
+  // Server: records every consumed byte range, answers final-offset queries and supplies the incarnation. It
+  // must outlive the Endpoint. Without it, the final offset after a crash is unknown.
   DeliveryStore* delivery_store = nullptr;
   // Server: authenticates final-offset answers across restarts. Required with `delivery_store`, otherwise
   // random by default. No two endpoints may share it, or one could answer for the other's connections.
   std::optional<Secret> status_secret;
-  // If false, consume() acknowledges. If true, the application calls acknowledge(), for example after fsync.
+  // If true, the ACK of a consumed byte also waits for acknowledge().
   bool defer_acknowledgement = false;
+  // Server: a target refuses a connection whose source has another value. At most 64 bytes.
+  std::string application_protocol;
+  // Server: the format of what this application passes to freeze(), record_checkpoint() and record_change().
+  std::uint32_t state_version = 0;
 
   // Silence after which a connection ends. Clients send a keepalive after a sixth of it.
   Duration liveness_timeout = std::chrono::seconds{30};
@@ -58,6 +63,8 @@ struct EndpointConfig {
   std::size_t receive_buffer_size = std::size_t{16} << 20;
   // While all buffers together exceed this size, only one receive buffer at a time grows beyond 64 KiB.
   std::size_t max_buffered_bytes = std::size_t{1} << 30;
+  // Delivery stalls while the records that the store has not committed exceed this size.
+  std::size_t max_uncommitted_bytes = std::size_t{16} << 20;
   std::size_t max_application_state_size = std::size_t{1} << 20;
   // Further handshakes are ignored and further handoffs are refused.
   std::size_t max_connections = 1'000'000;
@@ -68,7 +75,17 @@ struct EndpointConfig {
 
   // Must be unpredictable, except in simulation.
   std::function<void(MutableByteView)> random_source = fill_random;
-  // Neither callback may call the Endpoint.
+
+  // No callback may call the Endpoint.
+
+  // Target: decodes the state before the vote, and returns a reason to refuse it. The same value arrives
+  // as an event if the handoff commits. By default every state is accepted.
+  std::function<std::optional<Reason>(ConnectionHandle, const HandoffActivated&)> state_validator;
+  // Whether the server with this certificate name may have a peer link. By default all may.
+  std::function<bool(const std::string& name)> peer_filter;
+  // Whether a new client's connection uses `delivery_store`. By default all do. One that does not, such as
+  // an operator's, never waits for the store, cannot be handed off, and has no final offset after a crash.
+  std::function<bool(const PeerIdentity&)> recording_filter;
   std::function<void(const TraceRecord&)> trace_callback;
   std::function<void(const KeyLogRecord&)> key_log_callback;
 };

@@ -1,17 +1,19 @@
 // What Endpoint::poll_event returns.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
 
 #include "hst/address.h"
 #include "hst/credentials.h"
+#include "hst/reason.h"
 #include "hst/types.h"
 
 namespace hst {
 
-// Client: the handshake is complete.
+// Client: the handshake, or the resume, is complete.
 struct Connected {};
 
 // Server: a client has completed its handshake. The first event of its handle.
@@ -20,7 +22,7 @@ struct Accepted {
 };
 
 // More bytes or the end of the stream have arrived. Edge-triggered: unread bytes do not repeat it, except
-// after HandoffActivated and after a handoff that was aborted or refused.
+// when delivery starts again: after HandoffActivated, a handoff that was aborted or refused, or a stall.
 struct Readable {};
 
 // The send buffer has capacity again after a write() that was cut short, or after request_writable().
@@ -29,15 +31,21 @@ struct Writable {};
 // Target: the first event of its handle. Answer with accept_handoff() or refuse_handoff(). Either
 // HandoffActivated or Closed follows.
 struct HandoffOffered {
-  std::string source_name;
+  std::string source_name;          // Empty for a resume.
+  std::uint32_t state_version = 0;  // The EndpointConfig::state_version of the state's author.
+  bool is_resume = false;           // The client has lost its owner, and the state comes from the log.
 };
 
-// Source: delivery has stopped. Acknowledge every consumed byte, write the replies, then call freeze().
-struct FreezeRequested {};
+// Source: delivery has stopped. Write the remaining replies, then call freeze().
+struct FreezeRequested {
+  Epoch epoch;  // Identifies the attempt.
+};
 
 // Target: this endpoint now owns the connection.
 struct HandoffActivated {
   Bytes application_state;
+  std::vector<Bytes> state_changes;  // After a resume: what record_change() added to that state, in order.
+  std::uint32_t state_version = 0;
 };
 
 // Client: the owner has started a handoff. No action is required.
@@ -59,12 +67,15 @@ struct HandoffFinished {
   Epoch epoch;
   HandoffOutcome outcome;
   std::string reason;  // Empty for kCommitted.
+  // Both are the target's, for kRefused.
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  Duration retry_delay{};
 };
 
 enum class CloseCause : std::uint8_t {
   kCompleted,             // Both directions ended, and every byte is saved.
   kClosedLocally,         // close() or abort().
-  kClosedByPeer,          // The peer's close() or abort(); `reason` is the peer's text.
+  kClosedByPeer,          // The peer's close() or abort(); the reason is the peer's.
   kTimedOut,              // The liveness timeout expired.
   kHandshakeFailed,       // Client: no stream byte was sent.
   kOwnerLost,             // Client: every possible owner has restarted or dropped the connection.
@@ -75,19 +86,27 @@ enum class CloseCause : std::uint8_t {
   kNeverActivated,        // Target: the offered handoff was refused, aborted or expired.
 };
 
-// The handle is invalid from here on. With deferred acknowledgement, the event waits until the application
-// has acknowledged every byte that it consumed.
+// The handle is invalid from here on. The event waits until every consumed byte is committed and, with
+// deferred acknowledgement, acknowledged.
 struct Closed {
   CloseCause cause;
   std::string reason;
   StreamOffset saved_offset;  // The peer's application has the written bytes before this offset.
-  StreamOffset sent_offset;   // It has none from this offset on.
+  StreamOffset sent_offset;   // It has none from this offset on. After a handoff, the target sends the rest.
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  Duration retry_delay{};
+  Bytes unread_bytes;  // Client: what had arrived in order, and was neither consumed nor acknowledged.
 };
+
+// What Endpoint::resume() needs to continue a failed connection, its undelivered bytes included.
+struct ResumeState;
 
 // Client: follows each Closed whose cause is not kCompleted. The servers' applications have exactly the bytes
 // before `final_offset` and will never get more. It is empty if that could not be established.
 struct FinalOffsetResolved {
   std::optional<StreamOffset> final_offset;
+  // Set if the connection has a failover_timeout, and a member of its owner's log group may continue it.
+  std::shared_ptr<const ResumeState> resume_state;
 };
 
 struct Event {

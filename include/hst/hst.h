@@ -228,8 +228,8 @@ typedef struct hst_handoff_target {
 hst_status hst_start_handoff(hst_endpoint* endpoint, hst_connection connection,
                              const hst_handoff_target* target);
 // Answers HST_EVENT_FREEZE_REQUESTED.
-hst_status hst_freeze(hst_endpoint* endpoint, hst_connection connection, const void* application_state,
-                      size_t size);
+hst_status hst_freeze(hst_endpoint* endpoint, hst_connection connection, uint64_t epoch,
+                      const void* application_state, size_t size);
 // Votes to abort. A frozen connection may still commit; HST_EVENT_HANDOFF_FINISHED tells.
 hst_status hst_cancel_handoff(hst_endpoint* endpoint, hst_connection connection);
 hst_status hst_accept_handoff(hst_endpoint* endpoint, hst_connection connection);

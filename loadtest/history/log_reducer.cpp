@@ -34,7 +34,7 @@ void LogReducer::add_record(const ReplayedRecord& record) {
     const venue::AccountHash account = venue::hash_account(payload->account);
     ByteView bytes = payload->stream_bytes;
     while (offset < record.end_offset && offset + bytes.size() == record.end_offset) {
-      const venue::ParsedMessage parsed = venue::parse_message(bytes, DeliveryLog::kMaxPayloadSize);
+      const venue::ParsedMessage parsed = venue::parse_message(bytes, DeliveryRecord::kMaxPayloadSize);
       const auto* order = std::get_if<venue::Order>(&parsed.message);
       if (order == nullptr || !venue::verify_body(account, *order, parsed.body)) break;
       append_range(ownership.ranges, {record.connection, record.epoch, offset, offset + parsed.size,

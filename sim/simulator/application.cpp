@@ -9,7 +9,6 @@ namespace {
 
 // Seeded runs have fewer sessions in a process, so all are verified at every step. Larger runs rotate.
 constexpr std::size_t kMaxFullyVerifiedSessionCount = 32;
-constexpr std::size_t kMaxLogPayloadSize = 200;
 
 }  // namespace
 
@@ -151,8 +150,8 @@ void Application::handle_freeze_request(Session& session) {
 void Application::freeze_session(Session& session) {
   const std::size_t state_size =
       environment_.scheduler.get_random().draw_integer(0, process_.config.max_state_size);
-  const Status status =
-      process_.endpoint.freeze(session.handle, session.history->generate_application_state(state_size));
+  const Status status = process_.endpoint.freeze(session.handle, session.attempt_epoch,
+                                                 session.history->generate_application_state(state_size));
   SIM_TRACE(environment_.scheduler, process_.name, "connection {}: freeze with {} bytes of state: {}",
             session.history->get_index(), state_size, to_string(status));
   session.phase = status == Status::kOk ? Phase::kFrozen : Phase::kAwaitingSync;
@@ -226,10 +225,6 @@ void Application::read_stream(Session& session) {
   const StreamOffset end_offset = info.consumed_offset + size;
   SIM_TRACE(environment_.scheduler, process_.name, "connection {}: consume [{}, {})",
             session.history->get_index(), info.consumed_offset.get_value(), end_offset.get_value());
-  if (process_.log) {
-    const ByteView payload = process_.endpoint.peek(session.handle).first(std::min(size, kMaxLogPayloadSize));
-    process_.log->append({info.id, info.epoch, info.consumed_offset, end_offset, payload});
-  }
   get_worker(session).consume_bytes(size);
   if (environment_.observers.on_delivery) environment_.observers.on_delivery(*session.history, session.side);
 
@@ -246,7 +241,6 @@ void Application::read_stream(Session& session) {
 }
 
 void Application::acknowledge_sessions() {
-  if (process_.log) process_.log->commit();
   for (const ConnectionHandle handle : std::exchange(unacknowledged_handles_, {})) {
     Session& session = sessions_.at(handle);
     const std::uint64_t offset = session.history->get_stream(get_peer(session.side)).consumed_offset;

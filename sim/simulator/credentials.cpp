@@ -1,5 +1,6 @@
 #include "sim/simulator/credentials.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "crypto/handshake.h"
@@ -8,13 +9,14 @@
 namespace hst::sim {
 namespace {
 
-// A flight is this header followed by a payload derived from the header, so any modification is detected.
+// A flight is this header, the parameters and a payload derived from both, so any modification is detected.
 struct FlightHeader {
   std::uint64_t nonce;
   std::uint64_t transcript_hash;  // Of the earlier flights.
   std::uint16_t flight_size;
+  std::uint16_t parameters_size;
   PeerRole role;
-  std::array<char, 21> name;
+  std::array<char, 19> name;
 };
 static_assert(std::has_unique_object_representations_v<FlightHeader>);
 
@@ -34,8 +36,11 @@ std::uint64_t hash_header(const FlightHeader& header) {
   return hash_bytes(std::bit_cast<std::array<std::uint8_t, sizeof header>>(header));
 }
 
-Bytes encode_flight(const FlightHeader& header) {
-  Bytes flight = generate_payload(hash_header(header), 0, std::max(header.flight_size, kFinishedSize));
+Bytes encode_flight(const FlightHeader& header, ByteView parameters) {
+  Bytes flight =
+      generate_payload(hash_header(header) + hash_bytes(parameters), 0,
+                       std::max<std::size_t>(header.flight_size, kFinishedSize + parameters.size()));
+  std::ranges::copy(parameters, flight.begin() + sizeof header);
   std::memcpy(flight.data(), &header, sizeof header);
   return flight;
 }
@@ -54,13 +59,16 @@ class SimulatedHandshake final : public Handshake {
 
   Progress advance(ByteView input, Bytes& output) override {
     const bool is_first_flight = transcript_hash_ == 0;
-    if (server_name_ && is_first_flight) send_flight(kClientHelloSize, output);
+    if (server_name_ && is_first_flight) send_flight(kClientHelloSize, get_parameters(), output);
     received_.insert(received_.end(), input.begin(), input.end());
     if (received_.size() < sizeof(FlightHeader)) return Incomplete{};
     FlightHeader header;
     std::memcpy(&header, received_.data(), sizeof header);
     if (received_.size() < header.flight_size) return Incomplete{};
-    if (header.transcript_hash != transcript_hash_ || received_ != encode_flight(header)) {
+    const ByteView body = ByteView(received_).subspan(sizeof header);
+    const ByteView parameters = body.first(std::min<std::size_t>(header.parameters_size, body.size()));
+    peer_parameters_.insert(peer_parameters_.end(), parameters.begin(), parameters.end());
+    if (header.transcript_hash != transcript_hash_ || received_ != encode_flight(header, parameters)) {
       return Failed{"the handshake transcripts differ"};
     }
     received_.clear();
@@ -71,12 +79,12 @@ class SimulatedHandshake final : public Handshake {
       if (peer.role != PeerRole::kServer || (!server_name_->empty() && peer.name != *server_name_)) {
         return Failed{"the peer '" + peer.name + "' is not the expected server"};
       }
-      send_flight(get_authentication_size(), output);
+      send_flight(get_authentication_size(), {}, output);
     } else if (is_first_flight) {
-      send_flight(get_authentication_size(), output);
+      send_flight(get_authentication_size(), peer_parameters_.empty() ? Bytes{} : get_parameters(), output);
       return Incomplete{};
     }
-    return Complete{expand_secret(transcript_hash_), std::move(peer)};
+    return Complete{expand_secret(transcript_hash_), std::move(peer), std::move(peer_parameters_)};
   }
 
  private:
@@ -85,10 +93,17 @@ class SimulatedHandshake final : public Handshake {
     return Random(nonce_).draw_log_uniform(kMinCertificateSize, kMaxCertificateSize);
   }
 
-  void send_flight(std::uint16_t flight_size, Bytes& output) {
-    FlightHeader header{nonce_, transcript_hash_, flight_size, identity_.role, {}};
+  Bytes get_parameters() const { return parameter_source_ ? parameter_source_(peer_parameters_) : Bytes{}; }
+
+  void send_flight(std::uint16_t base_size, ByteView parameters, Bytes& output) {
+    FlightHeader header{nonce_,
+                        transcript_hash_,
+                        static_cast<std::uint16_t>(base_size + parameters.size()),
+                        static_cast<std::uint16_t>(parameters.size()),
+                        identity_.role,
+                        {}};
     identity_.name.copy(header.name.data(), header.name.size() - 1);
-    const Bytes flight = encode_flight(header);
+    const Bytes flight = encode_flight(header, parameters);
     output.insert(output.end(), flight.begin(), flight.end());
     transcript_hash_ = hash_header(header);
   }
@@ -98,6 +113,7 @@ class SimulatedHandshake final : public Handshake {
   std::uint64_t nonce_;
   std::uint64_t transcript_hash_ = 0;
   Bytes received_;
+  Bytes peer_parameters_;
 };
 
 class SimulatedCredentials final : public Credentials {

@@ -143,8 +143,7 @@ void Host::run_step() {
   const std::size_t event_count = run_application();
   application_->verify_sessions();
   const bool is_due = endpoint_->get_next_deadline() <= now;
-  std::size_t datagram_count = flush_datagrams(&Endpoint::poll_vote_transmit);
-  datagram_count += flush_datagrams(&Endpoint::poll_transmit);
+  std::size_t datagram_count = flush_datagrams(&Endpoint::poll_transmit);
   SIM_REQUIRE(is_due || datagram_count == 0, "driver: {} had a datagram waiting, but a future deadline",
               name_);
   SIM_REQUIRE(has_woken_ || event_count + datagram_count == 0,

@@ -65,7 +65,8 @@ std::size_t StreamWorker::get_read_size() const {
 
 void StreamWorker::consume_bytes(std::size_t size) const {
   history.record_delivery(side, endpoint.get_info(handle).value(), endpoint.peek(handle).first(size));
-  const Status status = endpoint.consume(handle, size);
+  const Status status =
+      endpoint.consume(handle, size, endpoint.peek(handle).first(std::min<std::size_t>(size, 200)));
   SIM_REQUIRE(status == Status::kOk, "API: connection {}: consume() of {} peeked bytes returned {}",
               history.get_index(), size, to_string(status));
 }

@@ -23,6 +23,26 @@ std::string_view to_string(CloseCause cause) {
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
+std::string_view to_string(ReasonCode code) {
+  constexpr std::array kNames{"unspecified",
+                              "draining",
+                              "shutting_down",
+                              "connection_limit",
+                              "buffer_limit",
+                              "overloaded",
+                              "storage_unavailable",
+                              "wrong_role",
+                              "unauthorized",
+                              "protocol_violation",
+                              "incompatible_application",
+                              "invalid_state",
+                              "timeout",
+                              "no_target",
+                              "not_resumable"};
+  if (const auto index = static_cast<std::size_t>(code); index < kNames.size()) return kNames[index];
+  return code >= ReasonCode::kFirstApplicationCode ? "application" : "unknown";
+}
+
 std::string_view to_string(DropReason reason) {
   constexpr std::array kNames{
       "malformed",   "unsupported_version", "unknown_route",   "authentication_failed", "duplicate",

@@ -14,7 +14,7 @@ hst_endpoint::hst_endpoint(const hst_config& config)
               {.bind_address = config.bind_address ? parse_address(config.bind_address) : SocketAddress{}},
               [this](Event& event) { dispatch_event(event); }),
       local_address_(to_string(driver_.get_local_address())) {
-  loop_.set_batch_callback([this] { commit_batch(); });
+  loop_.set_batch_callback([this] { throw_if_failed(); });
 }
 
 EndpointConfig hst_endpoint::create_endpoint_config(const hst_config& config) {
@@ -42,15 +42,6 @@ void hst_endpoint::request_destruction() noexcept {
   if (!is_running_) delete this;
 }
 
-Status hst_endpoint::consume_input(ConnectionHandle handle, std::size_t size, ByteView log_payload) {
-  // The record is appended first, because log_payload may point into the bytes that consume() releases.
-  if (log_ && size > 0 && size <= endpoint_.peek(handle).size()) {
-    const ConnectionInfo info = endpoint_.get_info(handle).value();
-    log_->append({info.id, info.epoch, info.consumed_offset, info.consumed_offset + size, log_payload});
-  }
-  return endpoint_.consume(handle, size);
-}
-
 void hst_endpoint::dispatch_event(const Event& event) {
   if (is_destruction_requested_ || failure_ != HST_OK) return;
   std::string text_storage;
@@ -58,12 +49,11 @@ void hst_endpoint::dispatch_event(const Event& event) {
   event_callback_(this, &c_event, context_);
 }
 
-void hst_endpoint::commit_batch() {
+void hst_endpoint::throw_if_failed() {
   // A call inside the event callback has failed. The exception ends the iteration before it sends.
   if (failure_ != HST_OK)
     throw Error(failure_ == HST_ERROR_STORAGE ? ErrorKind::kStorage : ErrorKind::kSystem,
                 failure_message_.data());
-  if (log_) log_->commit();
 }
 
 void hst_endpoint::record_failure(hst_status status) noexcept {

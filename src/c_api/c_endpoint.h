@@ -23,8 +23,6 @@ struct hst_endpoint {
     return status;
   }
 
-  hst::Status consume_input(hst::ConnectionHandle handle, std::size_t size, hst::ByteView log_payload);
-
   const hst::Endpoint& get_endpoint() const { return endpoint_; }
   const hst::EventLoop& get_loop() const { return loop_; }
   const hst::CredentialFiles& get_credential_files() const { return credential_files_; }
@@ -33,7 +31,7 @@ struct hst_endpoint {
  private:
   hst::EndpointConfig create_endpoint_config(const hst_config& config);
   void dispatch_event(const hst::Event& event);
-  void commit_batch();
+  void throw_if_failed();
   void record_failure(hst_status status) noexcept;
 
   decltype(hst_config::event_callback) event_callback_;

@@ -88,7 +88,9 @@ hst_event to_c_event(const Event& event, std::string& text_storage) {
       [](const HandoffOffered& offered) {
         return hst_event{.type = HST_EVENT_HANDOFF_OFFERED, .text = offered.source_name.c_str()};
       },
-      [](const FreezeRequested&) { return hst_event{.type = HST_EVENT_FREEZE_REQUESTED}; },
+      [](const FreezeRequested& request) {
+        return hst_event{.type = HST_EVENT_FREEZE_REQUESTED, .epoch = request.epoch.get_value()};
+      },
       [](const HandoffActivated& activated) {
         return hst_event{.type = HST_EVENT_HANDOFF_ACTIVATED,
                          .application_state = activated.application_state.data(),

@@ -92,9 +92,9 @@ hst_input hst_peek(const hst_endpoint* endpoint, hst_connection connection) {
 
 hst_status hst_consume(hst_endpoint* endpoint, hst_connection connection, size_t size,
                        const void* log_payload, size_t log_payload_size) {
-  return endpoint->call_endpoint([&](Endpoint&) {
-    return endpoint->consume_input(ConnectionHandle{connection}, size,
-                                   to_byte_view(log_payload, log_payload_size, "log_payload"));
+  return endpoint->call_endpoint([&](Endpoint& core) {
+    return core.consume(ConnectionHandle{connection}, size,
+                        to_byte_view(log_payload, log_payload_size, "log_payload"));
   });
 }
 
@@ -133,10 +133,10 @@ hst_status hst_start_handoff(hst_endpoint* endpoint, hst_connection connection,
   });
 }
 
-hst_status hst_freeze(hst_endpoint* endpoint, hst_connection connection, const void* application_state,
-                      size_t size) {
+hst_status hst_freeze(hst_endpoint* endpoint, hst_connection connection, uint64_t epoch,
+                      const void* application_state, size_t size) {
   return endpoint->call_endpoint([&](Endpoint& core) {
-    return core.freeze(ConnectionHandle{connection},
+    return core.freeze(ConnectionHandle{connection}, Epoch{epoch},
                        to_byte_view(application_state, size, "application_state"));
   });
 }

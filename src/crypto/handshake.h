@@ -14,16 +14,26 @@ class Handshake {
   struct Complete {
     Secret secret;
     PeerIdentity peer;
+    Bytes peer_parameters;  // Empty if the peer sent none.
   };
   struct Failed {
     std::string reason;
   };
   using Progress = std::variant<Incomplete, Complete, Failed>;
 
+  // Returns this side's parameters, which the handshake authenticates. The client's are not encrypted. A
+  // server receives them as the argument, and sends none to a client that sent none.
+  using ParameterSource = std::function<Bytes(ByteView client_parameters)>;
+
   virtual ~Handshake() = default;
+  // Call it before advance().
+  void set_parameter_source(ParameterSource source) { parameter_source_ = std::move(source); }
   // Takes the peer's next bytes, which are empty in a client's first call, and appends the bytes to send to
   // `output`. Must not be called after it has returned Complete or Failed.
   virtual Progress advance(ByteView input, Bytes& output) = 0;
+
+ protected:
+  ParameterSource parameter_source_;  // May be empty.
 };
 
 }  // namespace hst

@@ -83,6 +83,12 @@ EpochKeys derive_epoch_keys(const Secret& secret, std::uint64_t generation) {
 
 Secret derive_status_secret(const Secret& private_key) { return expand_secret(private_key, "hst1 node"); }
 
+Secret derive_log_secret(const Secret& status_secret, Incarnation incarnation) {
+  return expand_secret(status_secret, "hst1 log", incarnation.get_value());
+}
+
+Secret hash_resume_secret(const Secret& resume_secret) { return expand_secret(resume_secret, "hst1 resume"); }
+
 Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership) {
   return expand_secret(status_secret, "hst1 status", ownership.connection.get_value(),
                        ownership.epoch.get_value(), ownership.incarnation.get_value());

@@ -26,6 +26,9 @@ ConnectionId derive_connection_id(const Secret& first_secret);
 EpochKeys derive_epoch_keys(const Secret& secret, std::uint64_t generation = 0);
 // `private_key` is the big-endian scalar of a P-256 key.
 Secret derive_status_secret(const Secret& private_key);
+// Replaces the status secret for a replicated log, whose members all know it.
+Secret derive_log_secret(const Secret& status_secret, Incarnation incarnation);
+Secret hash_resume_secret(const Secret& resume_secret);
 // The key that authenticates status queries and replies about `ownership`.
 Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership);
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::string_view kExporterLabel = "EXPORTER-hst1";
 constexpr long kMaxCertificateChainSize = 16 << 10;
+// From the range for private use (RFC 8446, section 11).
+constexpr unsigned kParametersExtensionType = 0xff48;
 
 class TlsHandshake final : public Handshake {
  public:
@@ -42,7 +44,8 @@ class TlsHandshake final : public Handshake {
     BIO_reset(output_buffer);
 
     if (error == SSL_ERROR_WANT_READ) return Incomplete{};
-    if (error == SSL_ERROR_NONE) return Complete{export_secret(), std::move(peer_)};
+    if (error == SSL_ERROR_NONE)
+      return Complete{export_secret(), std::move(peer_), std::move(peer_parameters_)};
     return Failed{rejection_reason_.value_or("TLS handshake failed: " + take_openssl_error())};
   }
 
@@ -51,6 +54,23 @@ class TlsHandshake final : public Handshake {
   static int verify_peer(X509_STORE_CTX* chain, void*) {
     auto* ssl = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(chain, SSL_get_ex_data_X509_STORE_CTX_idx()));
     return static_cast<TlsHandshake*>(SSL_get_app_data(ssl))->verify_chain(*chain);
+  }
+
+  // OpenSSL's callbacks for the parameters extension. A server adds it only after it has parsed the client's.
+  static int add_parameters(SSL* ssl, unsigned, unsigned, const unsigned char** data, std::size_t* size,
+                            X509*, std::size_t, int*, void*) {
+    TlsHandshake& self = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+    if (!self.parameter_source_) return 0;
+    self.local_parameters_ = self.parameter_source_(self.peer_parameters_);
+    *data = self.local_parameters_.data();
+    *size = self.local_parameters_.size();
+    return 1;
+  }
+
+  static int parse_parameters(SSL* ssl, unsigned, unsigned, const unsigned char* data, std::size_t size,
+                              X509*, std::size_t, int*, void*) {
+    static_cast<TlsHandshake*>(SSL_get_app_data(ssl))->peer_parameters_.assign(data, data + size);
+    return 1;
   }
 
  private:
@@ -89,6 +109,8 @@ class TlsHandshake final : public Handshake {
   OpenSslPointer<SSL> ssl_;
   std::optional<std::string> server_name_;
   PeerIdentity peer_;
+  Bytes local_parameters_;
+  Bytes peer_parameters_;
   std::optional<std::string> rejection_reason_;
 };
 
@@ -117,6 +139,11 @@ OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group
   // A server requests a certificate but accepts a client that has none.
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_cert_verify_callback(context, TlsHandshake::verify_peer, nullptr);
+  require_success(SSL_CTX_add_custom_ext(context, kParametersExtensionType,
+                                         SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
+                                         TlsHandshake::add_parameters, nullptr, nullptr,
+                                         TlsHandshake::parse_parameters, nullptr),
+                  "cannot register the parameters extension");
   return result;
 }
 

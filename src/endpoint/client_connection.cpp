@@ -5,8 +5,6 @@
 namespace hst::core {
 namespace {
 
-// After this much silence, the owner may have restarted.
-constexpr Duration kStatusQuerySilence = 100ms;
 // After a deliberate close, delays the fence so that CLOSE, which carries the reason, arrives first.
 constexpr Duration kFenceDelay = 1s;
 
@@ -14,10 +12,29 @@ constexpr Duration kFenceDelay = 1s;
 
 ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle,
                                    const SocketAddress& address, const std::string& server_name,
-                                   bool is_peer_link)
+                                   bool is_peer_link, const ConnectOptions& options)
     : Connection(context, handle, Side::kClient, is_peer_link),
-      handshake_(
-          std::make_unique<ClientHandshake>(context, get_route(), address, server_name, is_peer_link)) {}
+      failover_(options.failover_timeout ? std::make_unique<Failover>(context, *options.failover_timeout)
+                                         : nullptr),
+      handshake_(std::make_unique<ClientHandshake>(
+          context, get_route(), address, server_name, is_peer_link,
+          failover_ ? failover_->make_parameters() : ClientParameters{{kLocalCapabilities}},
+          context.config.liveness_timeout)) {}
+
+ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle,
+                                   const ResumeState& state)
+    : Connection(context, handle, Side::kClient, /*is_peer_link=*/false),
+      failover_(std::make_unique<Failover>(context, get_route(), state)),
+      checkpoint_offset_(state.point.final_offset) {
+  const LogMember member = failover_->select_member();
+  handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
+                                                 /*is_peer_link=*/false, failover_->make_parameters(),
+                                                 failover_->get_handshake_timeout());
+  id_ = state.point.connection;
+  stream_.skip_to(state.point.final_offset, state.point.consumed_offset, state.point.consumed_offset);
+  stream_.get_send_buffer().write(state.unsaved_bytes);
+  if (state.is_finished) stream_.get_send_buffer().finish();
+}
 
 // --- Incoming packets ---
 
@@ -25,28 +42,47 @@ void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
   if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
   keepalive_.reset_silence();
   handshake_->handle_packet(packet);
-  if (channel_ || !handshake_->is_complete()) return;
+  if (channel_ || !handshake_->is_complete() || handshake_->get_failure()) return;
   const KeyLogRecord keys = handshake_->derive_keys();
   id_ = keys.connection;
   channel_.emplace(context_, Side::kClient, keys, handshake_->get_address());
+  const ServerParameters parameters = handshake_->get_server_parameters();
+  peer_capabilities_ = parameters.capabilities;
+  if (parameters.resume) start_resumed_epoch(*parameters.resume);
+}
+
+// The client has the ticket already, so its bytes need not wait for WELCOME.
+void ClientConnection::start_resumed_epoch(const ResumeOffer& offer) {
+  owner_.emplace(context_, get_route(), ConnectionEpoch{id_, offer.epoch}, channel_->get_peer_address(),
+                 offer.ticket);
+  owner_->update_group(offer.group);
+  stream_.get_send_buffer().raise_limit(offer.receive_limit);
+  start_epoch({.rtt = handshake_->get_rtt()});
+  access_ = Access::kFull;
 }
 
 void ClientConnection::handle_cleartext_packet(const RetryPacket& packet) {
   if (handshake_) handshake_->handle_packet(packet);
 }
 
-void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) {
-  if (resolver_) return resolver_->handle_reply(packet);
-  if (has_consented() && candidate_->owner.is_own_reply(packet)) {
-    candidate_->has_ended = true;
-    return end_if_no_owner_is_left();
+void ClientConnection::handle_query_reply(const auto& reply) {
+  if (resolver_) return resolver_->handle_reply(reply);
+  if (has_consented() && candidate_->owner.handle_reply(reply)) {
+    candidate_->has_ended |= candidate_->owner.has_ended();
+  } else if (!owner_ || !owner_->handle_reply(reply)) {
+    return context_.count_drop(DropReason::kAuthenticationFailed);
+  } else if (owner_->has_ended() && !owner_end_) {
+    owner_end_ = std::make_unique<OwnerEnd>(OwnerEnd{
+        CloseCause::kOwnerLost, "the server has failed, restarted or dropped the connection", context_.now});
   }
-  if (!owner_ || !owner_->is_own_reply(packet)) return context_.count_drop(DropReason::kAuthenticationFailed);
-  if (!owner_end_)
-    owner_end_ = std::make_unique<Closed>(
-        Closed{CloseCause::kOwnerLost, "the server has restarted or dropped the connection"});
   end_if_no_owner_is_left();
 }
+
+void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) {
+  handle_query_reply(packet);
+}
+
+void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) { handle_query_reply(packet); }
 
 void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {
   if (channel_ && try_handle_datagram(*channel_, datagram)) return;
@@ -95,17 +131,30 @@ void ClientConnection::apply_handoff_frames(Epoch epoch, const Packet& packet) {
 }
 
 void ClientConnection::handle_owner_packet(const Packet& packet) {
+  if (failover_ && packet.header.acknowledgement && !has_ended()) failover_->handle_committed_activation();
+  if (channel_->is_newest(packet)) {
+    const auto* stall = packet.find_frame<StallFrame>();
+    stall_start_time_ = stall == nullptr ? kNever : context_.now - stall->duration;
+  }
   if (packet.header.has_frames) {
     channel_->get_verdicts().handle_packet(packet);
     if (const auto* welcome = packet.find_frame<WelcomeFrame>()) handle_welcome(*welcome);
     if (const auto* report = packet.find_frame<StorePositionFrame>())
       handle_store_position(*report, packet.header);
     if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
-    if (const auto* close = packet.find_frame<CloseFrame>()) handle_owner_close(*close);
+    for (const Frame& frame : packet.frames) {
+      if (const auto* group = std::get_if<LogGroupFrame>(&frame)) handle_log_group(*group);
+    }
+    if (const auto* close = packet.find_frame<CloseFrame>())
+      handle_owner_close(*close, get_close_reason(packet));
     // The address has changed, so an earlier owner that lacks its confirmation can no longer ask for it.
     if (packet.find_frame<PathChallengeFrame>() != nullptr) retired_channels_.repeat_verdicts();
   }
   receive_packet(packet);
+  if (stall_start_time_ <= context_.now - context_.config.liveness_timeout) {
+    end_connection(CloseCause::kTimedOut,
+                   {ReasonCode::kStorageUnavailable, "the server committed nothing within liveness_timeout"});
+  }
 }
 
 void ClientConnection::handle_non_owner_packet(Epoch epoch, const Packet& packet) {
@@ -130,10 +179,12 @@ Channel& ClientConnection::get_channel(Epoch epoch) {
 
 void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
   if (!handshake_) return;
-  start_epoch({.rtt = handshake_->get_rtt()});
+  if (access_ == Access::kNone) {
+    start_epoch({.rtt = handshake_->get_rtt()});
+    owner_.emplace(context_, get_route(), ConnectionEpoch{id_, channel_->get_epoch()},
+                   channel_->get_peer_address(), welcome.ticket);
+  }
   handshake_.reset();
-  owner_.emplace(context_, get_route(), id_, channel_->get_epoch(), channel_->get_peer_address(),
-                 welcome.ticket);
   ++context_.statistics.handshakes_completed;
   emit_event(Connected{});
   access_ = Access::kFull;
@@ -145,6 +196,11 @@ void ClientConnection::handle_store_position(const StorePositionFrame& frame, co
   const bool is_checkpoint = header.acknowledgement && header.acknowledgement->saved_offset >= sent_offset;
   owner_->record_store_position(frame.position, is_checkpoint);
   if (is_checkpoint) checkpoint_offset_ = sent_offset;
+}
+
+void ClientConnection::handle_log_group(const LogGroupFrame& frame) {
+  if (owner_ && owner_->get_epoch() == frame.epoch) owner_->update_group(frame.group);
+  if (candidate_ && candidate_->owner.get_epoch() == frame.epoch) candidate_->owner.update_group(frame.group);
 }
 
 // --- Handoff ---
@@ -161,7 +217,7 @@ void ClientConnection::handle_prepare(const PrepareFrame& prepare) {
                   Side::kClient,
                   {id_, prepare.epoch, get_route(), prepare.target_route, secret},
                   prepare.target_address},
-      .owner = {context_, get_route(), id_, prepare.epoch, prepare.target_address, prepare.target_ticket},
+      .owner = {context_, get_route(), {id_, prepare.epoch}, prepare.target_address, prepare.target_ticket},
   });
 }
 
@@ -195,6 +251,8 @@ void ClientConnection::reconcile_candidate() {
   candidate->channel.get_verdicts().entry.announce_verdict(candidate->handoff.get_epoch(), outcome);
   if (has_committed) {
     std::swap(*channel_, candidate->channel);
+    if (failover_ && owner_) failover_->set_former_owner(*owner_);
+    stall_start_time_ = kNever;
     owner_ = candidate->owner;
     owner_end_.reset();
     keepalive_.reset_silence();
@@ -209,16 +267,17 @@ void ClientConnection::reconcile_candidate() {
 
 // --- Ending ---
 
-void ClientConnection::handle_owner_close(const CloseFrame& close) {
+void ClientConnection::handle_owner_close(const CloseFrame& close, const Reason& reason) {
   SendBuffer& buffer = stream_.get_send_buffer();
   buffer.mark_saved(close.saved_offset);
-  owner_end_ = std::make_unique<Closed>(
-      Closed{get_close_cause(close, CloseCause::kOwnerLost), std::string(close.reason)});
-  // CLOSE carries the owner's last ACK, so the owner needs no status query.
-  owner_.reset();
-  if (resolver_)
-    resolver_->handle_answer(channel_->get_epoch(),
-                             {DeliveryState::kDelivered, buffer.exclude_fin(close.saved_offset)});
+  const CloseCause cause = get_close_cause(close, CloseCause::kOwnerLost);
+  owner_end_ =
+      std::make_unique<OwnerEnd>(OwnerEnd{cause, reason, owner_end_ ? owner_end_->time : context_.now});
+  // CLOSE carries the owner's last ACK. Only a resume needs more: whether the log has its activation.
+  if (!failover_ || cause != CloseCause::kOwnerLost) {
+    owner_.reset();
+    if (resolver_) resolver_->handle_last_ack(channel_->get_epoch(), buffer.exclude_fin(close.saved_offset));
+  }
   end_if_no_owner_is_left();
 }
 
@@ -232,9 +291,14 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   if (cause == CloseCause::kHandshakeFailed) ++context_.statistics.handshakes_failed;
   if (cause != CloseCause::kCompleted && !is_peer_link()) {
     const ConnectionInfo info = get_info();
+    const bool is_failure = cause != CloseCause::kClosedLocally && cause != CloseCause::kClosedByPeer;
     resolver_ = std::make_unique<FinalOffsetResolver>(
         context_, OffsetRange{info.saved_offset, info.sent_offset},
         cause == CloseCause::kClosedLocally && !has_consented() ? kFenceDelay : 0s);
+    if (failover_ && is_failure) {
+      failover_->save_stream({id_, channel_ ? get_last_epoch() : Epoch{}}, stream_);
+      if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
+    }
     if (owner_)
       resolver_->add_owner(*owner_,
                            info.saved_offset > checkpoint_offset_ ? info.saved_offset : StreamOffset{});
@@ -244,6 +308,12 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   candidate_.reset();
   handshake_.reset();
   return cause;
+}
+
+void ClientConnection::report_closed(Closed closed) {
+  const ByteView unread_bytes = stream_.get_receive_buffer().peek();
+  closed.unread_bytes.assign(unread_bytes.begin(), unread_bytes.end());
+  emit_event(std::move(closed));
 }
 
 bool ClientConnection::is_finished() const {
@@ -262,9 +332,9 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (!transmit) return poll_non_owner_channels(buffer);
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
-    candidate_->owner.send_query(context_, /*is_fence=*/false);
-  } else if (owner_ && get_silence() >= kStatusQuerySilence) {
-    owner_->send_query(context_, /*is_fence=*/false);
+    candidate_->owner.send_liveness_query(context_);
+  } else if (owner_ && !handshake_ && get_silence() >= stream_.get_rtt() + kOverdueSilence) {
+    owner_->send_liveness_query(context_);
   }
   return transmit;
 }
@@ -280,13 +350,32 @@ void ClientConnection::update_timers() {
     }
   }
   update_closure();
+  if (failover_) monitor_owner();
   if (resolver_ && is_closed()) {
-    if (const auto result = resolver_->poll_result()) {
-      emit_event(*result);
-      resolver_.reset();
-    }
+    if (const auto result = resolver_->poll_result()) report_final_offset(*result);
   }
   retired_channels_.remove_expired(context_.now);
+}
+
+void ClientConnection::monitor_owner() {
+  const Duration rtt = stream_.get_min_rtt();
+  if (owner_end_ && has_consented())
+    return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
+  failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,
+                           std::min(keepalive_.get_silence_start_time(), stall_start_time_), rtt);
+}
+
+void ClientConnection::report_final_offset(FinalOffsetResolved result) {
+  const PossibleOwner* predecessor = resolver_->find_last_active_owner();
+  if (failover_ && result.final_offset && predecessor != nullptr)
+    result.resume_state = failover_->make_resume_state(*predecessor, *result.final_offset);
+  emit_event(std::move(result));
+  resolver_.reset();
+  failover_.reset();
+}
+
+void ClientConnection::attach_frames(Writer& frames) {
+  if (failover_ && !has_ended()) failover_->write_frames(frames);
 }
 
 std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteView buffer) {
@@ -301,6 +390,7 @@ std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteVie
 TimePoint ClientConnection::get_deadline() const {
   TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
+  if (failover_) deadline = std::min(deadline, failover_->get_deadline());
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
   return deadline;

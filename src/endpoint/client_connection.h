@@ -2,6 +2,7 @@
 
 #include "endpoint/client_handshake.h"
 #include "endpoint/connection.h"
+#include "endpoint/failover.h"
 #include "endpoint/final_offset_resolver.h"
 #include "endpoint/retired_channels.h"
 #include "handoff/client.h"
@@ -12,12 +13,14 @@ namespace hst::core {
 class ClientConnection final : public Connection {
  public:
   ClientConnection(EndpointContext& context, ConnectionHandle handle, const SocketAddress& address,
-                   const std::string& server_name, bool is_peer_link);
+                   const std::string& server_name, bool is_peer_link, const ConnectOptions& options = {});
+  ClientConnection(EndpointContext& context, ConnectionHandle handle, const ResumeState& state);
 
   void handle_datagram(const SocketAddress& source, ByteView datagram) override;
   void handle_cleartext_packet(const HandshakePacket& packet);
   void handle_cleartext_packet(const RetryPacket& packet);
   void handle_cleartext_packet(const StatusReplyPacket& packet);
+  void handle_cleartext_packet(const GroupReplyPacket& packet);
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
   bool is_finished() const override;
@@ -31,9 +34,20 @@ class ClientConnection final : public Connection {
     bool has_ended = false;  // At the target. This is not a vote.
   };
 
-  CloseCause handle_end(CloseCause cause) override;
-  bool defers_close() const override { return has_consented(); }
+  // Why the current epoch has ended at its owner.
+  struct OwnerEnd {
+    CloseCause cause;
+    Reason reason;
+    TimePoint time;
+  };
 
+  CloseCause handle_end(CloseCause cause) override;
+  void report_closed(Closed closed) override;
+  bool defers_close() const override { return has_consented(); }
+  void attach_frames(Writer& frames) override;
+
+  void start_resumed_epoch(const ResumeOffer& offer);
+  void handle_query_reply(const auto& reply);
   // Returns whether `datagram` belongs to `channel`.
   bool try_handle_datagram(const Channel& channel, ByteView datagram);
   void handle_packet(Epoch epoch, const Packet& packet);
@@ -44,7 +58,8 @@ class ClientConnection final : public Connection {
   void handle_store_position(const StorePositionFrame& frame, const PacketHeader& header);
   void handle_owner_verdict(const VerdictFrame& verdict);
   void handle_prepare(const PrepareFrame& prepare);
-  void handle_owner_close(const CloseFrame& close);
+  void handle_log_group(const LogGroupFrame& frame);
+  void handle_owner_close(const CloseFrame& close, const Reason& reason);
   Channel& get_channel(Epoch epoch);
 
   bool has_consented() const {
@@ -59,13 +74,17 @@ class ClientConnection final : public Connection {
   void end_if_no_owner_is_left();
 
   void update_timers();
+  void monitor_owner();
+  void report_final_offset(FinalOffsetResolved result);
   std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);
 
+  std::unique_ptr<Failover> failover_;
   std::unique_ptr<ClientHandshake> handshake_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<FinalOffsetResolver> resolver_;
   RetiredChannels retired_channels_;
-  std::unique_ptr<Closed> owner_end_;  // Why the current epoch has ended at its owner, if it has.
+  std::unique_ptr<OwnerEnd> owner_end_;
+  TimePoint stall_start_time_ = kNever;  // Since when the owner cannot commit, by its own report.
   std::optional<PossibleOwner> owner_;
   StreamOffset checkpoint_offset_;  // The owner's store need not hold the bytes before it.
 };

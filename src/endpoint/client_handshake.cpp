@@ -12,15 +12,18 @@ constexpr Duration kMaxPeerLinkInterval = 60ms;
 }  // namespace
 
 ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
-                                 const std::string& server_name, bool is_peer_link)
+                                 const std::string& server_name, bool is_peer_link,
+                                 const ClientParameters& parameters, Duration timeout)
     : context_(context),
       address_(address),
+      resume_point_(parameters.resume),
       stream_(context.config.credentials->create_client_handshake(server_name),
               {.id = {route, context.generate_random<Token>()},
                .is_from_client = true,
-               .is_peer_link = is_peer_link}) {
+               .is_peer_link = is_peer_link},
+              [parameters](ByteView) { return encode_parameters(parameters); }) {
   timer_.start();
-  timeout_.start(context.config.liveness_timeout);
+  timeout_.start(timeout);
 }
 
 void ClientHandshake::handle_packet(const HandshakePacket& packet) {
@@ -28,7 +31,10 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
-  if (is_complete() && !was_complete) timer_.start();
+  if (!is_complete() || was_complete) return;
+  timer_.start();
+  // The server of a resume is now a possible owner, whose silence the connection detects.
+  if (resume_point_) timeout_.stop();
 }
 
 void ClientHandshake::handle_packet(const RetryPacket& packet) {
@@ -46,8 +52,23 @@ void ClientHandshake::send_due_packets() {
 
 std::optional<std::string> ClientHandshake::get_failure() const {
   if (const auto* failure = std::get_if<Handshake::Failed>(&stream_.get_progress())) return failure->reason;
+  if (resume_point_ && is_complete() && !get_server_parameters().resume)
+    return fmt::format("{} has no log group", to_string(address_));
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
-  return fmt::format("{} did not complete the handshake within liveness_timeout", to_string(address_));
+  return fmt::format("{} did not complete the handshake {}", to_string(address_),
+                     resume_point_ ? "of a resume in time" : "within liveness_timeout");
+}
+
+ServerParameters ClientHandshake::get_server_parameters() const {
+  ServerParameters parameters = decode_parameters<ServerParameters>(stream_.get_result().peer_parameters);
+  if (!resume_point_) parameters.resume.reset();
+  return parameters;
+}
+
+KeyLogRecord ClientHandshake::derive_keys() const {
+  const std::optional<ResumeOffer> offer = get_server_parameters().resume;
+  if (!offer) return stream_.derive_keys(std::nullopt);
+  return stream_.derive_keys(ConnectionEpoch{resume_point_->connection, offer->epoch});
 }
 
 Duration ClientHandshake::get_rtt() const {

@@ -8,7 +8,8 @@ namespace hst::core {
 class ClientHandshake {
  public:
   ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
-                  const std::string& server_name, bool is_peer_link);
+                  const std::string& server_name, bool is_peer_link, const ClientParameters& parameters,
+                  Duration timeout);
 
   void handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
@@ -17,7 +18,9 @@ class ClientHandshake {
   // Empty unless the handshake has failed or timed out.
   std::optional<std::string> get_failure() const;
   bool is_complete() const { return stream_.is_complete(); }
-  KeyLogRecord derive_keys() const { return stream_.derive_keys(); }
+  // Both require is_complete().
+  ServerParameters get_server_parameters() const;
+  KeyLogRecord derive_keys() const;
   const SocketAddress& get_address() const { return address_; }
   Duration get_rtt() const;
   TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), timer_.get_deadline()); }
@@ -25,6 +28,7 @@ class ClientHandshake {
  private:
   EndpointContext& context_;
   SocketAddress address_;
+  std::optional<ResumePoint> resume_point_;
   HandshakeStream stream_;
   MacField cookie_{};
   RepeatTimer timer_;

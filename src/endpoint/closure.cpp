@@ -8,14 +8,14 @@ constexpr Duration kCloseTimeout = 3s;
 
 }  // namespace
 
-Closure::Closure(EndpointContext& context, std::string_view reason)
-    : context_(context), reason_(reason.substr(0, kMaxReasonSize)) {
+Closure::Closure(EndpointContext& context, const Reason& reason) : context_(context), reason_(reason) {
   timeout_.start(context_.config.liveness_timeout);
 }
 
-void Closure::start_settling(CloseCause cause, std::string_view reason) {
+void Closure::start_settling(CloseCause cause, const Reason& reason) {
   cause_ = cause;
-  reason_ = std::string(reason.substr(0, kMaxReasonSize));
+  reason_ = {reason.code, std::string_view(reason.text).substr(0, kMaxReasonSize),
+             clamp_to_wire_range(reason.retry_delay)};
   enter_phase(Phase::kSettling);
 }
 
@@ -41,11 +41,15 @@ void Closure::apply_timeout() {
   timeout_.anchor(context_.now);
 }
 
-void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Writer& frames) {
+void Closure::write_frames(Duration rtt, StreamOffset saved_offset, Capabilities peer_capabilities,
+                           Writer& frames) {
   if (phase_ < Phase::kClosing) return;
   if (close_timer_.poll_due(context_.now, rtt) || is_reply_due_) {
-    frames.write_tagged(
-        CloseFrame{saved_offset, is_deliberate(), /*requests_reply=*/close_timer_.is_running(), reason_});
+    frames.write_tagged(CloseFrame{saved_offset, is_deliberate(),
+                                   /*requests_reply=*/close_timer_.is_running(), reason_.text});
+    const bool has_details = reason_.code != ReasonCode::kUnspecified || reason_.retry_delay > 0s;
+    if (has_details && peer_capabilities.contains(Capability::kReasonCodes))
+      frames.write_tagged(ReasonFrame{reason_.code, reason_.retry_delay});
   }
   is_reply_due_ = false;
 }

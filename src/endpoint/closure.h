@@ -17,23 +17,23 @@ class Closure {
     kExpired,
   };
 
-  Closure(EndpointContext& context, std::string_view reason);
+  Closure(EndpointContext& context, const Reason& reason);
   ~Closure() { enter_phase(Phase::kExpired); }
   Closure(const Closure&) = delete;
   Closure& operator=(const Closure&) = delete;
 
   // Leaves kFlushing.
-  void start_settling(CloseCause cause, std::string_view reason);
+  void start_settling(CloseCause cause, const Reason& reason);
   // Leaves kSettling.
   void finish_settling(bool can_send);
   void handle_packet(const Packet& packet);
   // Applies the timeout of kClosing or kLingering.
   void apply_timeout();
-  void write_frames(Duration rtt, StreamOffset saved_offset, Writer& frames);
+  void write_frames(Duration rtt, StreamOffset saved_offset, Capabilities peer_capabilities, Writer& frames);
 
   Phase get_phase() const { return phase_; }
   CloseCause get_cause() const { return cause_; }
-  const std::string& get_reason() const { return reason_; }
+  const Reason& get_reason() const { return reason_; }
   bool has_phase_expired() const { return timeout_.has_expired(context_.now); }
   TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), close_timer_.get_deadline()); }
 
@@ -49,7 +49,7 @@ class Closure {
   CloseCause cause_ = CloseCause::kClosedLocally;
   bool has_peer_closed_ = false;
   bool is_reply_due_ = false;
-  std::string reason_;
+  Reason reason_;
   Timeout timeout_;
   RepeatTimer close_timer_;
 };

@@ -21,11 +21,14 @@ std::uint64_t& get_handle_count(EndpointStatistics& statistics, bool is_peer_lin
 
 }  // namespace
 
-Connection::Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link)
+Connection::Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link,
+                       bool is_recorded)
     : context_(context),
       handle_(handle),
+      acknowledgement_gate_(is_recorded),
       stream_(make_stream(context, side, is_peer_link)),
       side_(side),
+      is_recorded_(is_recorded),
       datagrams_(is_peer_link ? std::make_unique<DatagramQueue>() : nullptr) {
   ++get_handle_count(context_.statistics, is_peer_link);
 }
@@ -48,31 +51,50 @@ WriteResult Connection::write(ByteView data) {
   SendBuffer& buffer = stream_.get_send_buffer();
   const std::size_t size = std::min(data.size(), buffer.get_free_size());
   buffer.write(data.first(size));
+  if (is_recorded_ && size > 0) record_output(data.first(size));
   return {size < data.size() ? request_writable() : Status::kOk, size};
 }
 
 Status Connection::request_writable() {
-  readiness_.request_writable(stream_.get_send_buffer().get_saved_offset());
+  const SendBuffer& buffer = stream_.get_send_buffer();
+  readiness_.request_writable(buffer.get_saved_offset());
+  if (buffer.is_limited_by_budget()) {
+    stop_waiting_for_capacity();
+    awaited_capacity_ = buffer.get_free_size() + 1;
+    context_.capacity_waiters.emplace(awaited_capacity_, handle_);
+  }
   return Status::kOk;
 }
 
-Status Connection::consume(std::size_t size) {
+void Connection::handle_capacity_growth() {
+  stop_waiting_for_capacity();
+  readiness_.handle_capacity_growth();
+  notify_application();
+}
+
+Status Connection::consume(std::size_t size, ByteView record_payload) {
   if (size > peek().size()) {
     if (closure_) return Status::kClosed;
     return is_delivering() ? Status::kInvalidArgument : Status::kFrozen;
   }
+  if (record_payload.size() > DeliveryRecord::kMaxPayloadSize) return Status::kInvalidArgument;
   ReceiveBuffer& buffer = stream_.get_receive_buffer();
+  const OffsetRange range{buffer.get_consumed_offset(), buffer.get_consumed_offset() + size};
   buffer.consume(size);
-  if (!context_.config.defer_acknowledgement || is_peer_link())
-    buffer.acknowledge(buffer.get_consumed_offset());
-  return Status::kOk;
+  if (is_recorded_ && size > 0) record_input(range, record_payload);
+  return context_.config.defer_acknowledgement && !is_peer_link() ? Status::kOk : acknowledge(range.end);
 }
 
 Status Connection::acknowledge(StreamOffset offset) {
   if (offset > stream_.get_receive_buffer().get_consumed_offset()) return Status::kInvalidArgument;
-  stream_.get_receive_buffer().acknowledge(offset);
-  close_if_settled();
+  acknowledgement_gate_.handle_acknowledgement(offset);
+  apply_acknowledgement_gate();
   return Status::kOk;
+}
+
+void Connection::apply_acknowledgement_gate() {
+  acknowledgement_gate_.apply(stream_.get_receive_buffer());
+  close_if_settled();
 }
 
 bool Connection::is_peer_finished() const {
@@ -80,22 +102,22 @@ bool Connection::is_peer_finished() const {
   return buffer.has_fin_at(buffer.get_consumed_offset() + peek().size());
 }
 
-Status Connection::finish() {
+Status Connection::request_end(const EndRequestMessage& request) {
   if (const Status status = check_owner(); status != Status::kOk) return status;
-  stream_.get_send_buffer().finish();
-  return Status::kOk;
-}
-
-Status Connection::close(std::string_view reason) {
-  if (const Status status = check_owner(); status != Status::kOk) return status;
-  if (closure_) return Status::kClosed;
-  closure_ = std::make_unique<Closure>(context_, reason);
-  return Status::kOk;
-}
-
-Status Connection::abort(std::string_view reason) {
-  if (const Status status = check_owner(); status != Status::kOk) return status;
-  end_connection(CloseCause::kClosedLocally, reason);
+  switch (request.kind) {
+    case EndKind::kFinish:
+      if (stream_.get_send_buffer().is_finished()) break;
+      stream_.get_send_buffer().finish();
+      if (is_recorded_) record_output({});
+      break;
+    case EndKind::kClose:
+      if (closure_) return Status::kClosed;
+      closure_ = std::make_unique<Closure>(context_, request.reason);
+      break;
+    case EndKind::kAbort:
+      end_connection(CloseCause::kClosedLocally, request.reason);
+      break;
+  }
   return Status::kOk;
 }
 
@@ -142,15 +164,17 @@ void Connection::notify_application() {
     emit_event(Writable{});
 }
 
+void Connection::restart_delivery() {
+  readiness_.rearm_readable(stream_.get_receive_buffer().get_consumed_offset());
+  notify_application();
+}
+
 void Connection::handle_polled_event(const Event& event) {
-  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) {
-    // Delivery was stopped, so an earlier Readable may have found nothing to read.
-    readiness_.rearm_readable(stream_.get_receive_buffer().get_consumed_offset());
-    notify_application();
-  }
+  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) restart_delivery();
   if (std::holds_alternative<Readable>(event.details)) readiness_.handle_polled_readable();
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;
+  stop_waiting_for_capacity();
   --get_handle_count(context_.statistics, is_peer_link());
   stream_.get_send_buffer().discard();
   stream_.get_receive_buffer().discard();
@@ -201,7 +225,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     closure_->write_frames(
         stream_.get_rtt(),
         access_ == Access::kFrozen ? received.get_acknowledged_offset() : received.get_saved_offset(),
-        packet.frames);
+        peer_capabilities_, packet.frames);
   }
 
   const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
@@ -226,6 +250,7 @@ void Connection::write_stream(OutgoingPacket& packet) {
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
   channel_->add_acknowledgement(context_.now, packet);
   stream_.fill_packet(context_.now, packet);
+  if (side_ == Side::kClient && packet.header.segment) keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
   context_.statistics.stream_bytes_sent += new_size;
   context_.statistics.stream_bytes_resent += packet.data.size() - new_size;
@@ -240,7 +265,7 @@ TimePoint Connection::get_liveness_deadline() const {
 
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  return keepalive_.get_deadline(side_, is_peer_link(), channel_->get_last_receive_time(),
+  return keepalive_.get_deadline(side_, is_peer_link(), channel_->get_last_receive_time(), stream_.get_rtt(),
                                  context_.config.liveness_timeout);
 }
 
@@ -263,6 +288,12 @@ CloseCause Connection::get_close_cause(const CloseFrame& frame, CloseCause failu
   return frame.is_deliberate ? CloseCause::kClosedByPeer : failure_cause;
 }
 
+Reason Connection::get_close_reason(const Packet& packet) {
+  const std::string_view text = packet.find_frame<CloseFrame>()->reason;
+  const auto* details = packet.find_frame<ReasonFrame>();
+  return details == nullptr ? Reason(text) : Reason(details->code, text, details->retry_delay);
+}
+
 void Connection::update_closure() {
   if (stream_.is_complete() && !defers_close()) end_connection(CloseCause::kCompleted, {});
   if (!closure_) return;
@@ -273,7 +304,7 @@ void Connection::update_closure() {
   closure_->apply_timeout();
 }
 
-void Connection::end_connection(CloseCause cause, std::string_view reason) {
+void Connection::end_connection(CloseCause cause, const Reason& reason) {
   if (has_ended()) return;
   if (!closure_) closure_ = std::make_unique<Closure>(context_, reason);
   closure_->start_settling(handle_end(cause), reason);
@@ -286,10 +317,12 @@ void Connection::end_connection(CloseCause cause, std::string_view reason) {
 }
 
 void Connection::close_if_settled() {
-  if (!has_ended() || is_closed() || !stream_.get_receive_buffer().is_settled()) return;
+  if (!has_ended() || is_closed() || !acknowledgement_gate_.is_final(stream_.get_receive_buffer())) return;
   closure_->finish_settling(/*can_send=*/channel_.has_value());
   const ConnectionInfo info = get_info();
-  emit_event(Closed{closure_->get_cause(), closure_->get_reason(), info.saved_offset, info.sent_offset});
+  const Reason& reason = closure_->get_reason();
+  report_closed({closure_->get_cause(), reason.text, info.saved_offset, info.sent_offset, reason.code,
+                 reason.retry_delay});
 }
 
 }  // namespace hst::core

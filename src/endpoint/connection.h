@@ -1,5 +1,6 @@
 #pragma once
 
+#include "endpoint/acknowledgement_gate.h"
 #include "endpoint/channel.h"
 #include "endpoint/closure.h"
 #include "endpoint/datagram_queue.h"
@@ -24,13 +25,18 @@ class Connection : public HandoffHost {
     return !is_handle_valid_ && closure_->get_phase() == Closure::Phase::kExpired;
   }
   void handle_polled_event(const Event& event);
+  // Delivery was stopped, so an earlier Readable may have found nothing to read.
+  void restart_delivery();
+  void handle_capacity_growth();
 
-  ConnectionHandle get_handle() const { return handle_; }
+  ConnectionHandle get_handle() const final { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
-  // The time since the oldest unanswered ping or handshake packet.
+  // The time since the oldest unanswered request.
   Duration get_silence() const { return keepalive_.get_silence(context_.now); }
   Side get_side() const { return side_; }
   bool is_peer_link() const { return datagrams_ != nullptr; }
+  bool is_recorded() const { return is_recorded_; }
+  Capabilities get_peer_capabilities() const { return peer_capabilities_; }
 
   // --- The application's calls; see Endpoint ---
 
@@ -40,12 +46,11 @@ class Connection : public HandoffHost {
   }
   Status request_writable();
   ByteView peek() const { return is_delivering() ? stream_.get_receive_buffer().peek() : ByteView{}; }
-  Status consume(std::size_t size);
+  Status consume(std::size_t size, ByteView record_payload);
   Status acknowledge(StreamOffset offset);
   bool is_peer_finished() const;
-  Status finish();
-  Status close(std::string_view reason);
-  Status abort(std::string_view reason);
+  virtual Status request_end(const EndRequestMessage& request);
+  Status abort(const Reason& reason) { return request_end({EndKind::kAbort, reason}); }
   ConnectionInfo get_info() const;
   // Peer links only.
   void send_datagram(ByteView message) { datagrams_->push(message); }
@@ -53,6 +58,7 @@ class Connection : public HandoffHost {
   const EndpointConfig& get_config() const final { return context_.config; }
   Stream& get_stream() final { return stream_; }
   EpochVerdicts& get_verdicts() final { return channel_->get_verdicts(); }
+  std::optional<LogPosition> find_committed_position() const override { return LogPosition{}; }
   void emit_event(Event::Details details) final;
   void trace_transition(TraceRecord record) final;
 
@@ -65,27 +71,38 @@ class Connection : public HandoffHost {
     kFull,
   };
 
-  Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link);
+  Connection(EndpointContext& context, ConnectionHandle handle, Side side, bool is_peer_link,
+             bool is_recorded = false);
 
   // Ends the side's handoffs and returns the cause to report.
   virtual CloseCause handle_end(CloseCause cause) = 0;
+  virtual void report_closed(Closed closed) = 0;
   // Whether a completed or flushed connection must stay open, because a handoff is undecided.
   virtual bool defers_close() const = 0;
   // Adds the frames that are piggybacked on a packet of the current channel, but do not cause one.
   virtual void attach_frames(Writer& /*frames*/) {}
+  // On a recorded connection: the application has consumed `range`, or has written `data` or FIN.
+  virtual void record_input(OffsetRange /*range*/, ByteView /*payload*/) {}
+  virtual void record_output(ByteView /*data*/) {}
 
   void start_epoch(const PathEstimate& estimate);
   // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
   bool receive_packet(const Packet& packet);
   CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
+  // Requires that `packet` has a CloseFrame.
+  static Reason get_close_reason(const Packet& packet);
   // Ends a completed or flushed connection, and applies the closure's timeouts.
   void update_closure();
   // Completes a packet of the current channel. Returns nothing if there is nothing to send.
   std::optional<Transmit> send_packet(OutgoingPacket& packet, MutableByteView buffer);
   void notify_application();
   // Stops delivery and sending permanently. Only the first call has an effect.
-  void end_connection(CloseCause cause, std::string_view reason);
+  void end_connection(CloseCause cause, const Reason& reason);
+  void apply_acknowledgement_gate();
+  Status check_owner() const;
 
+  bool is_activation_committed() const { return context_.recorder.is_committed(activation_batch_); }
+  bool has_queued_ownership_event() const { return queued_ownership_event_count_ > 0; }
   bool has_ended() const { return closure_ && closure_->get_phase() >= Closure::Phase::kSettling; }
   bool is_closed() const { return closure_ && closure_->get_phase() >= Closure::Phase::kClosing; }
   TimePoint get_liveness_deadline() const;
@@ -96,6 +113,9 @@ class Connection : public HandoffHost {
   ConnectionId id_;
   std::unique_ptr<Closure> closure_;
   Access access_ = Access::kNone;
+  Capabilities peer_capabilities_;
+  BatchNumber activation_batch_;  // The stream sends nothing before it is committed.
+  AcknowledgementGate acknowledgement_gate_;
   KeepaliveTimer keepalive_;
   std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
   Stream stream_;
@@ -103,20 +123,25 @@ class Connection : public HandoffHost {
  private:
   // The application sees no byte before the event that tells it that it is the owner.
   bool is_delivering() const {
-    return access_ == Access::kFull && !closure_ && queued_ownership_event_count_ == 0;
+    return access_ == Access::kFull && !closure_ && !has_queued_ownership_event() &&
+           !(is_recorded_ && context_.recorder.is_stalled());
   }
   bool changes_ownership(const Event::Details& details) const;
-  bool is_sending() const { return access_ >= Access::kSendOnly && !has_ended(); }
-  Status check_owner() const;
+  bool is_sending() const {
+    return access_ >= Access::kSendOnly && !has_ended() && is_activation_committed();
+  }
   Status check_writable() const;
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
   void close_if_settled();
+  void stop_waiting_for_capacity() { context_.capacity_waiters.erase({awaited_capacity_, handle_}); }
 
   const Side side_;
+  const bool is_recorded_;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
   std::uint32_t queued_ownership_event_count_ = 0;
+  std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;
   TimePoint stream_deadline_ = kNever;
   const std::unique_ptr<DatagramQueue> datagrams_;

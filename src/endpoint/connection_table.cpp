@@ -2,6 +2,11 @@
 
 namespace hst::core {
 
+// The count starts at a random 39-bit value, so that another endpoint's handles are not valid here.
+ConnectionTable::ConnectionTable(EndpointContext& context)
+    : context_(context),
+      handle_count_(std::bit_cast<std::uint64_t>(context.generate_random<Token>()) >> 25) {}
+
 ConnectionHandle ConnectionTable::allocate_handle() {
   if (free_routes_.empty()) {
     if (connections_.size() == kRouteCount) {
@@ -17,13 +22,6 @@ ConnectionHandle ConnectionTable::allocate_handle() {
   const ConnectionHandle handle{(handle_count_ << 24) | free_routes_.front()};
   free_routes_.pop_front();
   ++context_.statistics.record_count;
-  return handle;
-}
-
-ConnectionHandle ConnectionTable::add_client(const SocketAddress& address, const std::string& server_name,
-                                             bool is_peer_link) {
-  const ConnectionHandle handle = allocate_handle();
-  insert(std::make_unique<ClientConnection>(context_, handle, address, server_name, is_peer_link));
   return handle;
 }
 

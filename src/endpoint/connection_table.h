@@ -10,13 +10,17 @@ namespace hst::core {
 // Owns an endpoint's connections, and finds them by route, handle or ownership.
 class ConnectionTable {
  public:
-  explicit ConnectionTable(EndpointContext& context) : context_(context) {}
+  explicit ConnectionTable(EndpointContext& context);
 
   // Reserves a route. Throws Error if none is left.
   ConnectionHandle allocate_handle();
-  ConnectionHandle add_client(const SocketAddress& address, const std::string& server_name,
-                              bool is_peer_link);
-  // `arguments` follow the context and the handle in a constructor of ServerConnection.
+  // `arguments` follow the context and the handle in the connection's constructor.
+  template <typename... Arguments>
+  ConnectionHandle add_client(const Arguments&... arguments) {
+    const ConnectionHandle handle = allocate_handle();
+    insert(std::make_unique<ClientConnection>(context_, handle, arguments...));
+    return handle;
+  }
   template <typename... Arguments>
   ServerConnection& add_server(ConnectionHandle handle, Arguments&&... arguments) {
     auto connection =
@@ -29,6 +33,7 @@ class ConnectionTable {
   // Frees the route, and destroys its connection if it has one.
   void release_route(Route route);
 
+  Route get_route_count() const { return connections_.size(); }
   // These return null if there is no match.
   Connection* find(Route route) const {
     return route < connections_.size() ? connections_[route].get() : nullptr;
@@ -47,7 +52,7 @@ class ConnectionTable {
   EndpointContext& context_;
   std::vector<std::unique_ptr<Connection>> connections_;  // By route.
   std::deque<Route> free_routes_;  // Reused oldest first, after late packets have ceased.
-  std::uint64_t handle_count_ = 0;
+  std::uint64_t handle_count_;
   absl::flat_hash_map<ConnectionEpoch, ServerConnection*> ownerships_;
 };
 

@@ -30,7 +30,8 @@ void Dispatcher::advance_time(TimePoint now) {
   }
   if (!context_.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
   listener_.expire_handshakes();
-  peer_links_.dispatch_pending();
+  store_poller_.advance_time();
+  dispatch_pending();
 }
 
 void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram) {
@@ -42,7 +43,7 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
   } else {
     handle_cleartext_datagram(source, datagram);
   }
-  peer_links_.dispatch_pending();
+  dispatch_pending();
 }
 
 void Dispatcher::handle_protected_datagram(const SocketAddress& source, ByteView datagram) {
@@ -67,6 +68,10 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
     context_.schedule(client->get_handle());
   };
   const bool is_server = context_.status_secret.has_value();
+  const auto answer_query = [&](const auto& query) {
+    if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
+    status_responder_.handle_query(source, query);
+  };
   std::visit(
       Overloaded{
           [&](const HandshakePacket& packet) {
@@ -79,35 +84,26 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
             if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
             pass_to_client(packet.id.client_route, packet);
           },
-          [&](const StatusQueryPacket& packet) {
-            if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
-            answer_status_query(source, packet);
-          },
+          [&](const StatusQueryPacket& packet) { answer_query(packet); },
+          [&](const GroupQueryPacket& packet) { answer_query(packet); },
+          [&](const GroupReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
           [&](const StatusReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
       },
       std::get<CleartextPacket>(result));
 }
 
-void Dispatcher::answer_status_query(const SocketAddress& source, const StatusQueryPacket& query) {
-  const std::optional<Secret> key = authenticate_query(*context_.status_secret, query);
-  if (!key) return context_.count_drop(DropReason::kAuthenticationFailed);
-  const StatusQuestion& question = query.question;
-  ServerConnection* owner = table_.find(ConnectionEpoch{question.connection, question.epoch});
-  DeliveryAnswer answer{DeliveryState::kUnknown};
-  if (owner != nullptr && question.incarnation == context_.incarnation) {
-    // The ping that came with the query gets the answer: CLOSE, if the epoch has ended.
-    if (!question.is_fence) return;
-    answer = owner->handle_fence();
-    context_.schedule(owner->get_handle());
-  } else if (DeliveryStore* store = context_.config.delivery_store) {
-    answer = store->find_delivery({question.connection, question.epoch, question.incarnation},
-                                  {question.first_store_position, question.last_store_position});
-  }
-  context_.send_cleartext(source, make_status_reply(*key, question, answer));
-  ++context_.statistics.status_queries_answered;
+void Dispatcher::dispatch_pending() {
+  for (peer_links_.dispatch_pending(); context_.is_store_poll_due; peer_links_.dispatch_pending())
+    store_poller_.poll_store();
+  context_.buffer_budget.pool.recycle_released_blocks();
+  context_.link_buffer_budget.pool.recycle_released_blocks();
 }
 
 std::optional<Event> Dispatcher::poll_event() {
+  context_.buffer_budget.pool.recycle_released_blocks();
+  store_poller_.update_stall();
+  while (context_.events.empty() && context_.has_due_capacity_waiter())
+    table_.find(context_.capacity_waiters.begin()->second)->handle_capacity_growth();
   if (context_.events.empty()) return std::nullopt;
   std::optional<Event> event = std::move(context_.events.front());
   context_.events.pop_front();
@@ -118,8 +114,8 @@ std::optional<Event> Dispatcher::poll_event() {
 std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
-  if (context_.config.delivery_store != nullptr && !context_.config.defer_acknowledgement)
-    context_.config.delivery_store->commit_pending_records();
+  store_poller_.submit_open_batch();
+  dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
     const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)
                                                                : poll_cleartext_datagram(buffer);
@@ -160,14 +156,16 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
   } else {
     scheduler.set_deadline(route, std::max(connection.get_deadline(), context_.now));
   }
-  peer_links_.dispatch_pending();
+  dispatch_pending();
   return transmit;
 }
 
 TimePoint Dispatcher::get_next_deadline() const {
-  if (context_.scheduler.has_ready() || !context_.events.empty() || !context_.cleartext_datagrams.empty())
+  if (context_.scheduler.has_ready() || !context_.events.empty() || !context_.cleartext_datagrams.empty() ||
+      context_.has_due_capacity_waiter())
     return context_.now;
-  return std::min(context_.scheduler.get_next_deadline(), listener_.get_deadline());
+  return std::min(
+      {context_.scheduler.get_next_deadline(), listener_.get_deadline(), store_poller_.get_deadline()});
 }
 
 }  // namespace hst::core

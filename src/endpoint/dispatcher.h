@@ -2,6 +2,8 @@
 
 #include "endpoint/listener.h"
 #include "endpoint/peer_links.h"
+#include "endpoint/status_responder.h"
+#include "endpoint/store_poller.h"
 
 namespace hst::core {
 
@@ -15,9 +17,6 @@ class Dispatcher {
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
-  std::optional<Transmit> poll_vote_transmit(MutableByteView buffer) {
-    return count_transmit(peer_links_.poll_vote_transmit(buffer));
-  }
   TimePoint get_next_deadline() const;
 
   // The application's connection, or null if `handle` is not valid.
@@ -39,7 +38,8 @@ class Dispatcher {
  private:
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);
   void handle_cleartext_datagram(const SocketAddress& source, ByteView datagram);
-  void answer_status_query(const SocketAddress& source, const StatusQueryPacket& query);
+  // Runs the work that an input has left for the peer links and the store, until none remains.
+  void dispatch_pending();
   std::optional<Transmit> poll_cleartext_datagram(MutableByteView buffer);
   std::optional<Transmit> poll_first_connection(MutableByteView buffer);
   std::optional<Transmit> count_transmit(const std::optional<Transmit>& transmit);
@@ -48,6 +48,8 @@ class Dispatcher {
   ConnectionTable table_{context_};
   Listener listener_{context_, table_};
   PeerLinks peer_links_{context_, table_};
+  StatusResponder status_responder_{context_, table_};
+  StorePoller store_poller_{context_, table_, status_responder_, peer_links_};
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

@@ -42,18 +42,25 @@ std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
   return implementation_->poll_transmit(buffer);
 }
 
-std::optional<Transmit> Endpoint::poll_vote_transmit(MutableByteView buffer) {
-  return implementation_->poll_vote_transmit(buffer);
-}
-
 TimePoint Endpoint::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 void Endpoint::set_wakeup_callback(std::function<void()> callback) {
   implementation_->get_context().wakeup_callback = std::move(callback);
 }
 
-ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::string& server_name) {
-  return implementation_->get_table().add_client(address, server_name, /*is_peer_link=*/false);
+void Endpoint::set_commit_callback(std::function<void()> callback) {
+  if (DeliveryStore* store = implementation_->get_context().config.delivery_store)
+    store->set_commit_callback(std::move(callback));
+}
+
+ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::string& server_name,
+                                   const ConnectOptions& options) {
+  if (options.failover_timeout) core::require_timeout("failover_timeout", *options.failover_timeout);
+  return implementation_->get_table().add_client(address, server_name, /*is_peer_link=*/false, options);
+}
+
+ConnectionHandle Endpoint::resume(const ResumeState& state) {
+  return implementation_->get_table().add_client(state);
 }
 
 WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {
@@ -75,8 +82,8 @@ ByteView Endpoint::peek(ConnectionHandle handle) const {
   return connection == nullptr ? ByteView{} : connection->peek();
 }
 
-Status Endpoint::consume(ConnectionHandle handle, std::size_t size) {
-  return implementation_->call(handle, &Connection::consume, size);
+Status Endpoint::consume(ConnectionHandle handle, std::size_t size, ByteView record_payload) {
+  return implementation_->call(handle, &Connection::consume, size, record_payload);
 }
 
 Status Endpoint::acknowledge(ConnectionHandle handle, StreamOffset offset) {
@@ -89,21 +96,25 @@ bool Endpoint::is_peer_finished(ConnectionHandle handle) const {
 }
 
 Status Endpoint::finish(ConnectionHandle handle) {
-  return implementation_->call(handle, &Connection::finish);
+  return implementation_->call(handle, &Connection::request_end,
+                               core::EndRequestMessage{core::EndKind::kFinish});
 }
 
-Status Endpoint::close(ConnectionHandle handle, std::string_view reason) {
-  return implementation_->call(handle, &Connection::close, reason);
+Status Endpoint::close(ConnectionHandle handle, const Reason& reason) {
+  return implementation_->call(handle, &Connection::request_end,
+                               core::EndRequestMessage{core::EndKind::kClose, reason});
 }
 
-Status Endpoint::abort(ConnectionHandle handle, std::string_view reason) {
+Status Endpoint::abort(ConnectionHandle handle, const Reason& reason) {
   return implementation_->call(handle, &Connection::abort, reason);
 }
 
 std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const {
-  const Connection* connection = implementation_->find_connection(handle);
+  Connection* connection = implementation_->find_connection(handle);
   if (connection == nullptr) return std::nullopt;
-  return connection->get_info();
+  ConnectionInfo info = connection->get_info();
+  if (const ServerConnection* server = as_server(connection)) info.is_resumable = server->is_resumable();
+  return info;
 }
 
 ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) const {
@@ -112,6 +123,19 @@ ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) c
   const core::ReceiveBuffer& buffer = connection->get_stream().get_receive_buffer();
   if (buffer.is_exempt()) return ReceiveBudgetState::kExempt;
   return buffer.is_blocked() ? ReceiveBudgetState::kBlocked : ReceiveBudgetState::kUnaffected;
+}
+
+Status Endpoint::record_checkpoint(ConnectionHandle handle, ByteView application_state) {
+  return implementation_->call_server(handle, &ServerConnection::record_checkpoint, application_state);
+}
+
+Status Endpoint::record_change(ConnectionHandle handle, ByteView change) {
+  return implementation_->call_server(handle, &ServerConnection::record_change, change);
+}
+
+bool Endpoint::is_checkpoint_due(ConnectionHandle handle) const {
+  const ServerConnection* server = as_server(implementation_->find_connection(handle));
+  return server != nullptr && server->is_checkpoint_due();
 }
 
 Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& target) {
@@ -124,8 +148,8 @@ Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& tar
   });
 }
 
-Status Endpoint::freeze(ConnectionHandle handle, ByteView application_state) {
-  return implementation_->call_server(handle, &ServerConnection::freeze, application_state);
+Status Endpoint::freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state) {
+  return implementation_->call_server(handle, &ServerConnection::freeze, epoch, application_state);
 }
 
 Status Endpoint::cancel_handoff(ConnectionHandle handle) {
@@ -136,12 +160,12 @@ Status Endpoint::accept_handoff(ConnectionHandle handle) {
   return implementation_->call_server(handle, &ServerConnection::accept_handoff);
 }
 
-Status Endpoint::refuse_handoff(ConnectionHandle handle, std::string_view reason) {
+Status Endpoint::refuse_handoff(ConnectionHandle handle, const Reason& reason) {
   return implementation_->call_server(handle, &ServerConnection::refuse_handoff, reason);
 }
 
 void Endpoint::open_peer_link(const HandoffTarget& target) {
-  implementation_->get_peer_links().open_link(target);
+  implementation_->get_peer_links().open_target_link(target);
 }
 
 Duration Endpoint::get_peer_silence(const HandoffTarget& target) const {
@@ -152,6 +176,10 @@ void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
   if (!credentials) throw Error(ErrorKind::kInvalidArgument, "credentials must be set");
   implementation_->get_context().config.credentials = std::move(credentials);
 }
+
+void Endpoint::apply_peer_filter() { implementation_->get_peer_links().apply_peer_filter(); }
+
+bool Endpoint::is_delivery_stalled() const { return implementation_->get_context().recorder.is_stalled(); }
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();

@@ -1,7 +1,7 @@
 #include "endpoint/endpoint_context.h"
 
 #include "base/timers.h"
-#include "wire/peer_messages.h"
+#include "crypto/key_schedule.h"
 
 namespace hst::core {
 namespace {
@@ -12,12 +12,6 @@ void require_range(std::string_view name, std::size_t value, std::size_t minimum
   if (value >= minimum && value <= maximum) return;
   throw Error(ErrorKind::kInvalidArgument,
               fmt::format("{}={} must be between {} and {}", name, value, minimum, maximum));
-}
-
-void require_timeout(std::string_view name, Duration timeout) {
-  if (timeout >= 1ms && timeout <= 24h * 365) return;
-  throw Error(ErrorKind::kInvalidArgument,
-              fmt::format("{}={}ns must be between 1 ms and 365 days", name, timeout.count()));
 }
 
 EndpointConfig validate_config(EndpointConfig config) {
@@ -31,6 +25,8 @@ EndpointConfig validate_config(EndpointConfig config) {
   require_range("send_buffer_size", config.send_buffer_size, 1, kMaxBufferSize);
   require_range("receive_buffer_size", config.receive_buffer_size, 1, kMaxBufferSize);
   require_range("max_application_state_size", config.max_application_state_size, 0, kMaxApplicationStateSize);
+  require_range("max_uncommitted_bytes", config.max_uncommitted_bytes, 1, kMaxBufferSize);
+  require_range("application_protocol.size()", config.application_protocol.size(), 0, kMaxNameSize);
   require_range("max_connections", config.max_connections, 0, kRouteCount / 2);
   require_range("max_pending_handshakes", config.max_pending_handshakes, 1, kRouteCount / 16);
   require_range("max_mtu", config.max_mtu, kBaseDatagramSize, UINT16_MAX);
@@ -38,7 +34,10 @@ EndpointConfig validate_config(EndpointConfig config) {
 }
 
 std::optional<Secret> select_status_secret(const EndpointConfig& config) {
-  if (config.credentials->get_identity().role != PeerRole::kServer) return std::nullopt;
+  if (config.credentials->get_identity().role != PeerRole::kServer) {
+    if (config.delivery_store == nullptr) return std::nullopt;
+    throw Error(ErrorKind::kInvalidArgument, "delivery_store requires credentials with a server certificate");
+  }
   if (config.status_secret) return config.status_secret;
   if (config.delivery_store != nullptr) {
     throw Error(ErrorKind::kInvalidArgument,
@@ -52,14 +51,33 @@ std::optional<Secret> select_status_secret(const EndpointConfig& config) {
 
 }  // namespace
 
+void require_timeout(std::string_view name, Duration timeout) {
+  if (timeout >= 1ms && timeout <= 24h * 365) return;
+  throw Error(ErrorKind::kInvalidArgument,
+              fmt::format("{}={}ns must be between 1 ms and 365 days", name, timeout.count()));
+}
+
 EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start_time)
     : config(validate_config(std::move(endpoint_config))),
       now(start_time),
-      incarnation(config.delivery_store
-                      ? config.delivery_store->get_incarnation()
-                      : Incarnation{std::bit_cast<std::uint64_t>(generate_random<Token>())}),
+      unrecorded_incarnation(std::bit_cast<std::uint64_t>(generate_random<Token>())),
       status_secret(select_status_secret(config)),
+      recorder(config.delivery_store, config.max_uncommitted_bytes),
       buffer_budget{.limit = config.max_buffered_bytes} {}
+
+OwnerTicket EndpointContext::make_ticket(const ConnectionEpoch& ownership, bool is_recorded) const {
+  const Incarnation incarnation = get_incarnation(is_recorded);
+  const Secret secret = is_recorded && recorder.get_replicated_store() != nullptr
+                            ? derive_log_secret(*status_secret, incarnation)
+                            : *status_secret;
+  return {incarnation, derive_status_key(secret, {ownership.connection, ownership.epoch, incarnation}),
+          recorder.get_committed_position()};
+}
+
+const LogGroup* EndpointContext::find_local_group() const {
+  const ReplicatedStore* store = recorder.get_replicated_store();
+  return store == nullptr ? nullptr : store->find_group(store->get_incarnation());
+}
 
 void EndpointContext::send_cleartext(const SocketAddress& destination, Bytes datagram) {
   if (cleartext_datagrams.size() >= kMaxWaitingCleartextDatagrams)

@@ -1,14 +1,20 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 
 #include "crypto/packet_cipher.h"
+#include "endpoint/recorder.h"
 #include "endpoint/scheduler.h"
 #include "hst/endpoint.h"
 #include "stream/offset_buffer.h"
-#include "wire/frames.h"
+#include "wire/peer_messages.h"
 
 namespace hst::core {
+
+// Throws Error unless `timeout`, the setting `name`, is in the supported range.
+void require_timeout(std::string_view name, Duration timeout);
 
 // The services that an Endpoint provides to all of its parts.
 struct EndpointContext {
@@ -38,8 +44,24 @@ struct EndpointContext {
     config.random_source(bytes);
     return bytes;
   }
-  std::uint64_t get_store_position() const {
-    return config.delivery_store ? config.delivery_store->get_position() : 0;
+  Incarnation get_incarnation(bool is_recorded) const {
+    return is_recorded ? config.delivery_store->get_incarnation() : unrecorded_incarnation;
+  }
+  OwnerTicket make_ticket(const ConnectionEpoch& ownership, bool is_recorded) const;
+  // Null unless the store is replicated.
+  const LogGroup* find_local_group() const;
+  // A ticket must name the members that can answer for it.
+  bool can_issue_tickets() const { return find_local_group() == nullptr || find_local_group()->version > 0; }
+  bool is_recorded_client(const PeerIdentity& client) const {
+    return config.delivery_store != nullptr && (!config.recording_filter || config.recording_filter(client));
+  }
+  // For a call that is an input to the store. Requires that it is replicated.
+  ReplicatedStore& use_replicated_store() {
+    is_store_poll_due = true;
+    return *recorder.get_replicated_store();
+  }
+  bool has_due_capacity_waiter() const {
+    return !capacity_waiters.empty() && capacity_waiters.begin()->first <= buffer_budget.get_free_size();
   }
   bool is_at_connection_limit() const {
     return statistics.connection_count >= config.max_connections ||
@@ -48,8 +70,13 @@ struct EndpointContext {
 
   EndpointConfig config;
   TimePoint now;
-  const Incarnation incarnation;
+  const Incarnation unrecorded_incarnation;   // No store knows it, so none answers for its connections.
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
+  Recorder recorder;
+  bool is_store_poll_due = false;
+  // The connections that wait for a send capacity which only other connections can free.
+  absl::btree_set<std::pair<std::size_t, ConnectionHandle>> capacity_waiters;
+  absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;
   EndpointStatistics statistics;
   BufferBudget buffer_budget;
   BufferBudget link_buffer_budget;

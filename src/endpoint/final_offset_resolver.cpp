@@ -6,10 +6,12 @@ namespace {
 // Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
 constexpr Duration kQueryRtt = 200ms;
 
+bool has_state(const PossibleOwner& owner, DeliveryState state) { return owner.get_answer().state == state; }
+
 }  // namespace
 
 FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay)
-    : context_(context), final_offset_(in_doubt.begin), sent_offset_(in_doubt.end) {
+    : context_(context), in_doubt_(in_doubt) {
   timeout_.start(context.config.final_offset_timeout);
   if (delay > 0s) {
     delay_.start(delay);
@@ -18,38 +20,16 @@ FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange i
   }
 }
 
-void FinalOffsetResolver::add_owner(const PossibleOwner& owner, StreamOffset acknowledged_offset) {
-  pending_owners_.push_back({owner, acknowledged_offset});
-}
-
-void FinalOffsetResolver::handle_reply(const StatusReplyPacket& reply) {
-  for (const PendingOwner& pending : pending_owners_) {
-    if (reply.question.is_fence && pending.owner.is_own_reply(reply)) {
-      return handle_answer(pending.owner.get_epoch(), {reply.state, reply.end_offset});
-    }
-  }
-}
-
-void FinalOffsetResolver::handle_answer(Epoch epoch, const DeliveryAnswer& answer) {
-  const auto pending =
-      std::find_if(pending_owners_.begin(), pending_owners_.end(),
-                   [&](const PendingOwner& entry) { return entry.owner.get_epoch() == epoch; });
-  if (pending == pending_owners_.end() || answer.state == DeliveryState::kPending) return;
-  const StreamOffset end_offset =
-      answer.state == DeliveryState::kDelivered ? answer.end_offset : StreamOffset{};
-  // A store that lacks acknowledged bytes is stale, and may lack later bytes too.
-  if (answer.state == DeliveryState::kUnknown || end_offset < pending->acknowledged_offset ||
-      end_offset > sent_offset_) {
-    final_offset_.reset();
-  } else if (final_offset_) {
-    final_offset_ = std::max(*final_offset_, end_offset);
-  }
-  pending_owners_.erase(pending);
+void FinalOffsetResolver::handle_last_ack(Epoch epoch, StreamOffset saved_offset) {
+  if (saved_offset > in_doubt_.end) return;
+  std::erase_if(owners_, [epoch](const Entry& entry) { return entry.owner.get_epoch() <= epoch; });
+  in_doubt_.begin = std::max(in_doubt_.begin, saved_offset);
 }
 
 std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
   const TimePoint now = context_.now;
-  if (pending_owners_.empty()) return FinalOffsetResolved{final_offset_};
+  const auto is_pending = [](const Entry& entry) { return has_state(entry.owner, DeliveryState::kPending); };
+  if (std::ranges::none_of(get_relevant_owners(), is_pending)) return FinalOffsetResolved{combine_answers()};
   if (timeout_.has_expired(now)) return FinalOffsetResolved{};
   timeout_.anchor(now);
   delay_.anchor(now);
@@ -58,9 +38,40 @@ std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
     query_timer_.start();
   }
   if (query_timer_.poll_due(now, kQueryRtt)) {
-    for (const PendingOwner& pending : pending_owners_) pending.owner.send_query(context_, /*is_fence=*/true);
+    for (const Entry& entry : get_relevant_owners()) {
+      if (is_pending(entry)) entry.owner.send_fence(context_);
+    }
   }
   return std::nullopt;
+}
+
+const PossibleOwner* FinalOffsetResolver::find_last_active_owner() const {
+  const std::span<const Entry> owners = get_relevant_owners();
+  return !owners.empty() && has_state(owners.front().owner, DeliveryState::kDelivered) ? &owners.front().owner
+                                                                                       : nullptr;
+}
+
+std::span<const FinalOffsetResolver::Entry> FinalOffsetResolver::get_relevant_owners() const {
+  std::size_t first_index = 0;
+  for (std::size_t index = 0; index < owners_.size(); ++index) {
+    if (has_state(owners_[index].owner, DeliveryState::kDelivered)) first_index = index;
+  }
+  return std::span(owners_).subspan(first_index);
+}
+
+std::optional<StreamOffset> FinalOffsetResolver::combine_answers() const {
+  StreamOffset final_offset = in_doubt_.begin;
+  for (const auto& [owner, acknowledged_offset] : get_relevant_owners()) {
+    const StreamOffset end_offset =
+        has_state(owner, DeliveryState::kDelivered) ? owner.get_answer().end_offset : StreamOffset{};
+    // A store that lacks acknowledged bytes is stale, and may lack later bytes too.
+    if (has_state(owner, DeliveryState::kUnknown) || end_offset < acknowledged_offset ||
+        end_offset > in_doubt_.end) {
+      return std::nullopt;
+    }
+    final_offset = std::max(final_offset, end_offset);
+  }
+  return final_offset;
 }
 
 }  // namespace hst::core

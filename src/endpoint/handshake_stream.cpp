@@ -10,8 +10,10 @@ constexpr std::size_t kMaxPacketDataSize = kBaseDatagramSize - 88;
 
 }  // namespace
 
-HandshakeStream::HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity)
+HandshakeStream::HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity,
+                                 Handshake::ParameterSource parameter_source)
     : handshake_(std::move(handshake)), next_packet_(identity) {
+  handshake_->set_parameter_source(std::move(parameter_source));
   if (identity.is_from_client) progress_ = handshake_->advance({}, output_);
 }
 
@@ -61,13 +63,14 @@ void HandshakeStream::send_output(EndpointContext& context, const SocketAddress&
   } while (packet.offset < output_.size());
 }
 
-KeyLogRecord HandshakeStream::derive_keys() const {
+KeyLogRecord HandshakeStream::derive_keys(const std::optional<ConnectionEpoch>& ownership) const {
   const Route client_route = next_packet_.id.client_route;
   // The peer-link flag is unprotected like the routes, and is bound to the secret as the bit above them.
   const Route flagged_route = client_route % kRouteCount + (next_packet_.is_peer_link ? kRouteCount : 0);
-  const Secret secret = derive_first_secret(std::get<Handshake::Complete>(progress_).secret, flagged_route,
-                                            next_packet_.server_route);
-  return {derive_connection_id(secret), Epoch{1}, client_route, next_packet_.server_route, secret};
+  const Secret secret = derive_first_secret(get_result().secret, flagged_route, next_packet_.server_route);
+  const auto [connection, epoch] =
+      ownership.value_or(ConnectionEpoch{derive_connection_id(secret), Epoch{1}});
+  return {connection, epoch, client_route, next_packet_.server_route, secret};
 }
 
 }  // namespace hst::core

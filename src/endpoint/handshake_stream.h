@@ -11,7 +11,8 @@ namespace hst::core {
 class HandshakeStream {
  public:
   // `identity` has the fields that all of this side's packets share.
-  HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity);
+  HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity,
+                  Handshake::ParameterSource parameter_source);
 
   bool has_new_data(const HandshakePacket& packet) const {
     return packet.offset <= next_packet_.received_size &&
@@ -27,8 +28,9 @@ class HandshakeStream {
   const HandshakePacket& get_identity() const { return next_packet_; }
   bool has_output() const { return !output_.empty(); }
   std::optional<Duration> get_rtt() const { return rtt_; }
-  // Requires that the handshake is complete.
-  KeyLogRecord derive_keys() const;
+  // Both require that the handshake is complete. A resume supplies the `ownership` that it creates.
+  const Handshake::Complete& get_result() const { return std::get<Handshake::Complete>(progress_); }
+  KeyLogRecord derive_keys(const std::optional<ConnectionEpoch>& ownership) const;
 
  private:
   std::unique_ptr<Handshake> handshake_;  // Freed when it completes or fails.

@@ -61,25 +61,42 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
-  handshakes_.push_back({{context_.config.credentials->create_server_handshake(), identity},
+  handshakes_.push_back({{context_.config.credentials->create_server_handshake(), identity,
+                          std::bind_front(&Listener::answer_parameters, this, packet.id.token)},
                          handle,
                          context_.now + context_.config.liveness_timeout,
                          host});
   return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
 }
 
+Bytes Listener::answer_parameters(const Token& token, ByteView client_parameters) {
+  PendingHandshake& pending = *handshakes_by_token_.at(token);
+  const std::optional<ResumePoint> point = decode_parameters<ClientParameters>(client_parameters).resume;
+  if (point && !pending.stream.get_identity().is_peer_link && context_.find_local_group() != nullptr &&
+      context_.can_issue_tickets() && point->last_epoch.get_value() <= kMaxStreamOffset) {
+    pending.resume_offer = ResumeAcceptor::make_offer(context_, *point);
+  }
+  return encode_parameters(ServerParameters{kLocalCapabilities, pending.resume_offer});
+}
+
 void Listener::accept_connection(HandshakeList::iterator pending, const SocketAddress& source) {
   const HandshakeStream& stream = pending->stream;
-  const PeerIdentity& peer = std::get<Handshake::Complete>(stream.get_progress()).peer;
+  const PeerIdentity& peer = stream.get_result().peer;
   const bool is_peer_link = stream.get_identity().is_peer_link;
   if (is_peer_link && peer.role != PeerRole::kServer)
     return context_.count_drop(DropReason::kAuthenticationFailed);
   // The client repeats its last flight, which is accepted once the endpoint is below its limit.
   if (!is_peer_link && context_.is_at_connection_limit())
     return context_.count_drop(DropReason::kConnectionLimit);
-  table_
-      .add_server(pending->handle, stream.derive_keys(), source, stream.get_rtt().value_or(1s), is_peer_link)
-      .emit_event(Accepted{peer});
+  const bool is_recorded = !is_peer_link && (pending->resume_offer || context_.is_recorded_client(peer));
+  if (is_recorded && !context_.can_issue_tickets()) return context_.count_drop(DropReason::kHandshakeLimit);
+  const auto parameters = decode_parameters<ClientParameters>(stream.get_result().peer_parameters);
+  std::optional<ConnectionEpoch> resumed;
+  if (pending->resume_offer) resumed = {parameters.resume->connection, pending->resume_offer->epoch};
+  if (resumed && table_.find(*resumed) != nullptr) return context_.count_drop(DropReason::kDuplicate);
+  table_.add_server(pending->handle,
+                    AcceptedHandshake{stream.derive_keys(resumed), source, stream.get_rtt().value_or(1s),
+                                      peer, is_peer_link, is_recorded, parameters, pending->resume_offer});
   ++context_.statistics.handshakes_completed;
   remove_handshake(pending);
 }

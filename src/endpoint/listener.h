@@ -23,12 +23,14 @@ class Listener {
     ConnectionHandle handle;
     TimePoint expiry_time;
     std::optional<SocketAddress> host;  // Only if a cookie proved it: anyone can forge a source address.
+    std::optional<ResumeOffer> resume_offer;
   };
   using HandshakeList = std::list<PendingHandshake>;
 
   // Returns the end of the list if the packet starts no handshake.
   HandshakeList::iterator start_handshake(const SocketAddress& source, const HandshakePacket& packet,
                                           std::size_t datagram_size);
+  Bytes answer_parameters(const Token& token, ByteView client_parameters);
   void accept_connection(HandshakeList::iterator pending, const SocketAddress& source);
   void remove_handshake(HandshakeList::iterator pending);
   MacField make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const;

@@ -30,17 +30,13 @@ class PeerLinks::Port final : public PeerPort {
   void send_message(Lane lane, const PeerMessage::Body& body) override {
     Connection* link =
         lane == Lane::kBulk ? acquire_bulk_link() : links_.schedule_connection(peer_->control_link);
-    if (link == nullptr) return;
-    const ByteView message = encode_peer_message({attempt_, body}, links_.message_buffer_);
-    if (link->write(message).size < message.size()) link->abort("the peer link's send buffer is full");
-    if (std::holds_alternative<StateMessage>(body)) links_.links_with_votes_.insert(link->get_handle());
+    if (link != nullptr) links_.write_message(*link, {attempt_, body});
   }
 
   void send_datagram(const PeerMessage::Body& body) override {
     Connection* link = links_.schedule_connection(peer_->control_link);
     if (link == nullptr) return;
     link->send_datagram(encode_peer_message({attempt_, body}, links_.message_buffer_));
-    if (std::holds_alternative<VerdictMessage>(body)) links_.links_with_votes_.insert(peer_->control_link);
     if (std::holds_alternative<ChunkMessage>(body)) ++links_.context_.statistics.frames_forwarded;
   }
 
@@ -98,14 +94,49 @@ Connection* PeerLinks::schedule_connection(ConnectionHandle handle) {
   return connection;
 }
 
-// STATE that depends on the group commit enters a link only in its connection's poll_transmit.
-std::optional<Transmit> PeerLinks::poll_vote_transmit(MutableByteView buffer) {
-  while (!links_with_votes_.empty()) {
-    const ConnectionHandle link = *links_with_votes_.begin();
-    if (auto transmit = schedule_connection(link)->poll_transmit(buffer)) return transmit;
-    links_with_votes_.erase(link);
+void PeerLinks::write_message(Connection& link, const PeerMessage& message) {
+  const ByteView bytes = encode_peer_message(message, message_buffer_);
+  if (link.write(bytes).size < bytes.size())
+    link.abort({ReasonCode::kBufferLimit, "the peer link's send buffer is full"});
+}
+
+PeerLinkId PeerLinks::open_link(const std::string& name, const SocketAddress& peer_address) {
+  const auto peer = std::make_shared<Peer>(Peer{.key = {peer_address, name}});
+  peer->control_link = connect_lane(peer);
+  return PeerLinkId{peer->control_link.get_value()};
+}
+
+void PeerLinks::close_link(PeerLinkId link) {
+  if (Connection* connection = schedule_connection(ConnectionHandle{link.get_value()}))
+    connection->abort("the log no longer needs the link");
+}
+
+void PeerLinks::send_message(PeerLinkId link, ByteView message) {
+  if (Connection* connection = schedule_connection(ConnectionHandle{link.get_value()}))
+    write_message(*connection, {.body = StoreMessage{message}});
+}
+
+std::size_t PeerLinks::get_backlog_size(PeerLinkId link) const {
+  Connection* connection = table_.find(ConnectionHandle{link.get_value()});
+  return connection == nullptr ? 0
+                               : connection->get_stream().get_send_buffer().get_unsaved_range().get_size();
+}
+
+void PeerLinks::apply_peer_filter() {
+  for (const auto& [handle, peer] : peers_by_link_) {
+    // A link is verified when its handshake completes.
+    if (Connection& link = *schedule_connection(handle); link.get_info().id != ConnectionId{})
+      verify_peer(*peer, link);
   }
-  return std::nullopt;
+}
+
+void PeerLinks::verify_peer(const Peer& peer, Connection& link) {
+  const auto& filter = context_.config.peer_filter;
+  if (filter && !peer.key.name.empty() && !filter(peer.key.name)) {
+    link.abort({ReasonCode::kUnauthorized, fmt::format("{} is not a member of the cluster", peer.key.name)});
+  } else if (!link.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
+    link.abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});
+  }
 }
 
 void PeerLinks::dispatch_all() {
@@ -130,14 +161,17 @@ void PeerLinks::handle_event(const Event& event) {
         std::make_shared<Peer>(Peer{.key = {{}, accepted->peer.name}, .control_link = event.handle});
   }
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
-  if (std::holds_alternative<Readable>(event.details)) {
+  if (std::holds_alternative<Accepted>(event.details) || std::holds_alternative<Connected>(event.details)) {
+    verify_peer(*peer, link);
+  } else if (std::holds_alternative<Readable>(event.details)) {
     read_messages(peer, link);
   } else if (std::holds_alternative<Writable>(event.details)) {
     for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
-  } else if (std::holds_alternative<Closed>(event.details)) {
+  } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
-    links_with_votes_.erase(event.handle);
-    handle_link_failure(*peer);
+    handle_link_failure(*peer, {closed->reason_code, closed->reason});
+    if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)
+      context_.use_replicated_store().handle_link_failure(PeerLinkId{event.handle.get_value()});
   }
 }
 
@@ -145,15 +179,20 @@ void PeerLinks::read_messages(const std::shared_ptr<Peer>& peer, Connection& lin
   while (const std::size_t size = get_peer_message_size(link.peek())) {
     if (const std::optional<PeerMessage> message = decode_peer_message(link.peek().first(size))) {
       dispatch_message(peer, *message, /*is_datagram=*/false);
-      link.consume(size);
+      link.consume(size, {});
     } else {
-      link.abort("malformed peer message");
+      link.abort({ReasonCode::kProtocolViolation, "malformed peer message"});
     }
   }
 }
 
 void PeerLinks::dispatch_message(const std::shared_ptr<Peer>& peer, const PeerMessage& message,
                                  bool is_datagram) {
+  if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
+    if (context_.recorder.get_replicated_store() == nullptr) return;
+    return context_.use_replicated_store().handle_message(PeerLinkId{peer->control_link.get_value()},
+                                                          peer->key.name, store_message->data);
+  }
   if (peer->is_target) {
     const auto attempt = peer->attempts.find(message.attempt);
     if (attempt != peer->attempts.end())
@@ -178,18 +217,26 @@ void PeerLinks::dispatch_message(const std::shared_ptr<Peer>& peer, const PeerMe
 
 void PeerLinks::handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
                              const OfferMessage& offer) {
-  const auto refuse = [&](std::string_view reason) {
-    Port(*this, peer, attempt, {}).send_message(Lane::kControl, RefuseMessage{reason});
+  const auto refuse = [&](ReasonCode code, std::string_view text) {
+    Port(*this, peer, attempt, {}).send_message(Lane::kControl, RefuseMessage{{code, text}});
   };
-  if (context_.is_at_connection_limit()) return refuse("the target has reached max_connections");
+  if (offer.application_protocol != context_.config.application_protocol) {
+    return refuse(ReasonCode::kIncompatibleApplication,
+                  fmt::format("the target runs application_protocol={:?}, and the source {:?}",
+                              context_.config.application_protocol, offer.application_protocol));
+  }
+  if (!context_.can_issue_tickets())
+    return refuse(ReasonCode::kStorageUnavailable, "the target has no log group yet");
+  if (context_.is_at_connection_limit())
+    return refuse(ReasonCode::kConnectionLimit, "the target has reached max_connections");
   if (offer.buffered_size > context_.buffer_budget.get_allowed_size(0))
-    return refuse("the target would exceed max_buffered_bytes");
+    return refuse(ReasonCode::kBufferLimit, "the target would exceed max_buffered_bytes");
   const ConnectionHandle handle = table_.allocate_handle();
   table_.add_server(handle, attempt, offer, std::make_unique<Port>(*this, peer, attempt, handle))
       .emit_event(HandoffOffered{peer->key.name});
 }
 
-void PeerLinks::handle_link_failure(Peer& peer) {
+void PeerLinks::handle_link_failure(Peer& peer, const Reason& reason) {
   // The lanes fail together, and later attempts get new ones.
   for (const ConnectionHandle handle : {peer.control_link, peer.bulk_link}) {
     if (Connection* link = schedule_connection(handle)) link->abort("the other lane of the peer link failed");
@@ -199,7 +246,7 @@ void PeerLinks::handle_link_failure(Peer& peer) {
     target_peers_.erase(entry);
   }
   for (const auto& [attempt, handle] : std::exchange(peer.attempts, {}))
-    as_server(schedule_connection(handle))->handle_link_failure();
+    as_server(schedule_connection(handle))->handle_link_failure(attempt.epoch, reason);
 }
 
 }  // namespace hst::core

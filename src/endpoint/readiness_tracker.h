@@ -19,12 +19,15 @@ class ReadinessTracker {
   // The bytes from `offset` on cause Readable again.
   void rearm_readable(StreamOffset offset) { notified_end_ = offset; }
 
-  // Writable becomes due when the saved offset exceeds `saved_offset`.
-  void request_writable(StreamOffset saved_offset) { blocked_saved_offset_ = saved_offset; }
+  // Writable becomes due when the saved offset exceeds `saved_offset`, or the capacity grows otherwise.
+  void request_writable(StreamOffset saved_offset) { awaited_saved_offset_ = saved_offset + 1; }
+  void handle_capacity_growth() {
+    if (awaited_saved_offset_ != kNotBlocked) awaited_saved_offset_ = {};
+  }
   // Returns whether to emit Writable.
   bool poll_writable(StreamOffset saved_offset) {
-    if (saved_offset <= blocked_saved_offset_) return false;
-    blocked_saved_offset_ = kNotBlocked;
+    if (saved_offset < awaited_saved_offset_) return false;
+    awaited_saved_offset_ = kNotBlocked;
     return true;
   }
 
@@ -32,7 +35,7 @@ class ReadinessTracker {
   static constexpr StreamOffset kNotBlocked{UINT64_MAX};
 
   StreamOffset notified_end_;
-  StreamOffset blocked_saved_offset_ = kNotBlocked;
+  StreamOffset awaited_saved_offset_ = kNotBlocked;
   bool is_readable_queued_ = false;
 };
 

@@ -7,31 +7,47 @@ namespace {
 
 // Shorter than the default keepalive interval, so that every keepalive reply reports the position.
 constexpr Duration kPositionReportInterval = 4s;
+// A commit that takes longer than a lost packet's recovery between servers is reported to the clients.
+constexpr Duration kMinReportedStall = 20ms;
 
 }  // namespace
 
 ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle handle,
-                                   const KeyLogRecord& keys, const SocketAddress& client_address,
-                                   Duration rtt, bool is_peer_link)
-    : Connection(context, handle, Side::kServer, is_peer_link),
-      position_report_time_(context.now),
-      last_epoch_(keys.epoch) {
-  id_ = keys.connection;
-  channel_.emplace(context, Side::kServer, keys, client_address);
-  start_epoch({.rtt = rtt});
-  access_ = Access::kFull;
-  welcome_timer_.start();
+                                   const AcceptedHandshake& handshake)
+    : Connection(context, handle, Side::kServer, handshake.is_peer_link, handshake.is_recorded),
+      resume_secret_hash_(handshake.parameters.properties.resume_secret_hash),
+      last_epoch_(handshake.keys.epoch) {
+  id_ = handshake.keys.connection;
+  peer_capabilities_ = handshake.parameters.properties.capabilities;
+  channel_.emplace(context, Side::kServer, handshake.keys, handshake.client_address);
+  if (const std::optional<ResumeOffer>& offer = handshake.resume_offer) {
+    const ResumePoint& point = *handshake.parameters.resume;
+    stream_.skip_to(point.consumed_offset, point.final_offset, offer->receive_limit);
+    resume_ = std::make_unique<ResumeAcceptor>(context, handle, point, offer->epoch);
+    first_group_version_ = offer->group.version;
+    is_announced_ = false;
+    access_ = Access::kFrozen;
+  } else {
+    if (const LogGroup* group = context.find_local_group()) first_group_version_ = group->version;
+    activate({}, {.state_version = context.config.state_version});
+    welcome_timer_.start();
+    emit_event(Accepted{handshake.peer});
+  }
+  start_epoch({.rtt = handshake.rtt});
 }
 
 ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle handle,
                                    const ConnectionEpoch& attempt, const OfferMessage& offer,
                                    std::unique_ptr<PeerPort> port)
-    : Connection(context, handle, Side::kServer, /*is_peer_link=*/false),
-      target_(std::make_unique<TargetHandoff>(*this, std::move(port), attempt.epoch)),
-      position_report_time_(context.now),
+    : Connection(context, handle, Side::kServer, /*is_peer_link=*/false,
+                 /*is_recorded=*/context.config.delivery_store != nullptr),
+      target_(std::make_unique<TargetHandoff>(*this, std::move(port), attempt.epoch, offer.state_version)),
+      resume_secret_hash_(offer.client.resume_secret_hash),
       last_epoch_(attempt.epoch) {
   id_ = attempt.connection;
-  const Secret secret = derive_next_secret(offer.secret, attempt.epoch, context.incarnation);
+  peer_capabilities_ = offer.client.capabilities;
+  const Secret secret =
+      derive_next_secret(offer.secret, attempt.epoch, context.get_incarnation(is_recorded()));
   channel_.emplace(context, Side::kServer,
                    KeyLogRecord{id_, attempt.epoch, offer.client_route, get_route(), secret},
                    SocketAddress{});
@@ -58,13 +74,15 @@ void ServerConnection::handle_datagram(const SocketAddress& source, ByteView dat
 void ServerConnection::handle_frames(const Packet& packet) {
   if (const auto* response = packet.find_frame<PathResponseFrame>()) validate_path(response->token);
   if (const auto* probe = packet.find_frame<ProbeFrame>()) probe_timestamp_ = probe->timestamp;
+  if (const auto* proof = packet.find_frame<ResumeFrame>(); proof != nullptr && resume_)
+    resume_->handle_proof(*proof);
   if (target_) target_->handle_client_frames(packet);
   if (source_) source_->handle_client_frames(packet);
   channel_->get_verdicts().handle_packet(packet);
   reconcile_handoffs();
   if (const auto* close = packet.find_frame<CloseFrame>()) {
     stream_.get_send_buffer().mark_saved(close->saved_offset);
-    end_connection(get_close_cause(*close, CloseCause::kFenced), close->reason);
+    end_connection(get_close_cause(*close, CloseCause::kFenced), get_close_reason(packet));
   }
 }
 
@@ -86,8 +104,8 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (source_) {
     if (closure_) source_->cancel();
     source_->advance_attempt(context_.now);
-    reconcile_handoffs();
   }
+  reconcile_handoffs();
   if (target_) target_->apply_timeout(context_.now);
   update_closure();
 
@@ -97,30 +115,127 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
     packet.frames.write_tagged(PathChallengeFrame{candidate_path_->token});
     return Transmit{candidate_path_->address, channel_->seal_packet(context_, packet, buffer)};
   }
-  if (welcome_timer_.poll_due(context_.now, stream_.get_rtt())) packet.frames.write_tagged(PingFrame{});
-  if (source_) source_->write_frames(context_.now, packet.frames);
+  if (is_activation_committed()) {
+    if (welcome_timer_.poll_due(context_.now, stream_.get_rtt())) packet.frames.write_tagged(PingFrame{});
+    if (source_) source_->write_frames(context_.now, packet.frames);
+  }
   return send_packet(packet, buffer);
 }
 
 void ServerConnection::attach_frames(Writer& frames) {
-  if (welcome_timer_.is_running()) frames.write_tagged(WelcomeFrame{make_ticket()});
-  if (context_.now - position_report_time_ >= kPositionReportInterval &&
-      context_.config.delivery_store != nullptr) {
+  if (welcome_timer_.is_running() && is_activation_committed())
+    frames.write_tagged(WelcomeFrame{make_ticket()});
+  if (is_recorded()) attach_log_frames(frames);
+}
+
+void ServerConnection::attach_log_frames(Writer& frames) {
+  // The group could overflow a packet that has other large frames.
+  const bool is_report_due = context_.now - position_report_time_ >= kPositionReportInterval &&
+                             frames.get_size() < kBaseDatagramSize / 10;
+  if (is_report_due) {
     position_report_time_ = context_.now;
-    frames.write_tagged(StorePositionFrame{context_.get_store_position()});
+    frames.write_tagged(StorePositionFrame{context_.recorder.get_committed_position()});
   }
+  if (context_.recorder.get_replicated_store() == nullptr) return;
+  if (const TimePoint start_time = context_.recorder.get_wait_start_time();
+      start_time <= context_.now - kMinReportedStall) {
+    frames.write_tagged(StallFrame{context_.now - start_time});
+  }
+  if (!is_report_due && !welcome_timer_.is_running()) return;
+  const LogGroup& group = *context_.find_local_group();
+  if (welcome_timer_.is_running() || group.version != first_group_version_)
+    frames.write_tagged(LogGroupFrame{channel_->get_epoch(), group});
 }
 
 TimePoint ServerConnection::get_deadline() const {
-  return std::min({Connection::get_deadline(), welcome_timer_.get_deadline(),
-                   source_ ? source_->get_deadline() : kNever, target_ ? target_->get_deadline() : kNever});
+  const TimePoint deadline = std::min({Connection::get_deadline(), target_ ? target_->get_deadline() : kNever,
+                                       resume_ ? resume_->get_deadline() : kNever});
+  if (!is_activation_committed()) return deadline;
+  return std::min({deadline, welcome_timer_.get_deadline(), source_ ? source_->get_deadline() : kNever});
+}
+
+// --- Durability ---
+
+void ServerConnection::activate(const LogPosition& predecessor, const HandoffActivated& state) {
+  access_ = Access::kFull;
+  if (!is_recorded()) return;
+  SendBuffer& output = stream_.get_send_buffer();
+  output.set_release_limit(output.get_end_offset());
+  if (context_.recorder.get_replicated_store() == nullptr) return;
+  const ActivationRecord activation{stream_.get_receive_buffer().get_consumed_offset(), predecessor,
+                                    resume_secret_hash_};
+  ownership_recorder_ =
+      std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
+  if (!is_resumable() || channel_->get_epoch() == Epoch{1}) return;
+  // Until the activation is committed, a resume starts from the predecessor's state.
+  hold_output();
+  activation_batch_ = last_batch_;
+}
+
+void ServerConnection::record_input(OffsetRange range, ByteView payload) {
+  context_.recorder.append_record({id_, channel_->get_epoch(), range.begin, range.end, payload});
+  hold_output();
+}
+
+void ServerConnection::record_output(ByteView data) {
+  if (ownership_recorder_) ownership_recorder_->record_output(data);
+  hold_output();
+}
+
+void ServerConnection::hold_output() {
+  last_batch_ = context_.recorder.hold_output({handle_, stream_.get_receive_buffer().get_consumed_offset(),
+                                               stream_.get_send_buffer().get_end_offset()});
+}
+
+void ServerConnection::release_output(const Recorder::HeldOutput& output) {
+  if (!acknowledgement_gate_.is_fenced()) stream_.get_send_buffer().set_release_limit(output.send_end_offset);
+  acknowledgement_gate_.handle_commit(output.consumed_offset);
+  apply_acknowledgement_gate();
+  if (target_) reconcile_handoffs();
+  notify_application();
+}
+
+std::optional<LogPosition> ServerConnection::find_committed_position() const {
+  if (!context_.recorder.is_committed(last_batch_)) return std::nullopt;
+  return is_recorded() ? LogPosition{context_.get_incarnation(/*is_recorded=*/true),
+                                     context_.recorder.get_committed_position()}
+                       : LogPosition{};
+}
+
+Status ServerConnection::record_checkpoint(ByteView application_state) {
+  if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
+  if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
+  ownership_recorder_->record_checkpoint(context_.config.state_version, application_state);
+  return Status::kOk;
+}
+
+Status ServerConnection::record_change(ByteView change) {
+  if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
+  if (change.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
+  if (!ownership_recorder_->accepts_change(context_.config.state_version)) return Status::kInvalidState;
+  ownership_recorder_->record_change(context_.config.state_version, change);
+  return Status::kOk;
+}
+
+DeliveryAnswer ServerConnection::handle_client_fence() {
+  end_connection(CloseCause::kFenced, "the client gave up and asked for the final offset");
+  if (!is_closed()) return DeliveryAnswer{DeliveryState::kPending};
+  if (access_ == Access::kNone) return DeliveryAnswer{DeliveryState::kNothing};
+  return DeliveryAnswer{DeliveryState::kDelivered, stream_.get_receive_buffer().get_acknowledged_offset()};
+}
+
+void ServerConnection::handle_log_fence(const DeliveryAnswer& answer) {
+  ownership_recorder_.reset();
+  acknowledgement_gate_.handle_fence(answer.end_offset);
+  apply_acknowledgement_gate();
+  end_connection(CloseCause::kFenced, "the log group has fenced the connection");
 }
 
 // --- Ending ---
 
 CloseCause ServerConnection::handle_end(CloseCause cause) {
-  if (target_) {
-    target_->handle_connection_end();
+  if (target_) target_->handle_connection_end();
+  if (access_ == Access::kNone || (resume_ && is_announced_)) {
     cause = CloseCause::kNeverActivated;
   } else if (source_) {
     source_->handle_connection_end();
@@ -131,44 +246,77 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
   }
   target_.reset();
   source_.reset();
+  resume_.reset();
+  deferred_end_.reset();
   welcome_timer_.stop();
   channel_->get_verdicts().entry.stop_repeating();
   channel_->get_verdicts().exit.stop_repeating();
   return cause;
 }
 
-DeliveryAnswer ServerConnection::handle_fence() {
-  end_connection(CloseCause::kFenced, "the client gave up and asked for the final offset");
-  if (!is_closed()) return DeliveryAnswer{DeliveryState::kPending};
-  if (access_ == Access::kNone) return DeliveryAnswer{DeliveryState::kNothing};
-  return DeliveryAnswer{DeliveryState::kDelivered, stream_.get_receive_buffer().get_acknowledged_offset()};
+void ServerConnection::report_closed(Closed closed) {
+  if (ownership_recorder_) ownership_recorder_->record_end(closed.cause);
+  if (access_ == Access::kFrozen) closed.sent_offset = stream_.get_send_buffer().get_written_offset();
+  if (!is_announced_) return handle_polled_event({handle_, std::move(closed)});
+  emit_event(std::move(closed));
 }
 
-OwnerTicket ServerConnection::make_ticket() const {
-  const OwnershipId ownership{id_, channel_->get_epoch(), context_.incarnation};
-  return {context_.incarnation, derive_status_key(*context_.status_secret, ownership), first_store_position_};
+Status ServerConnection::request_end(const EndRequestMessage& request) {
+  const bool is_outcome_awaited =
+      source_ && source_->is_frozen() &&
+      (source_->get_state() != SourceHandoff::kReleased || has_queued_ownership_event());
+  if (!is_outcome_awaited) return Connection::request_end(request);
+  if (deferred_end_ && deferred_end_->kind >= request.kind) return Status::kOk;
+  deferred_end_ = std::make_unique<EndRequestMessage>(request);
+  source_->forward_end_request(request);
+  return Status::kOk;
 }
 
 // --- Handoff ---
 
 void ServerConnection::reconcile_handoffs() {
-  if (target_) {
-    if (target_->get_path_token()) validate_path(*target_->get_path_token());
-    if (target_->has_failed())
-      return end_connection(CloseCause::kNeverActivated, std::string(target_->get_reason()));
-    if (target_->get_state() != TargetHandoff::kActive) return;
-    start_epoch(target_->get_path_estimate());
-    target_.reset();
-    access_ = Access::kFull;
-  } else if (source_) {
-    if (source_->is_frozen()) {
-      access_ = Access::kFrozen;
-    } else {
-      access_ = source_->stops_delivery() ? Access::kSendOnly : Access::kFull;
-    }
-    if (const auto cause = source_->get_settled_cause()) return end_connection(*cause, {});
-    if (source_->has_aborted()) source_.reset();
+  if (resume_) reconcile_resume();
+  if (target_) reconcile_target();
+  if (source_) reconcile_source();
+  if (deferred_end_ && access_ >= Access::kSendOnly)
+    Connection::request_end(*std::exchange(deferred_end_, {}));
+}
+
+void ServerConnection::reconcile_resume() {
+  if (resume_->poll_grant()) {
+    is_announced_ = true;
+    emit_event(HandoffOffered{.state_version = resume_->get_grant()->state_version, .is_resume = true});
+  } else if (const ResumeAcceptor::Refusal* refusal = resume_->get_refusal()) {
+    // A client does not resume after a deliberate close.
+    end_connection(refusal->is_permanent ? CloseCause::kClosedLocally : CloseCause::kNeverActivated,
+                   Reason(refusal->reason));
   }
+}
+
+void ServerConnection::reconcile_target() {
+  if (target_->get_path_token()) validate_path(*target_->get_path_token());
+  if (target_->has_failed())
+    return end_connection(CloseCause::kNeverActivated, Reason(target_->get_reason()));
+  if (target_->get_state() != TargetHandoff::kActive) return;
+  if (access_ == Access::kNone) {
+    start_epoch(target_->get_path_estimate());
+    HandoffActivated state = target_->take_activation();
+    activate(target_->get_source_position(), state);
+    emit_event(std::move(state));
+  }
+  if (is_activation_committed()) std::exchange(target_, {})->confirm_activation();
+}
+
+void ServerConnection::reconcile_source() {
+  if (source_->is_frozen()) {
+    access_ = Access::kFrozen;
+  } else {
+    access_ = source_->stops_delivery() ? Access::kSendOnly : Access::kFull;
+  }
+  if (source_->has_aborted()) return source_.reset();
+  // Until the application has seen the outcome, it may still end the connection through this source.
+  if (const auto cause = source_->get_settled_cause(); cause && !has_queued_ownership_event())
+    end_connection(*cause, {});
 }
 
 Status ServerConnection::finish_handoff_call(bool has_applied) {
@@ -178,7 +326,8 @@ Status ServerConnection::finish_handoff_call(bool has_applied) {
 
 Status ServerConnection::check_handoff_start() const {
   if (closure_) return Status::kClosed;
-  return source_ || target_ ? Status::kInvalidState : Status::kOk;
+  const bool is_exempt = context_.config.delivery_store != nullptr && !is_recorded();
+  return source_ || access_ != Access::kFull || is_exempt ? Status::kInvalidState : Status::kOk;
 }
 
 void ServerConnection::start_handoff(std::unique_ptr<PeerPort> port, const SocketAddress& target_address) {
@@ -188,28 +337,61 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerPort> port, const Socke
       .client_route = channel_->get_peer_route(),
       .client_rtt = stream_.get_rtt(),
       .buffered_size = stream_.get_buffered_size(),
+      .client = {peer_capabilities_, resume_secret_hash_},
+      .application_protocol = context_.config.application_protocol,
+      .state_version = context_.config.state_version,
   };
   source_ = std::make_unique<SourceHandoff>(*this, std::move(port), last_epoch_, target_address, offer);
 }
 
-Status ServerConnection::freeze(ByteView application_state) {
+Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {
   if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
-  return finish_handoff_call(source_ && !closure_ && stream_.get_receive_buffer().is_settled() &&
-                             source_->freeze(application_state));
+  const bool has_applied = source_ && epoch == last_epoch_ && !closure_ &&
+                           acknowledgement_gate_.has_application_acknowledged(stream_.get_receive_buffer()) &&
+                           source_->freeze(application_state);
+  if (has_applied && is_recorded()) {
+    record_checkpoint(application_state);
+    hold_output();
+  }
+  return finish_handoff_call(has_applied);
 }
 
 Status ServerConnection::cancel_handoff() { return finish_handoff_call(source_ && source_->cancel()); }
 
 Status ServerConnection::accept_handoff() {
-  return finish_handoff_call(target_ && target_->accept({get_route(), make_ticket()}));
+  if (resume_) {
+    if (std::optional<HandoffActivated> state = resume_->accept(stream_.get_send_buffer())) {
+      activate(std::exchange(resume_, {})->get_grant()->predecessor, *state);
+      welcome_timer_.start();
+      emit_event(std::move(*state));
+    }
+    return finish_handoff_call(true);
+  }
+  const LogGroup* group = context_.find_local_group();
+  const AcceptMessage message{get_route(), make_ticket(), group == nullptr ? LogGroup{} : *group};
+  const bool has_applied = target_ && target_->accept(message);
+  if (has_applied) first_group_version_ = message.target_group.version;
+  return finish_handoff_call(has_applied);
 }
 
-Status ServerConnection::refuse_handoff(std::string_view reason) {
-  return finish_handoff_call(target_ && target_->refuse(reason));
+Status ServerConnection::refuse_handoff(const Reason& reason) {
+  if (resume_) resume_->refuse(reason);
+  return finish_handoff_call(resume_ || (target_ && target_->refuse(reason)));
+}
+
+OwnerTicket ServerConnection::make_ticket() const {
+  OwnerTicket ticket = context_.make_ticket(get_ownership(), is_recorded());
+  ticket.store_position = first_store_position_;
+  return ticket;
 }
 
 void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
-  if (target_) target_->handle_source_message(body);
+  if (const auto* request = std::get_if<EndRequestMessage>(&body)) {
+    if (request_end(*request) == Status::kInvalidState)
+      deferred_end_ = std::make_unique<EndRequestMessage>(*request);
+  } else if (target_) {
+    target_->handle_source_message(body);
+  }
   reconcile_handoffs();
 }
 
@@ -224,9 +406,9 @@ void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
   reconcile_handoffs();
 }
 
-void ServerConnection::handle_link_failure() {
-  if (source_) {
-    source_->handle_link_failure();
+void ServerConnection::handle_link_failure(Epoch attempt_epoch, const Reason& reason) {
+  if (attempt_epoch != channel_->get_epoch()) {
+    source_->handle_link_failure(reason);
   } else {
     target_->handle_link_failure();
   }

@@ -12,11 +12,14 @@ class HandoffHost {
  public:
   virtual ~HandoffHost() = default;
   virtual const EndpointConfig& get_config() const = 0;
+  virtual ConnectionHandle get_handle() const = 0;
   virtual Stream& get_stream() = 0;
   virtual EpochVerdicts& get_verdicts() = 0;
   virtual void emit_event(Event::Details details) = 0;
   // Fills in the time and the connection.
   virtual void trace_transition(TraceRecord record) = 0;
+  // The position of the log, once every record that the connection's output depends on is committed.
+  virtual std::optional<LogPosition> find_committed_position() const = 0;
 };
 
 }  // namespace hst::core

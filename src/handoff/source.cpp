@@ -8,7 +8,8 @@ SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, 
       port_(std::move(port)),
       machine_(epoch),
       sender_(*port_, host.get_stream()),
-      prepare_{.epoch = epoch, .target_address = target_address} {
+      prepare_{.epoch = epoch, .target_address = target_address},
+      client_capabilities_(offer.client.capabilities) {
   host_.trace_transition({.epoch = epoch,
                           .machine = SourceTable::kName,
                           .from_state = "idle",
@@ -22,6 +23,8 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
   if (const auto* accept = std::get_if<AcceptMessage>(&body)) {
     prepare_.target_route = accept->target_route;
     prepare_.target_ticket = accept->target_ticket;
+    if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
+      target_group_ = {prepare_.epoch, accept->target_group};
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
@@ -47,21 +50,21 @@ void SourceHandoff::handle_client_frames(const Packet& packet) {
   if (get_state() == kCopying) transfer_bytes();
 }
 
-void SourceHandoff::handle_link_failure() {
+void SourceHandoff::handle_link_failure(const Reason& reason) {
   if (target_confirmation_ == Confirmation::kAwaited) target_confirmation_ = Confirmation::kImpossible;
-  apply_trigger(Trigger::kCancel, "the peer link to the target failed");
+  apply_trigger(Trigger::kCancel, {reason.code, "the peer link to the target failed: " + reason.text});
 }
 
 bool SourceHandoff::freeze(ByteView application_state) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
-  // STATE that reveals no new ACK or byte need not wait for the application's group commit.
-  if (host_.get_stream().has_sent_everything()) transfer_bytes();
   return true;
 }
 
 void SourceHandoff::advance_attempt(TimePoint now) {
   transfer_bytes();
+  // An abort would not shorten the wait for this server's own commit, so vote_timeout starts after it.
+  if (get_state() == kTransferring && !host_.find_committed_position()) return;
   if (timeout_.has_expired(now)) {
     if (sender_.is_transfer_pending() && sender_.poll_progress()) {
       timeout_.start(host_.get_config().vote_timeout);
@@ -75,16 +78,20 @@ void SourceHandoff::advance_attempt(TimePoint now) {
 void SourceHandoff::transfer_bytes() {
   if (get_state() == kPreparing || get_state() == kCopying) sender_.copy_ahead();
   if (get_state() == kCopying && !sender_.is_transfer_pending()) apply_trigger(Trigger::kCopyDone);
-  if (get_state() == kTransferring && sender_.send_state(consent_, application_state_))
-    apply_trigger(Trigger::kState);
+  if (get_state() == kTransferring) {
+    const std::optional<LogPosition> position = host_.find_committed_position();
+    if (position && sender_.send_state(consent_, *position, application_state_))
+      apply_trigger(Trigger::kState);
+  }
   sender_.forward_segments();
 }
 
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   const Stream& stream = host_.get_stream();
   // The client probes the target before it answers.
-  if (prepare_timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout(2)))
-    frames.write_tagged(prepare_);
+  if (!prepare_timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout(2))) return;
+  frames.write_tagged(prepare_);
+  if (target_group_) frames.write_tagged(*target_group_);
 }
 
 std::optional<CloseCause> SourceHandoff::get_settled_cause() const {
@@ -96,9 +103,9 @@ std::optional<CloseCause> SourceHandoff::get_settled_cause() const {
                                                          : CloseCause::kHandedOffUnconfirmed;
 }
 
-bool SourceHandoff::apply_trigger(Trigger trigger, std::string_view reason) {
+bool SourceHandoff::apply_trigger(Trigger trigger, const Reason& reason) {
   if (!machine_.apply_trigger(trigger, host_)) return false;
-  if (abort_reason_.empty()) abort_reason_ = reason;
+  if (abort_reason_.text.empty() || get_state() == kRefused) abort_reason_ = reason;
   enter_state();
   return true;
 }
@@ -112,7 +119,7 @@ void SourceHandoff::enter_state() {
       return prepare_timer_.start();
     case kFreezing:
       timeout_.start(host_.get_config().freeze_timeout);
-      return host_.emit_event(FreezeRequested{});
+      return host_.emit_event(FreezeRequested{machine_.get_epoch()});
     case kTransferring:
       return timeout_.start(host_.get_config().vote_timeout);
     case kVotedAbort:
@@ -120,12 +127,13 @@ void SourceHandoff::enter_state() {
       return announce_verdict(Verdict::kAbortVote);
     case kReleased:
       announce_verdict(Verdict::kCommitted);
-      abort_reason_.clear();
+      abort_reason_ = {};
       return report_outcome(HandoffOutcome::kCommitted);
     case kAborted:
       announce_verdict(Verdict::kAborted);
       return report_outcome(HandoffOutcome::kAborted);
     case kRefused:
+      if (is_client_involved_) announce_verdict(Verdict::kAborted);
       return report_outcome(HandoffOutcome::kRefused);
     case kUnknown:
       return report_outcome(HandoffOutcome::kUnknown);
@@ -146,7 +154,8 @@ void SourceHandoff::announce_verdict(Verdict verdict) {
 
 void SourceHandoff::report_outcome(HandoffOutcome outcome) {
   timeout_.stop();
-  host_.emit_event(HandoffFinished{machine_.get_epoch(), outcome, std::move(abort_reason_)});
+  host_.emit_event(HandoffFinished{machine_.get_epoch(), outcome, std::move(abort_reason_.text),
+                                   abort_reason_.code, abort_reason_.retry_delay});
 }
 
 std::string_view SourceHandoff::describe_timeout() const {

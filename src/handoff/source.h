@@ -17,11 +17,13 @@ class SourceHandoff {
   void handle_client_frames(const Packet& packet);
   // Call it for each segment that the receive buffer has accepted.
   void handle_client_segment(const Segment& segment, std::size_t size) { sender_.add_segment(segment, size); }
-  void handle_link_failure();
+  void handle_link_failure(const Reason& reason);
   void handle_connection_end() { apply_trigger(Trigger::kEnd, "the connection ended"); }
   // These return whether they applied to the current state.
   bool freeze(ByteView application_state);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
+  // Requires is_frozen(). The target applies `request` if the handoff commits.
+  void forward_end_request(const EndRequestMessage& request) { port_->send_message(Lane::kControl, request); }
 
   // Moves bytes to the target and applies the timeout. Call it before each packet.
   void advance_attempt(TimePoint now);
@@ -38,7 +40,7 @@ class SourceHandoff {
  private:
   enum class Confirmation : std::uint8_t { kAwaited, kReceived, kImpossible };
 
-  bool apply_trigger(Trigger trigger, std::string_view reason = {});
+  bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
   void transfer_bytes();
   void announce_verdict(Verdict verdict);
@@ -51,12 +53,14 @@ class SourceHandoff {
   StateSender sender_;
   Timeout timeout_;
   PrepareFrame prepare_;
+  std::optional<LogGroupFrame> target_group_;
+  const Capabilities client_capabilities_;
   RepeatTimer prepare_timer_;
   bool is_client_involved_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;
   ReadyFrame consent_;
   Bytes application_state_;
-  std::string abort_reason_;
+  Reason abort_reason_;
 };
 
 }  // namespace hst::core

@@ -19,14 +19,17 @@ void StateSender::copy_ahead() {
   }
 }
 
-bool StateSender::send_state(const ReadyFrame& consent, ByteView application_state) {
+bool StateSender::send_state(const ReadyFrame& consent, const LogPosition& position,
+                             ByteView application_state) {
   const bool is_large = stream_.get_buffered_size() + application_state.size() > kMaxControlTransferSize;
   if (!lane_) start_copying(is_large ? Lane::kBulk : Lane::kControl);
   awaited_offset_.reset();
-  if (!send_chunks()) return false;
+  if (!send_chunks() || is_lane_full()) return false;
 
   TransferredState state{.path = stream_.estimate_path(consent.target_rtt),
                          .path_token = consent.path_token,
+                         .source_incarnation = position.incarnation,
+                         .source_position = position.position,
                          .application_state = application_state};
   stream_.get_receive_buffer().export_state(state);
   stream_.get_send_buffer().export_state(state);
@@ -49,6 +52,10 @@ void StateSender::add_segment(const Segment& segment, std::size_t size) {
   const StreamOffset end = segment.offset + size;
   if (lane_) from_client_.ranges.insert({segment.offset, end});
   if (has_sent_state_ && segment.has_fin) port_.send_datagram(ChunkMessage{.offset = end, .has_fin = true});
+}
+
+bool StateSender::is_lane_full() {
+  return lane_ == Lane::kBulk && port_.get_bulk_backlog().get_size() >= kMaxBulkBacklog;
 }
 
 void StateSender::start_copying(Lane lane) {
@@ -74,8 +81,7 @@ bool StateSender::send_chunks(Direction direction, const Buffer& buffer, StreamO
   const std::size_t max_size = has_sent_state_ ? PeerPort::kMaxDatagramChunkSize : kChunkSize;
   ranges.erase({{}, base_offset});
   while (!ranges.empty()) {
-    if (!has_sent_state_ && lane_ == Lane::kBulk && port_.get_bulk_backlog().get_size() >= kMaxBulkBacklog)
-      return false;
+    if (!has_sent_state_ && is_lane_full()) return false;
     const OffsetRange range{ranges.front().begin,
                             std::min(ranges.front().end, ranges.front().begin + max_size)};
     const ChunkMessage chunk{.direction = direction,

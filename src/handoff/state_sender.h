@@ -14,7 +14,8 @@ class StateSender {
   // Before the freeze: keeps the target's copy of large buffers up to date.
   void copy_ahead();
   // After the freeze: returns whether STATE has left. If not, call it again when the backlog shrinks.
-  [[nodiscard]] bool send_state(const ReadyFrame& consent, ByteView application_state);
+  [[nodiscard]] bool send_state(const ReadyFrame& consent, const LogPosition& position,
+                                ByteView application_state);
   // Whether the target has yet to read the first full copy or, after the freeze, STATE on the bulk lane.
   bool is_transfer_pending();
   // Whether the target has read anything on the bulk lane since the previous call.
@@ -36,6 +37,7 @@ class StateSender {
     bool is_first_copy_sent() const { return ranges.empty() || ranges.front().begin >= first_copy_end; }
   };
 
+  bool is_lane_full();
   void start_copying(Lane lane);
   // These return whether all buffered bytes have been sent.
   bool send_chunks();

@@ -28,6 +28,11 @@ void TargetHandoff::handle_client_frames(const Packet& packet) {
     apply_trigger(Trigger::kCancel, "the client has lost the source");
 }
 
+void TargetHandoff::handle_connection_end() {
+  if (get_state() == kActive) port_->send_message(Lane::kControl, ForgottenMessage{});
+  apply_trigger(Trigger::kEnd);
+}
+
 bool TargetHandoff::accept(const AcceptMessage& message) {
   if (!apply_trigger(Trigger::kAccept)) return false;
   port_->send_message(Lane::kControl, message);
@@ -38,7 +43,7 @@ void TargetHandoff::apply_timeout(TimePoint now) {
   source_vote_timeout_.anchor(now);
   if (!source_vote_timeout_.has_expired(now)) return;
   source_vote_timeout_.stop();
-  host_.get_verdicts().entry.announce_verdict(machine_.get_epoch(), Verdict::kCommitVote, cutover_offset_);
+  announce_to_client(Verdict::kCommitVote);
 }
 
 bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
@@ -58,14 +63,18 @@ void TargetHandoff::import_state(const TransferredState& state) {
     cutover_offset_ = state.delivered_offset;
     path_estimate_ = state.path;
     path_token_ = state.path_token;
-    application_state_.assign(state.application_state.begin(), state.application_state.end());
-    apply_trigger(Trigger::kState);
+    source_position_ = {state.source_incarnation, state.source_position};
+    activation_.application_state.assign(state.application_state.begin(), state.application_state.end());
+    const auto& validator = host_.get_config().state_validator;
+    const std::optional<Reason> refusal =
+        validator ? validator(host_.get_handle(), activation_) : std::nullopt;
+    apply_trigger(refusal ? Trigger::kRefuse : Trigger::kState, refusal.value_or(Reason{}));
   }
 }
 
-bool TargetHandoff::apply_trigger(Trigger trigger, std::string_view reason) {
+bool TargetHandoff::apply_trigger(Trigger trigger, const Reason& reason) {
   if (!machine_.apply_trigger(trigger, host_)) return false;
-  if (has_failed()) reason_ = reason.substr(0, kMaxReasonSize);
+  if (has_failed()) reason_ = reason;
   enter_state();
   return true;
 }
@@ -77,10 +86,10 @@ void TargetHandoff::enter_state() {
       source_vote_timeout_.start(kSourceVoteTimeout);
       return port_->send_verdict(Verdict::kCommitVote);
     case kActive:
-      announce_verdict(Verdict::kCommitted);
-      return host_.emit_event(HandoffActivated{std::move(application_state_)});
+      return announce_to_client(Verdict::kCommitted);
     case kAborted:
-      return announce_verdict(Verdict::kAborted);
+      port_->send_verdict(Verdict::kAborted);
+      return announce_to_client(Verdict::kAborted);
     case kRefused:
       return port_->send_message(Lane::kControl, RefuseMessage{reason_});
     case kForgotten:
@@ -93,8 +102,7 @@ void TargetHandoff::enter_state() {
   }
 }
 
-void TargetHandoff::announce_verdict(Verdict verdict) {
-  port_->send_verdict(verdict);
+void TargetHandoff::announce_to_client(Verdict verdict) {
   host_.get_verdicts().entry.announce_verdict(machine_.get_epoch(), verdict, cutover_offset_);
 }
 

@@ -10,16 +10,20 @@ class TargetHandoff {
  public:
   using enum TargetTable::State;
 
-  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch)
-      : host_(host), port_(std::move(port)), machine_(epoch) {}
+  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch, std::uint32_t state_version)
+      : host_(host), port_(std::move(port)), machine_(epoch), activation_{.state_version = state_version} {}
 
   void handle_source_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
   void handle_link_failure() { apply_trigger(Trigger::kCancel, "the peer link from the source failed"); }
-  void handle_connection_end() { apply_trigger(Trigger::kEnd); }
+  void handle_connection_end();
+  // Requires kActive. The source may forget the connection once it has this confirmation.
+  void confirm_activation() { port_->send_verdict(Verdict::kCommitted); }
   // These return whether they applied to the current state.
   bool accept(const AcceptMessage& message);
-  bool refuse(std::string_view reason) { return apply_trigger(Trigger::kRefuse, reason); }
+  bool refuse(const Reason& reason) {
+    return get_state() == kOffered && apply_trigger(Trigger::kRefuse, reason);
+  }
 
   // Call it before each packet.
   void apply_timeout(TimePoint now);
@@ -27,17 +31,19 @@ class TargetHandoff {
 
   TargetTable::State get_state() const { return machine_.get_state(); }
   bool has_failed() const { return get_state() > kActive; }
-  const std::string& get_reason() const { return reason_; }
+  const Reason& get_reason() const { return reason_; }
   // From STATE.
   const PathEstimate& get_path_estimate() const { return path_estimate_; }
   const std::optional<Token>& get_path_token() const { return path_token_; }
+  const LogPosition& get_source_position() const { return source_position_; }
+  HandoffActivated take_activation() { return std::move(activation_); }
 
  private:
   bool import_chunk(const ChunkMessage& chunk);
   void import_state(const TransferredState& state);
-  bool apply_trigger(Trigger trigger, std::string_view reason = {});
+  bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
-  void announce_verdict(Verdict verdict);
+  void announce_to_client(Verdict verdict);
 
   HandoffHost& host_;
   std::unique_ptr<PeerPort> port_;
@@ -46,8 +52,9 @@ class TargetHandoff {
   StreamOffset cutover_offset_;
   PathEstimate path_estimate_;
   std::optional<Token> path_token_;
-  Bytes application_state_;
-  std::string reason_;
+  LogPosition source_position_;
+  HandoffActivated activation_;
+  Reason reason_;
 };
 
 }  // namespace hst::core

@@ -43,8 +43,8 @@ struct SourceTable {
     kOffering,
     kPreparing,
     kCopying,       // The client has consented; large buffers are still on their way.
-    kFreezing,      // Delivery has stopped; the application settles.
-    kTransferring,  // Frozen; STATE has not left yet.
+    kFreezing,      // Delivery has stopped; the application saves its state.
+    kTransferring,  // Frozen; STATE waits for the last commit, or for the bulk link.
     kAwaitingVote,
     kVotedAbort,
     kReleased,
@@ -86,11 +86,13 @@ struct SourceTable {
       {kAwaitingVote, kCommitVote, kReleased},
       {kAwaitingVote, kCommitOutcome, kReleased},
       {kAwaitingVote, kAbortOutcome, kAborted},
+      {kAwaitingVote, kRefuse, kRefused},
       {kAwaitingVote, kCancel, kVotedAbort},
       {kAwaitingVote, kEnd, kUnknown},
       // It has voted, so the target's vote decides nothing.
       {kVotedAbort, kCommitOutcome, kReleased},
       {kVotedAbort, kAbortOutcome, kAborted},
+      {kVotedAbort, kRefuse, kRefused},
       {kVotedAbort, kEnd, kUnknown},
   });
 };
@@ -119,6 +121,7 @@ struct TargetTable {
       {kOffered, kCancel, kAborted},
       {kOffered, kEnd, kAborted},
       {kPrepared, kState, kVotedCommit},
+      {kPrepared, kRefuse, kRefused},
       {kPrepared, kAbortVote, kAborted},
       {kPrepared, kAbortOutcome, kAborted},
       {kPrepared, kCancel, kAborted},

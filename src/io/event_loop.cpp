@@ -33,10 +33,7 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time);
   timers.run_due_timers(wakeup_time);
   tasks.dispatch_events();
-  if (batch_callback) {
-    tasks.send_votes();
-    batch_callback();
-  }
+  if (batch_callback) batch_callback();
   tasks.send_datagrams();
 }
 

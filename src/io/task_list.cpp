@@ -25,12 +25,6 @@ void TaskList::dispatch_events() {
   }
 }
 
-void TaskList::send_votes() {
-  for (Task* task : tasks_) {
-    if (task) task->send_votes();
-  }
-}
-
 void TaskList::send_datagrams() {
   for (Task* task : tasks_) {
     if (!task) continue;

@@ -10,8 +10,7 @@ class Task {
  public:
   // Runs the handler for one event, which may destroy the task. Returns false if there was none.
   virtual bool dispatch_event() = 0;
-  // These run no application handler.
-  virtual void send_votes() = 0;
+  // Runs no application handler.
   virtual void send_datagrams() = 0;
 
  protected:
@@ -31,7 +30,6 @@ class TaskList {
   bool is_empty() const { return tasks_.empty(); }
 
   void dispatch_events();
-  void send_votes();
   // Empties the list.
   void send_datagrams();
 

@@ -33,11 +33,17 @@ class UdpDriver::Implementation final : public io::Task {
     if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
     watch_socket(socket_);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
+    endpoint_.set_commit_callback([&loop, driver = std::weak_ptr(self_)] {
+      loop.post_callback([driver] {
+        if (const auto self = driver.lock()) (*self)->advance_endpoint();
+      });
+    });
     set_deadline(endpoint_.get_next_deadline());
   }
 
   ~Implementation() {
     endpoint_.set_wakeup_callback([] {});
+    endpoint_.set_commit_callback({});
     loop_.poller.unwatch_descriptor(socket_.get_descriptor());
     loop_.timers.remove_timer(timer_);
     loop_.tasks.remove_task(*this);
@@ -67,16 +73,12 @@ class UdpDriver::Implementation final : public io::Task {
     return true;
   }
 
-  void send_votes() override {
-    if (!sender_.is_blocked()) send_batch(&Endpoint::poll_vote_transmit);
-  }
-
   void send_datagrams() override {
     sender_.send_backlog(socket_.get_descriptor());
     for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       endpoint_.advance_time(read_clock());
-      const std::size_t batch_size = send_batch(&Endpoint::poll_transmit);
+      const std::size_t batch_size = send_batch();
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
       count += batch_size;
     }
@@ -87,9 +89,9 @@ class UdpDriver::Implementation final : public io::Task {
 
  private:
   // Returns the number of datagrams.
-  std::size_t send_batch(decltype(&Endpoint::poll_transmit) poll) {
-    const io::DatagramSequence datagrams =
-        loop_.send_batch.collect_datagrams([&](MutableByteView buffer) { return (endpoint_.*poll)(buffer); });
+  std::size_t send_batch() {
+    const io::DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
+        [&](MutableByteView buffer) { return endpoint_.poll_transmit(buffer); });
     sender_.send_datagrams(socket_.get_descriptor(), datagrams);
     return datagrams.transmits.size();
   }
@@ -120,14 +122,20 @@ class UdpDriver::Implementation final : public io::Task {
     if (deadline == kNever) return;
     timer_ = loop_.timers.add_timer(deadline, [this] {
       deadline_ = kNever;
-      loop_.tasks.add_task(*this);
-      endpoint_.advance_time(read_clock());
+      advance_endpoint();
     });
+  }
+
+  void advance_endpoint() {
+    loop_.tasks.add_task(*this);
+    endpoint_.advance_time(read_clock());
   }
 
   EventLoop::Implementation& loop_;
   Endpoint& endpoint_;
   std::shared_ptr<EventHandler> handler_;
+  // Expires with this object, which a posted callback can outlive.
+  const std::shared_ptr<Implementation*> self_ = std::make_shared<Implementation*>(this);
   std::size_t buffer_size_;
   io::UdpSocket socket_;
   io::DatagramSender sender_;

@@ -76,7 +76,7 @@ class DeliveryLog::Implementation {
 
   void append(const DeliveryRecord& record) {
     throw_if_stopped();
-    if (record.begin_offset > record.end_offset || record.payload.size() > kMaxPayloadSize) {
+    if (record.begin_offset > record.end_offset || record.payload.size() > DeliveryRecord::kMaxPayloadSize) {
       throw Error(
           ErrorKind::kInvalidArgument,
           fmt::format("delivery log: invalid record: begin_offset={} end_offset={} payload_size={}",
@@ -278,11 +278,14 @@ DeliveryLog::DeliveryLog(LogFileSystem& file_system, const DeliveryLogConfig& co
     : implementation_(std::make_unique<Implementation>(file_system, config)) {}
 DeliveryLog::~DeliveryLog() = default;
 
-void DeliveryLog::append(const DeliveryRecord& record) { implementation_->append(record); }
-void DeliveryLog::commit() { implementation_->commit(); }
-void DeliveryLog::commit_pending_records() {
-  if (has_uncommitted_records()) commit();
+void DeliveryLog::append_record(const DeliveryRecord& record) { implementation_->append(record); }
+void DeliveryLog::flush_records() { implementation_->commit(); }
+std::uint64_t DeliveryLog::submit_batch() {
+  flush_records();
+  return poll_committed_position();
 }
+// Every batch has committed when submit_batch() returns.
+void DeliveryLog::set_commit_callback(std::function<void()> /*callback*/) {}
 void DeliveryLog::close() { implementation_->close(); }
 bool DeliveryLog::has_uncommitted_records() const { return implementation_->has_uncommitted_records(); }
 std::uint64_t DeliveryLog::get_retained_size() const { return implementation_->get_retained_size(); }
@@ -290,7 +293,7 @@ const std::vector<std::string>& DeliveryLog::get_recovery_warnings() const {
   return implementation_->get_recovery_warnings();
 }
 Incarnation DeliveryLog::get_incarnation() const { return implementation_->get_incarnation(); }
-std::uint64_t DeliveryLog::get_position() const { return implementation_->get_position(); }
+std::uint64_t DeliveryLog::poll_committed_position() { return implementation_->get_position(); }
 DeliveryAnswer DeliveryLog::find_delivery(const OwnershipId& ownership, ObservedPositions positions) {
   return implementation_->find_delivery(ownership, positions);
 }

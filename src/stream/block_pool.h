@@ -13,7 +13,9 @@ struct BlockDeleter {
 // Memory from malloc, so that realloc can resize it.
 using Block = std::unique_ptr<std::uint8_t, BlockDeleter>;
 
-// Recycles small blocks. A batch of orders fills and empties more buffers than malloc's thread cache holds.
+// Keeps released blocks intact until the next driver call, because the application may still read a view of
+// them. Then it recycles the small ones: a batch of orders fills and empties more buffers than malloc's
+// thread cache holds.
 class BlockPool {
  public:
   static constexpr std::size_t kBlockSize = 512;
@@ -26,14 +28,23 @@ class BlockPool {
     return block;
   }
 
-  void return_block(Block block) {
-    if (free_blocks_.size() < kMaxFreeBlockCount) free_blocks_.push_back(std::move(block));
+  void release_block(Block block, std::size_t capacity) {
+    if (block) released_blocks_.emplace_back(std::move(block), capacity);
+  }
+
+  void recycle_released_blocks() {
+    for (auto& [block, capacity] : released_blocks_) {
+      if (capacity == kBlockSize && free_blocks_.size() < kMaxFreeBlockCount)
+        free_blocks_.push_back(std::move(block));
+    }
+    released_blocks_.clear();
   }
 
  private:
   static constexpr std::size_t kMaxFreeBlockCount = 512;
 
   std::vector<Block> free_blocks_;
+  std::vector<std::pair<Block, std::size_t>> released_blocks_;
 };
 
 }  // namespace hst::core

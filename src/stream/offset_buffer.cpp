@@ -1,5 +1,6 @@
 #include "stream/offset_buffer.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
@@ -51,11 +52,14 @@ void OffsetBuffer::release(StreamOffset offset) {
   is_blocked_ = false;
   if (is_exempt() && size_ <= budget_.exemption_end_size) budget_.exempt_buffer = nullptr;
   if (size_ == 0) {
-    if (capacity_ == BlockPool::kBlockSize) budget_.pool.return_block(std::move(storage_));
-    storage_.reset();
+    budget_.pool.release_block(std::move(storage_), capacity_);
     head_ = capacity_ = 0;
   } else if (capacity_ > kShrinkThreshold && size_ < capacity_ / 64) {
+    const ByteView content = get_view({begin_, get_end()});
+    budget_.pool.release_block(std::move(storage_), capacity_);
+    head_ = capacity_ = 0;
     reallocate(std::size_t{2} * size_);
+    std::ranges::copy(content, storage_.get());
   }
 }
 

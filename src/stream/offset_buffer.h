@@ -26,9 +26,10 @@ struct BufferBudget {
   const OffsetBuffer* exempt_buffer = nullptr;
   std::size_t exemption_end_size = 0;
 
+  std::size_t get_free_size() const { return limit - std::min(used, limit); }
   // The size to which a buffer of `size` bytes may grow.
   std::size_t get_allowed_size(std::size_t size) const {
-    return std::max(kGuaranteedSize, size + std::min(kMaxBufferSize, limit - std::min(used, limit)));
+    return std::max(kGuaranteedSize, size + std::min(kMaxBufferSize, get_free_size()));
   }
 };
 
@@ -59,7 +60,7 @@ class OffsetBuffer {
 
   // Requires offset >= get_begin(). A gap before `offset` has unspecified content.
   void write(StreamOffset offset, ByteView data);
-  // Discards the bytes before `offset`, which may lie beyond the end.
+  // Discards the bytes before `offset`, which may lie beyond the end. Existing views stay readable.
   void release(StreamOffset offset);
 
  private:

@@ -25,6 +25,7 @@ class RttEstimator {
 
   Duration get_smoothed() const { return smoothed_; }
   Duration get_deviation() const { return deviation_; }
+  Duration get_minimum() const { return std::min(minimum_, smoothed_); }
   Duration get_latest() const { return latest_; }
   // For retransmission timers: follows a growing queue at once, so that retransmissions do not sustain it.
   Duration get_current() const { return std::max(smoothed_, std::min<Duration>(latest_, 400ms)); }

@@ -54,7 +54,7 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   if (!has_progress) return;
   probe_count_ = 0;
   probe_deadline_ =
-      buffer.is_saved() && recovery_.get_bytes_in_flight() == 0 ? kNever : now + get_probe_timeout();
+      !buffer.is_awaiting_peer() && recovery_.get_bytes_in_flight() == 0 ? kNever : now + get_probe_timeout();
 }
 
 void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffer& buffer) {
@@ -75,9 +75,9 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
   if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer);
   if (now >= probe_deadline_) {
     // One timer recovers a lost last packet, a lost ACK and a lost window update.
-    is_probe_due_ = !buffer.is_saved();
+    is_probe_due_ = buffer.is_awaiting_peer();
     probe_deadline_ = kNever;
-  } else if (probe_deadline_ == kNever && !buffer.is_saved()) {
+  } else if (probe_deadline_ == kNever && buffer.is_awaiting_peer()) {
     probe_deadline_ = now + get_probe_timeout();
   }
 }

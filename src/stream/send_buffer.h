@@ -15,8 +15,11 @@ class SendBuffer {
     const std::size_t limit = std::min<std::size_t>(capacity_, buffer_.get_allowed_size());
     return limit - std::min(limit, buffer_.get_size());
   }
+  bool is_limited_by_budget() const { return buffer_.get_allowed_size() < capacity_; }
   void write(ByteView data) { buffer_.write(get_written_offset(), data); }
   void finish() { is_finished_ = true; }
+  // The offsets from `offset` on must not be sent yet. At first there is no such limit.
+  void set_release_limit(StreamOffset offset) { release_limit_ = offset; }
 
   StreamOffset get_saved_offset() const { return saved_offset_; }
   StreamOffset get_sent_offset() const { return sent_offset_; }
@@ -30,11 +33,14 @@ class SendBuffer {
   }
   bool is_finished() const { return is_finished_; }
   bool is_saved() const { return saved_offset_ == get_end_offset(); }
+  // Whether the peer has yet to save an offset that this side may send.
+  bool is_awaiting_peer() const { return saved_offset_ < std::min(get_end_offset(), release_limit_); }
   bool is_complete() const { return is_finished_ && is_saved(); }
 
-  // The offsets that were never sent and that the peer's window admits.
+  // The offsets that were never sent and that the release limit and the peer's window admit.
   OffsetRange get_unsent_range() const {
-    return {sent_offset_, get_written_offset() <= peer_limit_ ? get_end_offset() : peer_limit_};
+    const StreamOffset window_end = get_written_offset() <= peer_limit_ ? get_end_offset() : peer_limit_;
+    return {sent_offset_, std::min(window_end, release_limit_)};
   }
   // The offsets that were sent and are not known to have arrived.
   const OffsetRangeSet& get_unreceived_ranges() const { return unreceived_; }
@@ -64,6 +70,7 @@ class SendBuffer {
   StreamOffset saved_offset_;
   StreamOffset sent_offset_;
   StreamOffset peer_limit_;
+  StreamOffset release_limit_{UINT64_MAX};
   OffsetRangeSet unreceived_;
   OffsetRangeSet lost_;
 };

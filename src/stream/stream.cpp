@@ -17,6 +17,19 @@ Stream::Stream(StreamRole role, const BufferLimits& limits)
       role_(role),
       sender_(role, {}, kBaseDatagramSize, send_buffer_) {}
 
+void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit) {
+  const TransferredState state{.delivered_offset = receive_offset,
+                               .received_offset = receive_offset,
+                               .receive_limit = receive_limit,
+                               .saved_offset = send_offset,
+                               .sent_offset = send_offset,
+                               .written_offset = send_offset,
+                               .send_limit = send_offset};
+  const bool is_imported = receive_buffer_.import_state(state) && send_buffer_.import_state(state);
+  HST_CHECK(is_imported, "cannot skip to send_offset={} and receive_offset={}", send_offset.get_value(),
+            receive_offset.get_value());
+}
+
 void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit) {
   sender_ = SegmentSender(role_, estimate, datagram_size_limit, send_buffer_);
   // The previous owner may have frozen before the last ACK and window update reached it.

@@ -21,6 +21,7 @@ class Stream {
   ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
+  Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
   // How long a handoff message waits for its answer, which takes `round_trip_count`, before it is repeated.
   Duration get_answer_timeout(int round_trip_count = 1) const;
@@ -28,13 +29,10 @@ class Stream {
   std::size_t get_buffered_size() const {
     return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_size();
   }
-  // Whether the current ACK and every written byte have been in a packet.
-  bool has_sent_everything() const {
-    return reported_saved_offset_ == receive_buffer_.get_saved_offset() &&
-           send_buffer_.get_sent_offset() == send_buffer_.get_end_offset();
-  }
   bool is_complete() const { return send_buffer_.is_complete() && receive_buffer_.is_complete(); }
 
+  // Makes a new stream continue an earlier one. It accepts the bytes before `receive_limit`.
+  void skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
   void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit);
 
   // Returns whether the packet may be SACKed. `is_in_order` says that it has the next expected number.

@@ -7,6 +7,7 @@
 
 namespace hst {
 constexpr DeliveryState get_last_enumerator(DeliveryState) { return DeliveryState::kDelivered; }
+constexpr QueryKind get_last_enumerator(QueryKind) { return QueryKind::kFence; }
 }  // namespace hst
 
 namespace hst::core {
@@ -80,7 +81,33 @@ struct StatusReplyPacket {
   HST_WIRE_FIELDS(question, state, end_offset, mac)
 };
 
-using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket>;
+// To a member of a log group. `kind` replaces the question's `is_fence`.
+struct GroupQueryPacket {
+  static constexpr std::uint8_t kType = 0x84;
+  StatusQuestion question;
+  QueryKind kind{};
+  Duration failover_timeout{};
+  std::uint64_t group_version = 0;
+  std::uint8_t member_index = 0;  // Of the receiver, in that version.
+  MacField mac{};
+  HST_WIRE_FIELDS(question, kind, failover_timeout, group_version, member_index, mac)
+};
+
+// Unless `state` is kPending, a committed fence has ended the ownership in `question`.
+struct GroupReplyPacket {
+  static constexpr std::uint8_t kType = 0x85;
+  StatusQuestion question;
+  std::uint64_t queried_version = 0;
+  std::uint8_t member_index = 0;
+  DeliveryState state{};
+  StreamOffset end_offset;
+  LogGroup newer_group;  // Without members, unless the sender knows a later version.
+  MacField mac{};
+  HST_WIRE_FIELDS(question, queried_version, member_index, state, end_offset, newer_group, mac)
+};
+
+using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket,
+                                     GroupQueryPacket, GroupReplyPacket>;
 
 template <WireMessage PacketType>
 Bytes encode_cleartext_packet(const PacketType& packet) {

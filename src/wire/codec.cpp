@@ -17,4 +17,34 @@ std::uint64_t Reader::read_varint(std::uint64_t maximum) {
   }
 }
 
+void Writer::write(const Reason& value) {
+  write(value.code);
+  write(clamp_to_wire_range(value.retry_delay));
+  write(std::string_view(value.text).substr(0, kMaxReasonSize));
+}
+
+void Reader::read(Reason& value) {
+  read(value.code);
+  read(value.retry_delay);
+  value.text = to_text(read_raw(read_varint(kMaxReasonSize)));
+}
+
+void Writer::write(const LogGroup& value) {
+  write(value.version);
+  write(value.members.size());
+  for (const LogMember& member : value.members) {
+    write(member.name);
+    write(member.public_address);
+  }
+}
+
+void Reader::read(LogGroup& value) {
+  read(value.version);
+  value.members.resize(read_varint(LogGroup::kMaxMemberCount));
+  for (LogMember& member : value.members) {
+    member.name = to_text(read_raw(read_varint(kMaxNameSize)));
+    read(member.public_address);
+  }
+}
+
 }  // namespace hst::core

@@ -13,6 +13,8 @@
 
 #include "base/check.h"
 #include "hst/address.h"
+#include "hst/reason.h"
+#include "hst/replicated_store.h"
 #include "hst/types.h"
 
 // Lists a message's members in wire order.
@@ -27,6 +29,13 @@ static_assert(std::endian::native == std::endian::little, "fixed-width fields ar
 // Decoded offsets and durations are bounded, so that arithmetic on them cannot overflow.
 inline constexpr std::uint64_t kMaxStreamOffset = std::uint64_t{1} << 62;
 inline constexpr std::uint64_t kMaxMicroseconds = std::uint64_t{1} << 44;
+
+constexpr Duration clamp_to_wire_range(Duration duration) {
+  return std::clamp<Duration>(duration, {}, std::chrono::microseconds{kMaxMicroseconds});
+}
+
+inline constexpr std::size_t kMaxReasonSize = 256;
+inline constexpr std::size_t kMaxNameSize = 64;
 
 template <typename Type>
 concept WireMessage = requires(Type message) { message.get_fields(); };
@@ -71,9 +80,17 @@ class Writer {
     write_raw(value);
   }
   void write(std::string_view value) { write(to_bytes(value)); }
+  void write(const std::string& value) { write(to_bytes(value)); }
   void write(const SocketAddress& value) {
     write(value.ip);
     write(value.port);
+  }
+  void write(const Reason& value);
+  void write(const LogGroup& value);
+  template <typename Value>
+  void write(const std::optional<Value>& value) {
+    write(value.has_value());
+    if (value) write(*value);
   }
   template <WireMessage Element>
   void write(const std::vector<Element>& elements) {
@@ -147,6 +164,15 @@ class Reader {
   void read(SocketAddress& value) {
     read(value.ip);
     read(value.port);
+  }
+  void read(std::string& value) { value = to_text(read_raw(read_varint(input_.size()))); }
+  void read(ReasonCode& value) { value = static_cast<ReasonCode>(read_varint(UINT16_MAX)); }
+  void read(Reason& value);
+  void read(LogGroup& value);
+  template <typename Value>
+  void read(std::optional<Value>& value) {
+    value.reset();
+    if (read_varint(1) != 0) read(value.emplace());
   }
   template <WireMessage Element>
   void read(std::vector<Element>& elements) {

@@ -5,8 +5,6 @@
 
 namespace hst::core {
 
-inline constexpr std::size_t kMaxReasonSize = 256;
-
 // A random value that only its receiver can return.
 using Token = std::array<std::uint8_t, 8>;
 
@@ -101,7 +99,7 @@ struct WelcomeFrame {
   HST_WIRE_FIELDS(ticket)
 };
 
-// The owner's DeliveryStore::get_position.
+// The committed position of the owner's DeliveryStore.
 struct StorePositionFrame {
   static constexpr std::uint8_t kType = 11;
   std::uint64_t position = 0;
@@ -167,10 +165,43 @@ struct DatagramFrame {
   HST_WIRE_FIELDS(message)
 };
 
-using Frame = std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame,
-                           MtuProbeFrame, MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame,
-                           StorePositionFrame, CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame,
-                           ReadyFrame, VerdictFrame, DatagramFrame>;
+// Completes the CloseFrame in the same packet.
+struct ReasonFrame {
+  static constexpr std::uint8_t kType = 19;
+  ReasonCode code{};
+  Duration retry_delay{};
+  HST_WIRE_FIELDS(code, retry_delay)
+};
+
+// Server to client: who answers for the ownership of `epoch`.
+struct LogGroupFrame {
+  static constexpr std::uint8_t kType = 20;
+  Epoch epoch;
+  LogGroup group;
+  HST_WIRE_FIELDS(epoch, group)
+};
+
+// Server to client: the log group has committed nothing for `duration`.
+struct StallFrame {
+  static constexpr std::uint8_t kType = 21;
+  Duration duration{};
+  HST_WIRE_FIELDS(duration)
+};
+
+// Client to server: the ownership to continue, and the proof that the client may.
+struct ResumeFrame {
+  static constexpr std::uint8_t kType = 22;
+  Epoch epoch;
+  Incarnation incarnation;
+  Secret secret{};
+  HST_WIRE_FIELDS(epoch, incarnation, secret)
+};
+
+using Frame =
+    std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
+                 MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
+                 CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VerdictFrame, DatagramFrame,
+                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

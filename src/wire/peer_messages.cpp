@@ -11,7 +11,7 @@ std::size_t get_payload_size(const PeerMessage::Body& body) {
   return std::visit(Overloaded{
                         [](const ChunkMessage& chunk) { return chunk.data.size(); },
                         [](const StateMessage& message) { return message.state.application_state.size(); },
-                        [](const RefuseMessage& refusal) { return refusal.reason.size(); },
+                        [](const StoreMessage& message) { return message.data.size(); },
                         [](const auto&) { return std::size_t{0}; },
                     },
                     body);

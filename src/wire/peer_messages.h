@@ -1,7 +1,7 @@
 // The messages that servers exchange on a peer link (protocol.md, "Peer links").
 #pragma once
 
-#include "wire/frames.h"
+#include "wire/handshake_parameters.h"
 
 namespace hst::core {
 
@@ -44,10 +44,12 @@ struct TransferredState {
   bool has_written_fin = false;  // At `written_offset`.
   PathEstimate path;
   Token path_token{};
+  Incarnation source_incarnation;
+  std::uint64_t source_position = 0;  // Committed, and after the source's records of this connection.
   ByteView application_state;
   HST_WIRE_FIELDS(delivered_offset, received_offset, receive_limit, has_received_fin, saved_offset,
                   sent_offset, written_offset, send_limit, has_written_fin, path, path_token,
-                  application_state)
+                  source_incarnation, source_position, application_state)
 };
 
 struct OfferMessage {
@@ -56,20 +58,25 @@ struct OfferMessage {
   Route client_route = 0;
   Duration client_rtt{};
   std::uint64_t buffered_size = 0;
-  HST_WIRE_FIELDS(secret, client_route, client_rtt, buffered_size)
+  ClientProperties client;
+  std::string_view application_protocol;
+  std::uint32_t state_version = 0;
+  HST_WIRE_FIELDS(secret, client_route, client_rtt, buffered_size, client, application_protocol,
+                  state_version)
 };
 
 struct AcceptMessage {
   static constexpr std::uint8_t kType = 2;
   Route target_route = 0;
   OwnerTicket target_ticket;
-  HST_WIRE_FIELDS(target_route, target_ticket)
+  LogGroup target_group;  // Without members if the target's store is not replicated.
+  HST_WIRE_FIELDS(target_route, target_ticket, target_group)
 };
 
-// An abort vote, cast before the source has sent PREPARE.
+// Aborts the attempt: the target rejects the offer, or the state, instead of voting to commit.
 struct RefuseMessage {
   static constexpr std::uint8_t kType = 3;
-  std::string_view reason;
+  Reason reason;
   HST_WIRE_FIELDS(reason)
 };
 
@@ -102,15 +109,34 @@ struct ForgottenMessage {
   HST_WIRE_FIELDS()
 };
 
+// In ascending order of effect.
+enum class EndKind : std::uint8_t { kFinish, kClose, kAbort };
+constexpr EndKind get_last_enumerator(EndKind) { return EndKind::kAbort; }
+
+// The source's application has called finish(), close() or abort() after the freeze.
+struct EndRequestMessage {
+  static constexpr std::uint8_t kType = 8;
+  EndKind kind{};
+  Reason reason;
+  HST_WIRE_FIELDS(kind, reason)
+};
+
+// From one ReplicatedStore to another. It belongs to no attempt.
+struct StoreMessage {
+  static constexpr std::uint8_t kType = 9;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
 struct PeerMessage {
   using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
-                            VerdictMessage, ForgottenMessage>;
+                            VerdictMessage, ForgottenMessage, EndRequestMessage, StoreMessage>;
   ConnectionEpoch attempt;
   Body body;
 };
 
-// No message is larger than its chunk data, application state or reason by more than this.
-inline constexpr std::size_t kMaxPeerMessageOverhead = 160;
+// No message is larger than its data or application state by more than this.
+inline constexpr std::size_t kMaxPeerMessageOverhead = 640;
 
 // Encodes the message, prefixed with its size, into `buffer`, which grows as needed.
 ByteView encode_peer_message(const PeerMessage& message, Bytes& buffer);

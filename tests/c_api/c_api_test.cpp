@@ -162,8 +162,9 @@ TEST_F(CApiTest, HandoffMovesTheApplicationStateAndTheUnreadBytes) {
   EXPECT_EQ(hst_accept_handoff(target.endpoint, target.connection), HST_OK);
   wait_for_event(source, HST_EVENT_FREEZE_REQUESTED);
   source.write_text("1");
-  EXPECT_EQ(hst_freeze(source.endpoint, source.connection, "a\0b", 3), HST_OK);
-  EXPECT_EQ(hst_finish(source.endpoint, source.connection), HST_ERROR_FROZEN);
+  EXPECT_EQ(hst_freeze(source.endpoint, source.connection, 2, "a\0b", 3), HST_OK);
+  std::size_t written_size = 0;
+  EXPECT_EQ(hst_write(source.endpoint, source.connection, "2", 1, &written_size), HST_ERROR_FROZEN);
 
   EXPECT_EQ(wait_for_event(target, HST_EVENT_HANDOFF_ACTIVATED).application_state, std::string("a\0b", 3));
   EXPECT_EQ(wait_for_event(client, HST_EVENT_HANDOFF_PREPARING).text, target.address);

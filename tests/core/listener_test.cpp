@@ -77,26 +77,12 @@ TEST_F(ListenerTest, HandshakeDeferredAtConnectionLimitCompletesOnlyFromValidate
 
 struct EmptyStore final : DeliveryStore {
   Incarnation get_incarnation() const override { return Incarnation{1}; }
-  std::uint64_t get_position() const override { return 0; }
+  void append_record(const DeliveryRecord&) override {}
+  std::uint64_t submit_batch() override { return 0; }
+  std::uint64_t poll_committed_position() override { return 0; }
+  void set_commit_callback(std::function<void()>) override {}
   DeliveryAnswer find_delivery(const OwnershipId&, ObservedPositions) override { return {}; }
-  void commit_pending_records() override { ++commit_count; }
-
-  int commit_count = 0;
 };
-
-TEST_F(ListenerTest, StoreCommitsBeforeTransmissionUnlessAcknowledgementIsDeferred) {
-  for (const bool is_deferred : {false, true}) {
-    EmptyStore store;
-    Endpoint server({.credentials = issue_server_credentials(),
-                     .delivery_store = &store,
-                     .status_secret = Secret{1},
-                     .defer_acknowledgement = is_deferred},
-                    {});
-    Bytes buffer(kMaxDatagramSize);
-    server.poll_transmit(buffer);
-    EXPECT_EQ(store.commit_count, is_deferred ? 0 : 1);
-  }
-}
 
 TEST_F(ListenerTest, ServerWithDeliveryStoreRequiresStatusSecret) {
   EmptyStore store;

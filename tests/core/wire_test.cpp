@@ -92,7 +92,8 @@ TEST(PeerMessageTest, LargestStateSurvivesARoundTripAndNoPrefixDecodes) {
                                make_offset(4), make_offset(3),
                                make_offset(2), make_offset(1),
                                true,           {std::chrono::hours{1}, UINT32_MAX, UINT16_MAX},
-                               {1, 2, 3},      to_bytes("account")};
+                               {1, 2, 3},      Incarnation{UINT64_MAX},
+                               UINT64_MAX,     to_bytes("account")};
   Bytes buffer;
   const ByteView encoded =
       encode_peer_message({{ConnectionId{UINT64_MAX}, Epoch{UINT64_MAX}}, StateMessage{state}}, buffer);

@@ -51,12 +51,13 @@ void recover_edited_log(ByteView edits) {
   sim::MemoryDisk disk(1);
   std::optional<DeliveryLog> log(std::in_place, disk, kConfig);
   const OwnershipId ownership{kConnection, kEpoch, log->get_incarnation()};
-  const std::uint64_t first_position = log->get_position();
+  const std::uint64_t first_position = log->poll_committed_position();
   for (std::uint64_t offset = 0; offset < kRecordCount; ++offset) {
-    log->append({kConnection, kEpoch, StreamOffset{offset}, StreamOffset{offset + 1}, make_payload(offset)});
-    log->commit();
+    log->append_record(
+        {kConnection, kEpoch, StreamOffset{offset}, StreamOffset{offset + 1}, make_payload(offset)});
+    log->flush_records();
   }
-  const DeliveryStore::ObservedPositions positions{first_position, log->get_position()};
+  const DeliveryStore::ObservedPositions positions{first_position, log->poll_committed_position()};
   log.reset();
 
   sim::MemoryDisk::Snapshot files = disk.take_snapshot();

@@ -85,9 +85,9 @@ void append_incarnation(const std::filesystem::path& directory, const std::vecto
   DeliveryLog log(directory, {.segment_size = 16384});
   for (Record record : records) {
     record.payload = record.bytes;
-    log.append(record);
+    log.append_record(record);
   }
-  log.commit();
+  log.flush_records();
 }
 
 CheckResult check_recording(const Recording& recording) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <deque>
 #include <random>
 #include <thread>
@@ -30,7 +31,6 @@ struct Peer {
       endpoint.consume(handle, unread.size());
     }
     if (std::holds_alternative<HandoffOffered>(event.details)) endpoint.accept_handoff(handle);
-    if (std::holds_alternative<FreezeRequested>(event.details)) freeze_callback();
     if (event_callback) event_callback();
   }
   void connect_to(const Peer& server) { handle = endpoint.connect(server.driver->get_local_address()); }
@@ -42,7 +42,6 @@ struct Peer {
   std::string received;
   std::optional<CloseCause> close_cause;
   std::function<void()> event_callback;
-  std::function<void()> freeze_callback;
 };
 
 struct UdpDriverTest : testing::Test {
@@ -103,31 +102,38 @@ TEST_F(UdpDriverTest, BatchCallbackRunsBetweenEveryHandlerAndTheNextSend) {
   EXPECT_EQ(server.close_cause, CloseCause::kClosedLocally);
 }
 
-TEST_F(UdpDriverTest, StateLeavesBeforeTheBatchCallbackUnlessItHasUnsentBytes) {
-  for (const std::string_view last_reply : {"", "uncommitted reply"}) {
-    SCOPED_TRACE(last_reply);
-    Peer source(loop, server_config);
-    Peer target(loop, server_config);
-    Peer client(loop, client_config);
-    client.connect_to(source);
-    ASSERT_TRUE(transfer_text(client, source, "order") && transfer_text(source, client, "reply"));
-    std::optional<std::uint64_t> count_at_freeze;
-    std::optional<std::uint64_t> count_at_commit;
-    source.freeze_callback = [&] {
-      source.write_text(last_reply);
-      source.endpoint.freeze(source.handle, {});
-      count_at_freeze = source.endpoint.get_statistics().datagrams_sent;
-    };
-    loop.set_batch_callback([&] {
-      if (count_at_freeze && !count_at_commit)
-        count_at_commit = source.endpoint.get_statistics().datagrams_sent;
-    });
-    const SocketAddress address = target.driver->get_local_address();
-    source.endpoint.start_handoff(source.handle, {"server", address, address});
-    ASSERT_TRUE(run_until(loop, [&] { return count_at_commit && client.received.ends_with(last_reply); }));
-    EXPECT_EQ(count_at_commit > count_at_freeze, last_reply.empty());
-    loop.set_batch_callback({});
-  }
+struct ManualStore final : DeliveryStore {
+  Incarnation get_incarnation() const override { return Incarnation{1}; }
+  void append_record(const DeliveryRecord&) override {}
+  std::uint64_t submit_batch() override { return ++submitted_position; }
+  std::uint64_t poll_committed_position() override { return committed_position; }
+  void set_commit_callback(std::function<void()> callback) override { commit_callback = std::move(callback); }
+  DeliveryAnswer find_delivery(const OwnershipId&, ObservedPositions) override { return {}; }
+
+  std::uint64_t submitted_position = 0;
+  std::atomic<std::uint64_t> committed_position = 0;
+  std::function<void()> commit_callback;
+};
+
+TEST_F(UdpDriverTest, CommitOnAnotherThreadReleasesTheReplyInTheNextIteration) {
+  ManualStore store;
+  EndpointConfig config = server_config;
+  config.delivery_store = &store;
+  config.status_secret = Secret{1};
+  Peer server(loop, config);
+  Peer client(loop, client_config);
+  client.connect_to(server);
+  ASSERT_TRUE(transfer_text(client, server, "order"));
+  server.write_text("reply");
+  ASSERT_TRUE(transfer_text(client, server, "second order"));
+  EXPECT_EQ(server.endpoint.get_info(server.handle)->sent_offset, StreamOffset{0});
+
+  std::thread([&] {
+    store.committed_position = store.submitted_position;
+    store.commit_callback();
+  }).join();
+  loop.run_once(TimePoint::min());
+  EXPECT_EQ(server.endpoint.get_info(server.handle)->sent_offset, StreamOffset{5});
 }
 
 TEST_F(UdpDriverTest, FullSendBufferDoesNotStopReceiving) {

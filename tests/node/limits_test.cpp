@@ -160,7 +160,9 @@ TEST_F(LimitsTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
   const auto handle_event = [&](const Event& event) {
     std::visit(
         Overloaded{[&](const Accepted&) { source.start_handoff(event.handle, target); },
-                   [&](const FreezeRequested&) { source.freeze(event.handle, Bytes(state_size)); },
+                   [&](const FreezeRequested& request) {
+                     source.freeze(event.handle, request.epoch, Bytes(state_size));
+                   },
                    [&](const HandoffFinished& finished) { outcomes.push_back(finished.outcome); },
                    [&](const Readable&) { source.start_handoff(event.handle, target); }, [](const auto&) {}},
         event.details);

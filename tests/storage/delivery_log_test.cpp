@@ -17,7 +17,7 @@ TEST_F(DeliveryLogTest, AnswersPendingUntilCommit) {
   EXPECT_EQ(find_delivery(1, incarnation), kPendingAnswer);
   EXPECT_EQ(find_delivery(2, incarnation), make_delivered_answer(1));
   EXPECT_EQ(find_delivery(3, incarnation), kNothingAnswer);
-  log->commit();
+  log->flush_records();
   EXPECT_FALSE(log->has_uncommitted_records());
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(5));
 }
@@ -25,9 +25,9 @@ TEST_F(DeliveryLogTest, AnswersPendingUntilCommit) {
 TEST_F(DeliveryLogTest, SeparatesEpochsAndIncarnations) {
   const Incarnation first = restart_log();
   commit_text(1, "abc");
-  log->append({ConnectionId{1}, Epoch{3}, StreamOffset{10}, StreamOffset{20}});
-  log->append({ConnectionId{1}, Epoch{5}, StreamOffset{20}, StreamOffset{20}, to_bytes("report")});
-  log->commit();
+  log->append_record({ConnectionId{1}, Epoch{3}, StreamOffset{10}, StreamOffset{20}});
+  log->append_record({ConnectionId{1}, Epoch{5}, StreamOffset{20}, StreamOffset{20}, to_bytes("report")});
+  log->flush_records();
   append_text(1, "uncommitted");
   const Incarnation second = restart_log();
   EXPECT_THAT(log->get_recovery_warnings(), IsEmpty());
@@ -43,9 +43,9 @@ TEST_F(DeliveryLogTest, GroupCommitIsOneWriteAndOneSync) {
   restart_log();
   disk.crash_after(2);
   for (std::uint64_t connection = 1; connection <= 20; ++connection) append_text(connection, "order");
-  log->commit();
-  log->commit();
-  EXPECT_EQ(log->get_position(), 2);
+  log->flush_records();
+  log->flush_records();
+  EXPECT_EQ(log->poll_committed_position(), 2);
   EXPECT_EQ(replay_text(disk).record_count, 20);
 }
 
@@ -62,10 +62,10 @@ TEST_F(DeliveryLogTest, StoresRecordLargerThanSegment) {
 TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
   config.retention_size = 4 * config.segment_size;
   const Incarnation incarnation = restart_log();
-  const std::uint64_t early_position = log->get_position();
+  const std::uint64_t early_position = log->poll_committed_position();
   commit_text(1, "removed");
   commit_each_byte(2, std::string(100, 'x'));
-  const std::uint64_t late_position = log->get_position();
+  const std::uint64_t late_position = log->poll_committed_position();
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     EXPECT_LE(log->get_retained_size(), config.retention_size);
     EXPECT_THAT(disk.list_files(), testing::Contains(testing::EndsWith(".segment")).Times(5));
@@ -74,7 +74,7 @@ TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
     EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100));
     EXPECT_EQ(find_delivery(3, incarnation, {.first = late_position}), kNothingAnswer);
     restart_log();
-    log->commit();
+    log->flush_records();
   }
   EXPECT_TRUE(replay_text(disk).is_prefix_removed);
   EXPECT_THAT(replay_text(disk).damage, IsEmpty());
@@ -86,11 +86,11 @@ TEST_F(DeliveryLogTest, RetentionByAgeAppliesWithoutAppends) {
   commit_text(1, "abc");
   now += 59min;
   restart_log();
-  log->commit();
+  log->flush_records();
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(3));
   EXPECT_FALSE(replay_text(disk).is_prefix_removed);
   now += 2min;
-  log->commit();
+  log->flush_records();
   EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
   EXPECT_EQ(replay_text(disk).text, "");
   EXPECT_TRUE(replay_text(disk).is_prefix_removed);
@@ -103,7 +103,7 @@ TEST_F(DeliveryLogTest, RejectsInvalidUse) {
               match_error("retention_size=0"));
   restart_log();
   const DeliveryRecord reversed{ConnectionId{1}, Epoch{1}, StreamOffset{2}, StreamOffset{1}};
-  EXPECT_THAT([&] { log->append(reversed); }, match_error("begin_offset=2"));
+  EXPECT_THAT([&] { log->append_record(reversed); }, match_error("begin_offset=2"));
   log->close();
   EXPECT_THAT([&] { append_text(1, "a"); }, match_error("close()"));
 }
@@ -134,7 +134,7 @@ TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
   harness.commit_text(1, "old");
   const std::string text(30, 'x');
   harness.commit_each_byte(2, text);
-  const std::uint64_t position = harness.log->get_position();
+  const std::uint64_t position = harness.log->poll_committed_position();
 
   harness.restart_log();
   EXPECT_THAT(harness.log->get_recovery_warnings(), testing::IsEmpty());

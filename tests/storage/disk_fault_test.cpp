@@ -93,7 +93,7 @@ struct DiskFaultTest : testing::Test, LogHarness {
   void restart_from_stale_disk(RestoreMode mode, Duration delay) {
     const Snapshot snapshot = disk.take_snapshot();
     commit_text(1, "def");
-    last_position = log->get_position();
+    last_position = log->poll_committed_position();
     log.reset();
     now += delay;
     disk.restore_snapshot(snapshot, mode);
@@ -205,7 +205,7 @@ TEST(FailedSyncTest, IsFatalAndRecoveredAnswerSurvivesPowerLoss) {
     harness.commit_text(1, "abc");
     harness.disk.fail_next_sync();
     EXPECT_THAT([&] { harness.commit_text(1, "def"); }, match_error("input/output error"));
-    EXPECT_THAT([&] { harness.log->commit(); }, match_error("input/output error"));
+    EXPECT_THAT([&] { harness.log->flush_records(); }, match_error("input/output error"));
     EXPECT_EQ(harness.find_delivery(1, incarnation), kPendingAnswer);
 
     harness.restart_log();

@@ -55,13 +55,13 @@ struct LogHarness {
   Incarnation restart_log() { return log.emplace(disk, config).get_incarnation(); }
 
   void append_text(std::uint64_t connection, std::string_view text) {
-    log->append(make_record(connection, offsets[connection], text));
+    log->append_record(make_record(connection, offsets[connection], text));
     offsets[connection] += text.size();
   }
 
   void commit_text(std::uint64_t connection, std::string_view text) {
     append_text(connection, text);
-    log->commit();
+    log->flush_records();
   }
 
   void commit_each_byte(std::uint64_t connection, std::string_view text) {

@@ -17,12 +17,12 @@ struct RealDirectoryTest : testing::Test {
   // Copies the directory between two commits.
   OwnershipId write_log_with_backup() {
     DeliveryLog log(directory);
-    log.append(make_record(1, 0, "abc"));
-    log.commit();
+    log.append_record(make_record(1, 0, "abc"));
+    log.flush_records();
     std::filesystem::create_directory(other_directory);
     std::filesystem::copy(directory + "/000000000001.segment", other_directory);
-    log.append(make_record(1, 3, "def"));
-    log.commit();
+    log.append_record(make_record(1, 3, "def"));
+    log.flush_records();
     return make_ownership(1, log.get_incarnation());
   }
 
@@ -57,8 +57,8 @@ TEST_F(RealDirectoryTest, KilledWriterResolves) {
       DeliveryLog log(directory);
       std::uint64_t offset = 0;
       do {
-        log.append(make_record(1, offset, payload));
-        log.commit();
+        log.append_record(make_record(1, offset, payload));
+        log.flush_records();
         offset += payload.size();
       } while (offset < 1000 * payload.size() && write(pipe_descriptors[1], "a", 1) == 1);
     }();
@@ -127,8 +127,8 @@ TEST_F(RealDirectoryTest, ReplayOfLiveLogIsPrefixWithEveryCommittedRecord) {
   auto writer = std::async(std::launch::async, [&] {
     const std::string payload(9000, 'x');
     for (; committed_count < 300; ++committed_count) {
-      log.append(make_record(1, committed_count * payload.size(), payload));
-      log.commit();
+      log.append_record(make_record(1, committed_count * payload.size(), payload));
+      log.flush_records();
     }
   });
   do {
@@ -151,8 +151,8 @@ TEST_F(RealDirectoryTest, ArchiveKeepsExpiredRecordsAcrossDiskReplacement) {
     std::filesystem::remove_all(directory);
     std::optional<DeliveryLog> log(std::in_place, directory, config);
     for (std::size_t offset = 0; offset < text.size(); ++offset) {
-      log->append(make_record(1, offset, text.substr(offset, 1)));
-      log->commit();
+      log->append_record(make_record(1, offset, text.substr(offset, 1)));
+      log->flush_records();
     }
     log.emplace(directory, config);  // Expires the segment that was active.
   }

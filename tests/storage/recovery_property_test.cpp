@@ -57,7 +57,7 @@ struct CrashHistory : LogHarness {
       append_text(connection, std::string(1 + draw_below(std::uint64_t{1} << draw_below(13)), 'x'));
       ranges[make_ownership(connection, incarnation)].appended = offsets[connection];
     }
-    log->commit();
+    log->flush_records();
     for (const auto& [connection, offset] : offsets) {
       ranges[make_ownership(connection, incarnation)].acknowledged = offset;
     }

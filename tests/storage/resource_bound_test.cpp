@@ -15,10 +15,10 @@ using namespace std::chrono_literals;
 // Connection N delivers N bytes.
 void commit_ownerships(DeliveryLog& log, std::uint64_t first_connection, std::uint64_t last_connection) {
   for (std::uint64_t connection = first_connection; connection <= last_connection; ++connection) {
-    log.append({ConnectionId{connection}, Epoch{1}, StreamOffset{}, StreamOffset{connection}});
-    if (connection % 500 == 0) log.commit();
+    log.append_record({ConnectionId{connection}, Epoch{1}, StreamOffset{}, StreamOffset{connection}});
+    if (connection % 500 == 0) log.flush_records();
   }
-  log.commit();
+  log.flush_records();
 }
 
 DeliveryAnswer wait_for_answer(DeliveryLog& log, std::uint64_t connection) {
@@ -48,7 +48,7 @@ TEST_F(IndexFileTest, EvictedOwnershipsKeepTheirAnswers) {
   for (std::uint64_t connection = 1; connection <= 6000; ++connection) {
     ASSERT_EQ(wait_for_answer(*log, connection), make_delivered_answer(connection));
   }
-  EXPECT_EQ(find_delivery(7000, incarnation, {.first = log->get_position()}), kNothingAnswer);
+  EXPECT_EQ(find_delivery(7000, incarnation, {.first = log->poll_committed_position()}), kNothingAnswer);
   EXPECT_EQ(find_delivery(7000, incarnation), kPendingAnswer);
   EXPECT_EQ(find_delivery(7000, incarnation), kNothingAnswer);
 }
@@ -56,7 +56,7 @@ TEST_F(IndexFileTest, EvictedOwnershipsKeepTheirAnswers) {
 TEST_F(IndexFileTest, SearchFromLatePositionDoesNotAnswerForEarlierOne) {
   const Incarnation incarnation = restart_log();
   commit_ownerships(*log, 1, 20'000);
-  const std::uint64_t position = log->get_position();
+  const std::uint64_t position = log->poll_committed_position();
   commit_ownerships(*log, 20'001, 40'000);
   ASSERT_EQ(find_delivery(1, incarnation, {.first = position}), kPendingAnswer);
   ASSERT_EQ(find_delivery(1, incarnation, {.first = position}), kNothingAnswer);
@@ -177,8 +177,8 @@ TEST_F(ResourceBoundTest, DirectoryNeverExceedsRetentionSizeAndOneSpare) {
   for (int start_count = 0; start_count < 5; ++start_count) {
     DeliveryLog log(file_system, {.retention_size = 4 * kSegmentSize});
     for (std::uint64_t connection = 1; connection <= 50; ++connection) {
-      log.append(make_record(connection, 0, payload));
-      log.commit();
+      log.append_record(make_record(connection, 0, payload));
+      log.flush_records();
     }
   }
   EXPECT_EQ(file_system.get_max_size(), 5 * kSegmentSize);

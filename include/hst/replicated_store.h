@@ -1,0 +1,170 @@
+// What an Endpoint needs from a store that keeps its log on several servers. ReplicatedLog implements it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "hst/address.h"
+#include "hst/delivery_store.h"
+
+namespace hst {
+
+struct LogMember {
+  std::string name;
+  SocketAddress public_address;
+
+  bool operator==(const LogMember&) const = default;
+};
+
+// The servers that answer for the log of one incarnation.
+struct LogGroup {
+  static constexpr std::size_t kMaxMemberCount = 5;
+
+  std::uint64_t version = 0;       // Zero until the group exists. Increases with each change of `members`.
+  std::vector<LogMember> members;  // The owner's node is the first.
+};
+
+// The records of `incarnation` before `position`.
+struct LogPosition {
+  Incarnation incarnation;  // Zero if there is no such log.
+  std::uint64_t position = 0;
+};
+
+// The first record of an ownership.
+struct ActivationRecord {
+  StreamOffset begin_offset;  // Of the first byte that the ownership can deliver.
+  LogPosition predecessor;    // Committed, and after every delivery record of the previous ownership.
+  // Set if the client may resume the connection. Only such an ownership has the next two kinds of record.
+  std::optional<Secret> resume_secret_hash;
+};
+
+// The application wrote `data` at `offset`, which is the end of the ownership's previous OutputRecord if it
+// has one. Its first one is in the batch of its activation.
+struct OutputRecord {
+  StreamOffset saved_offset;  // The client has the bytes before it. At most `offset`.
+  StreamOffset offset;
+  ByteView data;
+  bool has_fin = false;
+};
+
+// The session's state. It is current until the ownership's next DeliveryRecord or OutputRecord.
+struct StateRecord {
+  bool is_checkpoint = false;  // Replaces the earlier checkpoint and changes. Otherwise `data` is a change.
+  std::uint32_t version = 0;
+  ByteView data;  // An empty change is not kept.
+};
+
+// The last record of an ownership.
+struct EndRecord {
+  // What a client may still ask for.
+  enum class Retention : std::uint8_t { kNothing, kEndOffset, kState };
+  Retention retention = Retention::kState;
+};
+
+struct OwnershipRecord {
+  using Details = std::variant<ActivationRecord, OutputRecord, StateRecord, EndRecord>;
+  ConnectionId connection;
+  Epoch epoch;
+  Details details;
+};
+
+enum class QueryKind : std::uint8_t {
+  kProbe,          // The owner's answer is overdue. The member starts to check whether it reaches the owner.
+  kFenceIfSilent,  // Fence the ownership, unless this member reaches the owner.
+  kFence,
+};
+
+// A committed fence has ended `ownership`, or a pending resume of it may have a result.
+struct OwnershipNotice {
+  OwnershipId ownership;
+  // Set for a fence in this incarnation's log. The ownership's records after the fence are void, although
+  // the committed position passes their batches. The notice precedes that position.
+  std::optional<DeliveryAnswer> local_fence;
+};
+
+struct ResumeRequest {
+  OwnershipId predecessor;
+  Secret resume_secret_hash{};
+  Epoch epoch;  // Of the new ownership, which this incarnation holds.
+};
+
+struct ResumePending {};
+// This server is not a member of the predecessor's group.
+struct ResumeMisdirected {};
+// No server will ever grant the request.
+struct ResumeDenied {
+  std::string reason;
+};
+struct ResumeGranted {
+  LogPosition predecessor;
+  StreamOffset delivered_offset;
+  StreamOffset output_offset;  // Of the first byte of `output`, which ends at the written offset.
+  Bytes output;
+  bool has_fin = false;
+  std::uint32_t state_version = 0;
+  Bytes checkpoint;
+  std::vector<Bytes> changes;
+};
+using ResumeResult = std::variant<ResumePending, ResumeMisdirected, ResumeDenied, ResumeGranted>;
+
+using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
+
+// Reliable, ordered and authenticated messages between servers. A link connects two processes, so it fails
+// when either restarts. No call here calls the store.
+class PeerNetwork {
+ public:
+  static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
+  static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
+
+  // Messages can be sent at once. The link fails if the handshake takes longer than the liveness timeout.
+  virtual PeerLinkId open_link(const std::string& name, const SocketAddress& peer_address) = 0;
+  // handle_link_failure() follows.
+  virtual void close_link(PeerLinkId link) = 0;
+  // Has no effect on a failed link. Beyond kMaxBacklogSize, the link fails.
+  virtual void send_message(PeerLinkId link, ByteView message) = 0;
+  // The number of bytes that the peer has not confirmed.
+  virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
+
+ protected:
+  ~PeerNetwork() = default;
+};
+
+// Each batch commits atomically. The Endpoint calls poll_committed_position() after every other input, and
+// then poll_notice() until it is empty.
+class ReplicatedStore : public DeliveryStore {
+ public:
+  // The Endpoint's constructor calls it. `log_secret` authenticates the answers about this incarnation, so
+  // the store shares it with the group's members.
+  virtual void attach_endpoint(PeerNetwork& network, const Secret& log_secret, TimePoint now) = 0;
+  virtual void advance_time(TimePoint now) = 0;
+  virtual TimePoint get_next_deadline() const = 0;
+  // `link` was opened by either side, and can carry the reply.
+  virtual void handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) = 0;
+  virtual void handle_link_failure(PeerLinkId link) = 0;
+
+  // Like append_record().
+  virtual void append_ownership_record(const OwnershipRecord& record) = 0;
+  // False while this incarnation knows that it cannot commit. Delivery then stalls.
+  virtual bool can_commit() const = 0;
+  virtual std::optional<OwnershipNotice> poll_notice() = 0;
+
+  // The newest group of that log that this node knows, also as a former member; otherwise null. Never null
+  // for this incarnation.
+  virtual const LogGroup* find_group(Incarnation incarnation) const = 0;
+  virtual const Secret* find_log_secret(Incarnation incarnation) const = 0;
+  // kPending until a fence of `ownership` is committed, which an OwnershipNotice reports. Then kDelivered if
+  // its activation precedes the fence, and otherwise kNothing. `query` is authentic, and
+  // `failover_timeout` is its client's, or zero for kFence. Idempotent.
+  virtual DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions,
+                                      QueryKind query, Duration failover_timeout) = 0;
+  // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
+  // one ever has a committed activation. Idempotent.
+  virtual ResumeResult request_resume(const ResumeRequest& request) = 0;
+
+  DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) final {
+    return answer_query(ownership, positions, QueryKind::kFence, {});
+  }
+};
+
+}  // namespace hst

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "hst/replicated_store.h"
+
+namespace hst::core {
+
+// Numbers an endpoint's batches from 1.
+using BatchNumber = StrongInteger<struct BatchNumberTag>;
+
+// The one place that appends to the delivery store. It collects the records and the output of all
+// connections between two transmissions into a batch, and releases that output when the batch has committed
+// (protocol.md, "Durability").
+class Recorder {
+ public:
+  // What a connection may reveal once a batch has committed.
+  struct HeldOutput {
+    ConnectionHandle handle;
+    StreamOffset consumed_offset;
+    StreamOffset send_end_offset;
+  };
+
+  // `store` may be null.
+  Recorder(DeliveryStore* store, std::size_t max_uncommitted_size);
+
+  void append_record(const DeliveryRecord& record);
+  // Requires a replicated store. `payload_size` counts towards the limit.
+  void append_record(const OwnershipRecord& record, std::size_t payload_size = 0);
+  // Returns the open batch.
+  BatchNumber hold_output(const HeldOutput& output);
+
+  bool has_open_batch() const { return open_size_ > 0 || is_holding_open_output(); }
+  void submit_batch(TimePoint now);
+  // Reads the store's progress. Throws Error if the store has failed.
+  void poll_commits(TimePoint now);
+  std::optional<HeldOutput> poll_released_output();
+  // Between driver calls the stall does not change, so that a consume() after a peek() cannot fail. Returns
+  // whether a stall has ended.
+  bool update_stall();
+
+  bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
+  bool is_stalled() const { return is_stalled_; }
+  // Since when the store has made the oldest record wait, or has been unable to commit; otherwise kNever.
+  TimePoint get_wait_start_time() const {
+    return std::min(isolation_time_, batches_.empty() ? kNever : batches_.front().submit_time);
+  }
+  std::uint64_t get_committed_position() const { return committed_position_; }
+  // Null unless the store is replicated.
+  ReplicatedStore* get_replicated_store() const { return replicated_store_; }
+
+ private:
+  struct Batch {
+    std::uint64_t position;
+    std::size_t size;
+    TimePoint submit_time;
+  };
+  struct Hold {
+    BatchNumber batch;
+    HeldOutput output;
+  };
+
+  BatchNumber get_open_batch() const {
+    return BatchNumber{committed_batch_.get_value() + batches_.size() + 1};
+  }
+  bool is_holding_open_output() const { return !holds_.empty() && holds_.back().batch == get_open_batch(); }
+
+  DeliveryStore* const store_;
+  ReplicatedStore* const replicated_store_;
+  const std::size_t max_uncommitted_size_;
+  std::deque<Batch> batches_;  // Submitted and not committed, oldest first.
+  std::deque<Hold> holds_;
+  BatchNumber committed_batch_;
+  std::uint64_t committed_position_;
+  std::uint64_t submitted_position_ = 0;
+  std::size_t open_size_ = 0;
+  std::size_t submitted_size_ = 0;
+  TimePoint isolation_time_ = kNever;
+  bool is_stalled_ = false;
+};
+
+}  // namespace hst::core

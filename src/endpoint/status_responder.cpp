@@ -1,0 +1,107 @@
+#include "endpoint/status_responder.h"
+
+#include "endpoint/cleartext_mac.h"
+
+namespace hst::core {
+namespace {
+
+// Clients repeat their queries, so the pending ones can all be forgotten at either bound.
+constexpr std::size_t kMaxPendingQueryCount = 1 << 16;
+constexpr Duration kPendingQueryLifetime = 5s;
+
+OwnershipId get_ownership(const StatusQuestion& question) {
+  return {question.connection, question.epoch, question.incarnation};
+}
+
+}  // namespace
+
+std::optional<Secret> StatusResponder::authenticate_query(const auto& query) {
+  const OwnershipId ownership = get_ownership(query.question);
+  std::optional<Secret> key;
+  const auto try_secret = [&](const Secret& secret) {
+    return has_valid_mac(key.emplace(derive_status_key(secret, ownership)), query);
+  };
+  const ReplicatedStore* store = context_.recorder.get_replicated_store();
+  const Secret* log_secret = store == nullptr ? nullptr : store->find_log_secret(ownership.incarnation);
+  // The last one lets an owner that has lost its disk tell its clients that it has restarted.
+  if ((log_secret != nullptr && try_secret(*log_secret)) || try_secret(*context_.status_secret) ||
+      try_secret(derive_log_secret(*context_.status_secret, ownership.incarnation))) {
+    return key;
+  }
+  context_.count_drop(DropReason::kAuthenticationFailed);
+  return std::nullopt;
+}
+
+void StatusResponder::handle_query(const SocketAddress& source, const StatusQueryPacket& query) {
+  const std::optional<Secret> key = authenticate_query(query);
+  const StatusQuestion& question = query.question;
+  // At the owner, the ping that came with the query gets the answer: CLOSE, if the epoch has ended.
+  if (!key || (!question.is_fence && find_owner(question) != nullptr)) return;
+  const DeliveryAnswer answer =
+      find_answer(question, question.is_fence ? QueryKind::kFence : QueryKind::kProbe);
+  context_.send_cleartext(
+      source, encode_with_mac(*key, StatusReplyPacket{question, answer.state, answer.end_offset}));
+  ++context_.statistics.status_queries_answered;
+}
+
+void StatusResponder::handle_query(const SocketAddress& source, const GroupQueryPacket& query) {
+  if (context_.recorder.get_replicated_store() == nullptr)
+    return context_.count_drop(DropReason::kUnknownRoute);
+  const std::optional<Secret> key = authenticate_query(query);
+  if (!key) return;
+  const PendingQuery pending{source, query, *key};
+  const DeliveryAnswer answer = find_answer(query.question, query.kind, query.failover_timeout);
+  send_reply(pending, answer);
+  if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe) return;
+  if (context_.now >= pending_expiry_time_ || pending_queries_.size() >= kMaxPendingQueryCount) {
+    pending_queries_.clear();
+    pending_expiry_time_ = context_.now + kPendingQueryLifetime;
+  }
+  pending_queries_[get_ownership(query.question)] = pending;
+}
+
+void StatusResponder::handle_decision(const OwnershipId& ownership) {
+  const auto entry = pending_queries_.find(ownership);
+  if (entry == pending_queries_.end()) return;
+  const DeliveryAnswer answer = find_answer(entry->second.query.question, QueryKind::kProbe);
+  if (answer.state == DeliveryState::kPending) return;
+  send_reply(entry->second, answer);
+  pending_queries_.erase(entry);
+}
+
+ServerConnection* StatusResponder::find_owner(const StatusQuestion& question) const {
+  ServerConnection* owner = table_.find(ConnectionEpoch{question.connection, question.epoch});
+  const bool is_match =
+      owner != nullptr && question.incarnation == context_.get_incarnation(owner->is_recorded());
+  return is_match ? owner : nullptr;
+}
+
+DeliveryAnswer StatusResponder::find_answer(const StatusQuestion& question, QueryKind kind,
+                                            Duration failover_timeout) {
+  const bool is_replicated = context_.recorder.get_replicated_store() != nullptr;
+  if (ServerConnection* owner = kind == QueryKind::kFence ? find_owner(question) : nullptr) {
+    context_.schedule(owner->get_handle());
+    const DeliveryAnswer answer = owner->handle_client_fence();
+    // In a log group, only a committed fence yields an answer.
+    if (!is_replicated || !owner->is_recorded()) return answer;
+  }
+  const DeliveryStore::ObservedPositions positions{question.first_store_position,
+                                                   question.last_store_position};
+  if (is_replicated)
+    return context_.use_replicated_store().answer_query(get_ownership(question), positions, kind,
+                                                        failover_timeout);
+  DeliveryStore* store = context_.config.delivery_store;
+  return store == nullptr ? DeliveryAnswer{} : store->find_delivery(get_ownership(question), positions);
+}
+
+void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnswer& answer) {
+  const GroupQueryPacket& query = pending.query;
+  GroupReplyPacket reply{query.question, query.group_version, query.member_index, answer.state,
+                         answer.end_offset};
+  const LogGroup* group = context_.recorder.get_replicated_store()->find_group(query.question.incarnation);
+  if (group != nullptr && group->version > query.group_version) reply.newer_group = *group;
+  context_.send_cleartext(pending.source, encode_with_mac(pending.key, reply));
+  ++context_.statistics.status_queries_answered;
+}
+
+}  // namespace hst::core

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "endpoint/connection_table.h"
+
+namespace hst::core {
+
+// The server's side of status and group queries (protocol.md, "Final offset").
+class StatusResponder {
+ public:
+  StatusResponder(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
+
+  void handle_query(const SocketAddress& source, const StatusQueryPacket& query);
+  void handle_query(const SocketAddress& source, const GroupQueryPacket& query);
+  // Answers the pending query about `ownership`, so that its client need not wait for a repetition.
+  void handle_decision(const OwnershipId& ownership);
+
+ private:
+  struct PendingQuery {
+    SocketAddress source;
+    GroupQueryPacket query;
+    Secret key;
+  };
+
+  // The status key, if `query` is authentic.
+  std::optional<Secret> authenticate_query(const auto& query);
+  ServerConnection* find_owner(const StatusQuestion& question) const;
+  DeliveryAnswer find_answer(const StatusQuestion& question, QueryKind kind, Duration failover_timeout = {});
+  void send_reply(const PendingQuery& pending, const DeliveryAnswer& answer);
+
+  EndpointContext& context_;
+  ConnectionTable& table_;
+  absl::btree_map<OwnershipId, PendingQuery> pending_queries_;
+  TimePoint pending_expiry_time_;
+};
+
+}  // namespace hst::core

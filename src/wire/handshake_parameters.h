@@ -1,0 +1,77 @@
+// What each side of a handshake tells the other inside TLS (protocol.md, "Handshake parameters").
+#pragma once
+
+#include "wire/frames.h"
+
+namespace hst::core {
+
+// A side sends a frame, packet or message of a capability only to a peer that has announced it.
+enum class Capability : std::uint32_t {
+  kReasonCodes = 1 << 0,    // ReasonFrame.
+  kLogGroups = 1 << 1,      // LogGroupFrame and StallFrame.
+  kPeerMessages2 = 1 << 2,  // The current layout of the peer messages. A peer link requires it.
+};
+
+struct Capabilities {
+  std::uint32_t bits = 0;
+  HST_WIRE_FIELDS(bits)
+
+  bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
+};
+inline constexpr Capabilities kLocalCapabilities{0b111};
+
+// What every owner of a connection knows about its client.
+struct ClientProperties {
+  Capabilities capabilities;
+  std::optional<Secret> resume_secret_hash;  // Set if the client has a failover_timeout.
+  HST_WIRE_FIELDS(capabilities, resume_secret_hash)
+};
+
+// Where a failed connection continues. Only the ResumeFrame proves the client's right to it.
+struct ResumePoint {
+  ConnectionId connection;
+  Epoch last_epoch;              // The highest that the client knows.
+  StreamOffset final_offset;     // Of the direction from the client.
+  StreamOffset consumed_offset;  // Of the direction to the client.
+  HST_WIRE_FIELDS(connection, last_epoch, final_offset, consumed_offset)
+};
+
+// The ownership that a resume creates. With it, the client can fence the server before it has sent a byte.
+struct ResumeOffer {
+  Epoch epoch;
+  OwnerTicket ticket;
+  LogGroup group;
+  StreamOffset receive_limit;
+  HST_WIRE_FIELDS(epoch, ticket, group, receive_limit)
+};
+
+struct ClientParameters {
+  ClientProperties properties;
+  std::optional<ResumePoint> resume;
+  HST_WIRE_FIELDS(properties, resume)
+};
+
+struct ServerParameters {
+  Capabilities capabilities;
+  std::optional<ResumeOffer> resume;
+  HST_WIRE_FIELDS(capabilities, resume)
+};
+
+Bytes encode_parameters(const WireMessage auto& parameters) {
+  Bytes bytes(kBaseDatagramSize);
+  Writer writer(bytes);
+  writer.write(parameters);
+  bytes.resize(writer.get_size());
+  return bytes;
+}
+
+// Absent or malformed parameters announce nothing. Trailing bytes belong to later releases.
+template <WireMessage Parameters>
+Parameters decode_parameters(ByteView bytes) {
+  Parameters parameters;
+  Reader reader(bytes);
+  reader.read(parameters);
+  return reader.is_valid() ? parameters : Parameters{};
+}
+
+}  // namespace hst::core
