@@ -7,11 +7,11 @@
 
 #include <cstring>
 
-#include "apps/cluster/cluster_credentials.h"
-#include "apps/venue/little_endian.h"
 #include "bench/transports/sockets.h"
 #include "bench/transports/tls_context.h"
 #include "crypto/key_schedule.h"
+#include "hst/cluster_credentials.h"
+#include "support/little_endian.h"
 
 namespace hst::bench {
 namespace {
@@ -70,7 +70,7 @@ class ExportedKeyLayer final : public RecordLayer {
     ByteView& input = context_.buffers.input;
     std::size_t total_size = 0;
     while (input.size() >= kRecordHeaderSize) {
-      const std::size_t size = venue::load_integer<std::uint16_t>(input.data());
+      const std::size_t size = load_integer<std::uint16_t>(input.data());
       if (input.size() < kRecordHeaderSize + size + kTagSize) break;
       const bool is_ticket = is_client() && context_.is_resumption_enabled && received_count_ == 0;
       check_condition(
@@ -105,7 +105,7 @@ class ExportedKeyLayer final : public RecordLayer {
 
   void append_record(ByteView plaintext) {
     std::uint8_t* record = extend_output(kRecordHeaderSize + plaintext.size() + kTagSize);
-    venue::store_integer(record, static_cast<std::uint16_t>(plaintext.size()));
+    store_integer(record, static_cast<std::uint16_t>(plaintext.size()));
     context_.cipher.seal(send_key_, sent_count_++, {record, kRecordHeaderSize}, plaintext,
                          record + kRecordHeaderSize);
   }
@@ -132,7 +132,7 @@ class ExportedKeyLayer final : public RecordLayer {
     const Ticket ticket = std::exchange(*client_ticket_, std::nullopt).value();
     std::uint8_t* preface = extend_output(1 + sizeof ticket.id);
     preface[0] = kResumptionPrefix;
-    venue::store_integer(preface + 1, ticket.id);
+    store_integer(preface + 1, ticket.id);
     set_resumed_keys(ticket.secret);
     return true;
   }
@@ -140,7 +140,7 @@ class ExportedKeyLayer final : public RecordLayer {
   bool accept_ticket() {
     ByteView& input = context_.buffers.input;
     if (input.size() < 1 + sizeof(Ticket::id)) return false;
-    const auto id = venue::load_integer<std::uint64_t>(&input[1]);
+    const auto id = load_integer<std::uint64_t>(&input[1]);
     input = input.subspan(1 + sizeof id);
     check_condition(context_.used_ticket_ids.insert(id).second, "a ticket was used twice");
     set_resumed_keys(context_.derive_ticket_secret(id));
