@@ -4,8 +4,8 @@
 cmake_minimum_required(VERSION 3.25)
 include(${DEPENDENCY_FILE})
 
-# Within src/, each of these public headers belongs to the layer that implements it.
-set(layer_of_include/hst/endpoint.h src/endpoint)
+# Within src/, each of these public headers belongs to the lowest layer that implements it.
+set(layer_of_include/hst/endpoint.h src/connection)
 set(layer_of_include/hst/credential_files.h src/io)
 set(layer_of_include/hst/event_loop.h src/io)
 set(layer_of_include/hst/delivery_log.h src/storage)

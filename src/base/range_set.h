@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "hst/types.h"
+
 namespace hst::core {
 
 // The half-open range [begin, end).
@@ -89,5 +91,8 @@ class RangeSet {
 
   absl::InlinedVector<Range<Value>, 1> ranges_;
 };
+
+using OffsetRange = Range<StreamOffset>;
+using OffsetRangeSet = RangeSet<StreamOffset>;
 
 }  // namespace hst::core

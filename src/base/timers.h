@@ -32,11 +32,13 @@ class Timeout {
   Duration unanchored_duration_{};
 };
 
+inline constexpr Duration kMaxRepeatInterval = 500ms;
+
 // The time until the next transmission of a control message that has been unanswered for `elapsed_time`.
 // Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused or
 // overloaded, and the interval grows.
 inline Duration get_repeat_interval(Duration rtt, Duration elapsed_time) {
-  return std::clamp<Duration>(std::max(rtt, elapsed_time - 2 * rtt) / 4, 8ms, 500ms);
+  return std::clamp<Duration>(std::max(rtt, elapsed_time - 2 * rtt) / 4, 8ms, kMaxRepeatInterval);
 }
 
 // Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").

@@ -1,6 +1,6 @@
 #include "endpoint/dispatcher.h"
 
-#include "endpoint/cleartext_mac.h"
+#include "connection/cleartext_mac.h"
 
 namespace hst::core {
 namespace {
@@ -28,7 +28,7 @@ void Dispatcher::advance_time(TimePoint now) {
     connection.apply_liveness_deadline();
     context_.schedule(connection.get_handle());
   }
-  if (!context_.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
+  if (!context_.application.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
   listener_.expire_handshakes();
   store_poller_.advance_time();
   dispatch_pending();
@@ -93,20 +93,20 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
 }
 
 void Dispatcher::dispatch_pending() {
-  for (peer_links_.dispatch_pending(); context_.is_store_poll_due; peer_links_.dispatch_pending())
+  for (peer_router_.dispatch_pending(); context_.is_store_poll_due; peer_router_.dispatch_pending())
     store_poller_.poll_store();
-  context_.buffer_budget.pool.recycle_released_blocks();
-  context_.link_buffer_budget.pool.recycle_released_blocks();
+  context_.application.budget.pool.recycle_released_blocks();
+  context_.links.budget.pool.recycle_released_blocks();
 }
 
 std::optional<Event> Dispatcher::poll_event() {
-  context_.buffer_budget.pool.recycle_released_blocks();
+  context_.application.budget.pool.recycle_released_blocks();
   store_poller_.update_stall();
-  while (context_.events.empty() && context_.has_due_capacity_waiter())
+  while (context_.application.events.empty() && context_.has_due_capacity_waiter())
     table_.find(context_.capacity_waiters.begin()->second)->handle_capacity_growth();
-  if (context_.events.empty()) return std::nullopt;
-  std::optional<Event> event = std::move(context_.events.front());
-  context_.events.pop_front();
+  if (context_.application.events.empty()) return std::nullopt;
+  std::optional<Event> event = std::move(context_.application.events.front());
+  context_.application.events.pop_front();
   if (Connection* connection = schedule_connection(event->handle)) connection->handle_polled_event(*event);
   return event;
 }
@@ -161,8 +161,8 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 }
 
 TimePoint Dispatcher::get_next_deadline() const {
-  if (context_.scheduler.has_ready() || !context_.events.empty() || !context_.cleartext_datagrams.empty() ||
-      context_.has_due_capacity_waiter())
+  if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
+      !context_.cleartext_datagrams.empty() || context_.has_due_capacity_waiter())
     return context_.now;
   return std::min(
       {context_.scheduler.get_next_deadline(), listener_.get_deadline(), store_poller_.get_deadline()});

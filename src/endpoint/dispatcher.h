@@ -1,9 +1,9 @@
 #pragma once
 
 #include "endpoint/listener.h"
-#include "endpoint/peer_links.h"
 #include "endpoint/status_responder.h"
 #include "endpoint/store_poller.h"
+#include "peer/peer_router.h"
 
 namespace hst::core {
 
@@ -22,7 +22,7 @@ class Dispatcher {
   // The application's connection, or null if `handle` is not valid.
   Connection* find_connection(ConnectionHandle handle) const {
     Connection* connection = table_.find(handle);
-    return connection != nullptr && !connection->is_peer_link() ? connection : nullptr;
+    return connection != nullptr && connection->is_in_group(context_.application) ? connection : nullptr;
   }
   // Like find_connection, for a call that may give the connection something to send.
   Connection* schedule_connection(ConnectionHandle handle) {
@@ -33,7 +33,7 @@ class Dispatcher {
 
   EndpointContext& get_context() { return context_; }
   ConnectionTable& get_table() { return table_; }
-  PeerLinks& get_peer_links() { return peer_links_; }
+  PeerRouter& get_peer_router() { return peer_router_; }
 
  private:
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);
@@ -47,9 +47,9 @@ class Dispatcher {
   EndpointContext context_;
   ConnectionTable table_{context_};
   Listener listener_{context_, table_};
-  PeerLinks peer_links_{context_, table_};
+  PeerRouter peer_router_{context_, table_};
   StatusResponder status_responder_{context_, table_};
-  StorePoller store_poller_{context_, table_, status_responder_, peer_links_};
+  StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

@@ -56,7 +56,8 @@ void Endpoint::set_commit_callback(std::function<void()> callback) {
 ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::string& server_name,
                                    const ConnectOptions& options) {
   if (options.failover_timeout) core::require_timeout("failover_timeout", *options.failover_timeout);
-  return implementation_->get_table().add_client(address, server_name, /*is_peer_link=*/false, options);
+  return implementation_->get_table().add_client(implementation_->get_context().application, address,
+                                                 server_name, options);
 }
 
 ConnectionHandle Endpoint::resume(const ResumeState& state) {
@@ -142,7 +143,7 @@ Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& tar
   return implementation_->call_server(handle, [&](ServerConnection& source) {
     if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;
     source.start_handoff(
-        implementation_->get_peer_links().open_port(target, source.get_next_attempt(), handle),
+        implementation_->get_peer_router().open_sender(target, source.get_next_attempt(), handle),
         target.public_address);
     return Status::kOk;
   });
@@ -165,11 +166,11 @@ Status Endpoint::refuse_handoff(ConnectionHandle handle, const Reason& reason) {
 }
 
 void Endpoint::open_peer_link(const HandoffTarget& target) {
-  implementation_->get_peer_links().open_target_link(target);
+  implementation_->get_peer_router().open_target_link(target);
 }
 
 Duration Endpoint::get_peer_silence(const HandoffTarget& target) const {
-  return implementation_->get_peer_links().get_silence(target);
+  return implementation_->get_peer_router().get_silence(target);
 }
 
 void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
@@ -177,7 +178,7 @@ void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
   implementation_->get_context().config.credentials = std::move(credentials);
 }
 
-void Endpoint::apply_peer_filter() { implementation_->get_peer_links().apply_peer_filter(); }
+void Endpoint::apply_peer_filter() { implementation_->get_peer_router().apply_peer_filter(); }
 
 bool Endpoint::is_delivery_stalled() const { return implementation_->get_context().recorder.is_stalled(); }
 
@@ -188,7 +189,7 @@ bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
 
 const EndpointStatistics& Endpoint::get_statistics() const {
   core::EndpointContext& context = implementation_->get_context();
-  context.statistics.buffered_bytes = context.buffer_budget.used;
+  context.statistics.buffered_bytes = context.application.budget.used;
   return context.statistics;
 }
 

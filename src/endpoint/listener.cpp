@@ -1,6 +1,6 @@
 #include "endpoint/listener.h"
 
-#include "endpoint/cleartext_mac.h"
+#include "connection/cleartext_mac.h"
 
 namespace hst::core {
 namespace {
@@ -95,8 +95,9 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
   if (pending->resume_offer) resumed = {parameters.resume->connection, pending->resume_offer->epoch};
   if (resumed && table_.find(*resumed) != nullptr) return context_.count_drop(DropReason::kDuplicate);
   table_.add_server(pending->handle,
-                    AcceptedHandshake{stream.derive_keys(resumed), source, stream.get_rtt().value_or(1s),
-                                      peer, is_peer_link, is_recorded, parameters, pending->resume_offer});
+                    AcceptedHandshake{is_peer_link ? context_.links : context_.application,
+                                      stream.derive_keys(resumed), source, stream.get_rtt().value_or(1s),
+                                      peer, is_recorded, parameters, pending->resume_offer});
   ++context_.statistics.handshakes_completed;
   remove_handshake(pending);
 }

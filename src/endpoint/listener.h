@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "endpoint/connection_table.h"
+#include "connection/connection_table.h"
 
 namespace hst::core {
 

@@ -1,6 +1,6 @@
 #include "endpoint/status_responder.h"
 
-#include "endpoint/cleartext_mac.h"
+#include "connection/cleartext_mac.h"
 
 namespace hst::core {
 namespace {

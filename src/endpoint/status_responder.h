@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "endpoint/connection_table.h"
+#include "connection/connection_table.h"
 
 namespace hst::core {
 

@@ -18,7 +18,7 @@ ClientHandoff::ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, Tim
 }
 
 void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
-  if (const auto* verdict = packet.find_frame<VerdictFrame>()) handle_verdict(*verdict);
+  if (const auto* vote = packet.find_frame<VoteFrame>()) handle_vote(*vote);
   const auto* probe_ack = packet.find_frame<ProbeAckFrame>();
   if (probe_ack == nullptr || !apply_trigger(Trigger::kProbeAck)) return;
   consent_.target_rtt = std::max<Duration>(now - start_time_ - probe_ack->timestamp, 1us);
@@ -29,8 +29,13 @@ void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
   probe_timer_.poll_due(now, kConsentedProbeRtt);
 }
 
-void ClientHandoff::handle_verdict(const VerdictFrame& frame) {
-  if (frame.epoch == get_epoch() && apply_trigger(to_trigger(frame.verdict)) && get_state() == kCommitted) {
+void ClientHandoff::handle_repeated_prepare(TimePoint now) {
+  RepeatTimer& timer = get_state() == kProbing ? probe_timer_ : ready_timer_;
+  timer.limit_deadline(now + get_repeat_interval(host_.get_stream().get_current_rtt(), /*elapsed_time=*/0s));
+}
+
+void ClientHandoff::handle_vote(const VoteFrame& frame) {
+  if (frame.epoch == get_epoch() && apply_trigger(to_trigger(frame.vote)) && get_state() == kCommitted) {
     host_.get_stream().get_send_buffer().mark_saved(frame.cutover_offset);
   }
 }

@@ -12,8 +12,10 @@ class ClientHandoff {
   ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, TimePoint now);
 
   void handle_target_frames(TimePoint now, const Packet& packet);
+  // The source is alive and still lacks READY, so this side's messages were lost, not queued.
+  void handle_repeated_prepare(TimePoint now);
   // From the source or the target.
-  void handle_verdict(const VerdictFrame& frame);
+  void handle_vote(const VoteFrame& frame);
   void handle_connection_end() { apply_trigger(Trigger::kEnd); }
 
   void write_source_frames(TimePoint now, Writer& frames);

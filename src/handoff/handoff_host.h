@@ -1,7 +1,7 @@
 // What a party to a handoff uses of its connection and its endpoint.
 #pragma once
 
-#include "handoff/verdict_exchange.h"
+#include "handoff/vote_exchange.h"
 #include "hst/endpoint_config.h"
 #include "hst/events.h"
 #include "stream/stream.h"
@@ -14,7 +14,7 @@ class HandoffHost {
   virtual const EndpointConfig& get_config() const = 0;
   virtual ConnectionHandle get_handle() const = 0;
   virtual Stream& get_stream() = 0;
-  virtual EpochVerdicts& get_verdicts() = 0;
+  virtual EpochVotes& get_votes() = 0;
   virtual void emit_event(Event::Details details) = 0;
   // Fills in the time and the connection.
   virtual void trace_transition(TraceRecord record) = 0;

@@ -2,12 +2,12 @@
 
 namespace hst::core {
 
-SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch,
+SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
                              const SocketAddress& target_address, const OfferMessage& offer)
     : host_(host),
-      port_(std::move(port)),
+      peer_(std::move(peer)),
       machine_(epoch),
-      sender_(*port_, host.get_stream()),
+      sender_(*peer_, host.get_stream()),
       prepare_{.epoch = epoch, .target_address = target_address},
       client_capabilities_(offer.client.capabilities) {
   host_.trace_transition({.epoch = epoch,
@@ -15,7 +15,7 @@ SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, 
                           .from_state = "idle",
                           .to_state = SourceTable::kStateNames.front(),
                           .trigger = "start"});
-  port_->send_message(Lane::kControl, offer);
+  peer_->send_message(LinkKind::kControl, offer);
   timeout_.start(host_.get_config().prepare_timeout);
 }
 
@@ -28,9 +28,9 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
-  } else if (const auto* message = std::get_if<VerdictMessage>(&body)) {
-    if (message->verdict == Verdict::kCommitted) target_confirmation_ = Confirmation::kReceived;
-    apply_trigger(to_trigger(message->verdict), "the target aborted the handoff");
+  } else if (const auto* message = std::get_if<VoteMessage>(&body)) {
+    if (message->vote == Vote::kCommitted) target_confirmation_ = Confirmation::kReceived;
+    apply_trigger(to_trigger(message->vote), "the target aborted the handoff");
   } else if (std::holds_alternative<ForgottenMessage>(body)) {
     target_confirmation_ = Confirmation::kImpossible;
   }
@@ -41,9 +41,9 @@ void SourceHandoff::handle_client_frames(const Packet& packet) {
     const auto* ready = std::get_if<ReadyFrame>(&frame);
     if (ready != nullptr && ready->epoch == machine_.get_epoch() && apply_trigger(Trigger::kReady))
       consent_ = *ready;
-    const auto* verdict = std::get_if<VerdictFrame>(&frame);
-    if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
-      apply_trigger(to_trigger(verdict->verdict), "the client reported the target's abort");
+    const auto* vote = std::get_if<VoteFrame>(&frame);
+    if (vote != nullptr && vote->epoch == machine_.get_epoch() && is_outcome(vote->vote)) {
+      apply_trigger(to_trigger(vote->vote), "the client reported the target's abort");
     }
   }
   // Freezing here rather than in advance_attempt() saves the application an iteration of its event loop.
@@ -94,8 +94,8 @@ void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   if (target_group_) frames.write_tagged(*target_group_);
 }
 
-std::optional<CloseCause> SourceHandoff::get_settled_cause() const {
-  if (get_state() != kReleased || !host_.get_verdicts().exit.is_confirmed() ||
+std::optional<CloseCause> SourceHandoff::get_release_cause() const {
+  if (get_state() != kReleased || !host_.get_votes().exit.is_confirmed() ||
       target_confirmation_ == Confirmation::kAwaited) {
     return std::nullopt;
   }
@@ -124,16 +124,16 @@ void SourceHandoff::enter_state() {
       return timeout_.start(host_.get_config().vote_timeout);
     case kVotedAbort:
       timeout_.stop();
-      return announce_verdict(Verdict::kAbortVote);
+      return announce_vote(Vote::kAbortVote);
     case kReleased:
-      announce_verdict(Verdict::kCommitted);
+      announce_vote(Vote::kCommitted);
       abort_reason_ = {};
       return report_outcome(HandoffOutcome::kCommitted);
     case kAborted:
-      announce_verdict(Verdict::kAborted);
+      announce_vote(Vote::kAborted);
       return report_outcome(HandoffOutcome::kAborted);
     case kRefused:
-      if (is_client_involved_) announce_verdict(Verdict::kAborted);
+      if (is_client_involved_) announce_vote(Vote::kAborted);
       return report_outcome(HandoffOutcome::kRefused);
     case kUnknown:
       return report_outcome(HandoffOutcome::kUnknown);
@@ -144,12 +144,12 @@ void SourceHandoff::enter_state() {
   }
 }
 
-void SourceHandoff::announce_verdict(Verdict verdict) {
-  port_->send_verdict(verdict);
+void SourceHandoff::announce_vote(Vote vote) {
+  peer_->send_vote(vote);
   if (!is_client_involved_) return;
   // The offset excludes FIN, which may have arrived after STATE left and is then unknown to the target.
-  host_.get_verdicts().exit.announce_verdict(
-      machine_.get_epoch(), verdict, host_.get_stream().get_receive_buffer().get_acknowledged_offset());
+  host_.get_votes().exit.announce_vote(machine_.get_epoch(), vote,
+                                       host_.get_stream().get_receive_buffer().get_acknowledged_offset());
 }
 
 void SourceHandoff::report_outcome(HandoffOutcome outcome) {

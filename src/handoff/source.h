@@ -10,7 +10,7 @@ class SourceHandoff {
  public:
   using enum SourceTable::State;
 
-  SourceHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch,
+  SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
                 const SocketAddress& target_address, const OfferMessage& offer);
 
   void handle_target_message(const PeerMessage::Body& body);
@@ -23,7 +23,9 @@ class SourceHandoff {
   bool freeze(ByteView application_state);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
   // Requires is_frozen(). The target applies `request` if the handoff commits.
-  void forward_end_request(const EndRequestMessage& request) { port_->send_message(Lane::kControl, request); }
+  void forward_end_request(const EndRequestMessage& request) {
+    peer_->send_message(LinkKind::kControl, request);
+  }
 
   // Moves bytes to the target and applies the timeout. Call it before each packet.
   void advance_attempt(TimePoint now);
@@ -35,7 +37,7 @@ class SourceHandoff {
   bool stops_delivery() const { return get_state() >= kFreezing && !has_aborted(); }
   bool is_frozen() const { return get_state() >= kTransferring && !has_aborted(); }
   // After a commit: how the connection ends here, once no confirmation is outstanding.
-  std::optional<CloseCause> get_settled_cause() const;
+  std::optional<CloseCause> get_release_cause() const;
 
  private:
   enum class Confirmation : std::uint8_t { kAwaited, kReceived, kImpossible };
@@ -43,12 +45,12 @@ class SourceHandoff {
   bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
   void transfer_bytes();
-  void announce_verdict(Verdict verdict);
+  void announce_vote(Vote vote);
   void report_outcome(HandoffOutcome outcome);
   std::string_view describe_timeout() const;
 
   HandoffHost& host_;
-  std::unique_ptr<PeerPort> port_;
+  std::unique_ptr<PeerSender> peer_;
   StateMachine<SourceTable> machine_;
   StateSender sender_;
   Timeout timeout_;

@@ -5,11 +5,11 @@
 
 namespace hst::core {
 
-constexpr Trigger to_trigger(Verdict verdict) { return static_cast<Trigger>(verdict); }
-static_assert(to_trigger(Verdict::kCommitVote) == Trigger::kCommitVote &&
-              to_trigger(Verdict::kAbortVote) == Trigger::kAbortVote &&
-              to_trigger(Verdict::kCommitted) == Trigger::kCommitOutcome &&
-              to_trigger(Verdict::kAborted) == Trigger::kAbortOutcome);
+constexpr Trigger to_trigger(Vote vote) { return static_cast<Trigger>(vote); }
+static_assert(to_trigger(Vote::kCommitVote) == Trigger::kCommitVote &&
+              to_trigger(Vote::kAbortVote) == Trigger::kAbortVote &&
+              to_trigger(Vote::kCommitted) == Trigger::kCommitOutcome &&
+              to_trigger(Vote::kAborted) == Trigger::kAbortOutcome);
 
 // One party's state in one attempt. It starts in the table's first state.
 template <typename Table>

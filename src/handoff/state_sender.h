@@ -1,6 +1,6 @@
 #pragma once
 
-#include "handoff/peer_port.h"
+#include "handoff/peer_sender.h"
 #include "stream/stream.h"
 
 namespace hst::core {
@@ -9,16 +9,16 @@ namespace hst::core {
 // after that whatever the client still sends to the source.
 class StateSender {
  public:
-  StateSender(PeerPort& port, const Stream& stream) : port_(port), stream_(stream) {}
+  StateSender(PeerSender& peer, const Stream& stream) : peer_(peer), stream_(stream) {}
 
   // Before the freeze: keeps the target's copy of large buffers up to date.
   void copy_ahead();
   // After the freeze: returns whether STATE has left. If not, call it again when the backlog shrinks.
   [[nodiscard]] bool send_state(const ReadyFrame& consent, const LogPosition& position,
                                 ByteView application_state);
-  // Whether the target has yet to read the first full copy or, after the freeze, STATE on the bulk lane.
+  // Whether the target has yet to read the first full copy or, after the freeze, STATE on the bulk link.
   bool is_transfer_pending();
-  // Whether the target has read anything on the bulk lane since the previous call.
+  // Whether the target has read anything on the bulk link since the previous call.
   bool poll_progress();
 
   // Queues a segment that the receive buffer has accepted.
@@ -37,22 +37,22 @@ class StateSender {
     bool is_first_copy_sent() const { return ranges.empty() || ranges.front().begin >= first_copy_end; }
   };
 
-  bool is_lane_full();
-  void start_copying(Lane lane);
+  bool is_link_full();
+  void start_copying(LinkKind link_kind);
   // These return whether all buffered bytes have been sent.
   bool send_chunks();
   template <typename Buffer>
   bool send_chunks(Direction direction, const Buffer& buffer, StreamOffset base_offset,
                    OffsetRangeSet& ranges);
 
-  PeerPort& port_;
+  PeerSender& peer_;
   const Stream& stream_;
-  std::optional<Lane> lane_;  // Empty until copying starts.
+  std::optional<LinkKind> link_kind_;  // Empty until copying starts.
   bool has_sent_state_ = false;
   Backlog from_client_;
   Backlog to_client_;
   StreamOffset queued_written_offset_;
-  // Offsets of the bulk lane.
+  // Offsets of the bulk link.
   std::optional<StreamOffset> awaited_offset_;
   StreamOffset progress_offset_;
 };

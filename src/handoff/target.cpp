@@ -9,8 +9,8 @@ constexpr Duration kSourceVoteTimeout = 5ms;
 }  // namespace
 
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
-  if (const auto* message = std::get_if<VerdictMessage>(&body))
-    apply_trigger(to_trigger(message->verdict), "the source aborted the handoff");
+  if (const auto* message = std::get_if<VoteMessage>(&body))
+    apply_trigger(to_trigger(message->vote), "the source aborted the handoff");
   if (get_state() != kPrepared) return;
   if (const auto* message = std::get_if<StateMessage>(&body)) import_state(message->state);
   if (const auto* chunk = std::get_if<ChunkMessage>(&body); chunk != nullptr && !import_chunk(*chunk)) {
@@ -19,23 +19,18 @@ void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
 }
 
 void TargetHandoff::handle_client_frames(const Packet& packet) {
-  const auto* verdict = packet.find_frame<VerdictFrame>();
-  if (verdict != nullptr && verdict->epoch == machine_.get_epoch() && is_outcome(verdict->verdict)) {
-    apply_trigger(to_trigger(verdict->verdict), "the client reported the source's abort");
+  const auto* vote = packet.find_frame<VoteFrame>();
+  if (vote != nullptr && vote->epoch == machine_.get_epoch() && is_outcome(vote->vote)) {
+    apply_trigger(to_trigger(vote->vote), "the client reported the source's abort");
   }
   const auto* probe = packet.find_frame<ProbeFrame>();
   if (probe != nullptr && probe->is_source_lost)
     apply_trigger(Trigger::kCancel, "the client has lost the source");
 }
 
-void TargetHandoff::handle_connection_end() {
-  if (get_state() == kActive) port_->send_message(Lane::kControl, ForgottenMessage{});
-  apply_trigger(Trigger::kEnd);
-}
-
 bool TargetHandoff::accept(const AcceptMessage& message) {
   if (!apply_trigger(Trigger::kAccept)) return false;
-  port_->send_message(Lane::kControl, message);
+  peer_->send_message(LinkKind::kControl, message);
   return true;
 }
 
@@ -43,7 +38,7 @@ void TargetHandoff::apply_timeout(TimePoint now) {
   source_vote_timeout_.anchor(now);
   if (!source_vote_timeout_.has_expired(now)) return;
   source_vote_timeout_.stop();
-  announce_to_client(Verdict::kCommitVote);
+  announce_to_client(Vote::kCommitVote);
 }
 
 bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
@@ -84,26 +79,26 @@ void TargetHandoff::enter_state() {
   switch (get_state()) {
     case kVotedCommit:
       source_vote_timeout_.start(kSourceVoteTimeout);
-      return port_->send_verdict(Verdict::kCommitVote);
+      return peer_->send_vote(Vote::kCommitVote);
     case kActive:
-      return announce_to_client(Verdict::kCommitted);
+      return announce_to_client(Vote::kCommitted);
     case kAborted:
-      port_->send_verdict(Verdict::kAborted);
-      return announce_to_client(Verdict::kAborted);
+      peer_->send_vote(Vote::kAborted);
+      return announce_to_client(Vote::kAborted);
     case kRefused:
-      return port_->send_message(Lane::kControl, RefuseMessage{reason_});
+      return peer_->send_message(LinkKind::kControl, RefuseMessage{reason_});
     case kForgotten:
       // The vote stays valid, but repeating it could only make the client commit to an inactive target.
-      host_.get_verdicts().entry = {};
-      return port_->send_message(Lane::kControl, ForgottenMessage{});
+      host_.get_votes().entry = {};
+      return peer_->send_message(LinkKind::kControl, ForgottenMessage{});
     case kOffered:
     case kPrepared:
       return;
   }
 }
 
-void TargetHandoff::announce_to_client(Verdict verdict) {
-  host_.get_verdicts().entry.announce_verdict(machine_.get_epoch(), verdict, cutover_offset_);
+void TargetHandoff::announce_to_client(Vote vote) {
+  host_.get_votes().entry.announce_vote(machine_.get_epoch(), vote, cutover_offset_);
 }
 
 }  // namespace hst::core

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "handoff/peer_port.h"
+#include "handoff/peer_sender.h"
 #include "handoff/state_machine.h"
 
 namespace hst::core {
@@ -10,15 +10,13 @@ class TargetHandoff {
  public:
   using enum TargetTable::State;
 
-  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerPort> port, Epoch epoch, std::uint32_t state_version)
-      : host_(host), port_(std::move(port)), machine_(epoch), activation_{.state_version = state_version} {}
+  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch, std::uint32_t state_version)
+      : host_(host), peer_(std::move(peer)), machine_(epoch), activation_{.state_version = state_version} {}
 
   void handle_source_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
   void handle_link_failure() { apply_trigger(Trigger::kCancel, "the peer link from the source failed"); }
-  void handle_connection_end();
-  // Requires kActive. The source may forget the connection once it has this confirmation.
-  void confirm_activation() { port_->send_verdict(Verdict::kCommitted); }
+  void handle_connection_end() { apply_trigger(Trigger::kEnd); }
   // These return whether they applied to the current state.
   bool accept(const AcceptMessage& message);
   bool refuse(const Reason& reason) {
@@ -36,6 +34,8 @@ class TargetHandoff {
   const PathEstimate& get_path_estimate() const { return path_estimate_; }
   const std::optional<Token>& get_path_token() const { return path_token_; }
   const LogPosition& get_source_position() const { return source_position_; }
+  // Both require kActive.
+  std::unique_ptr<PeerSender> take_source() { return std::move(peer_); }
   HandoffActivated take_activation() { return std::move(activation_); }
 
  private:
@@ -43,10 +43,10 @@ class TargetHandoff {
   void import_state(const TransferredState& state);
   bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
-  void announce_to_client(Verdict verdict);
+  void announce_to_client(Vote vote);
 
   HandoffHost& host_;
-  std::unique_ptr<PeerPort> port_;
+  std::unique_ptr<PeerSender> peer_;
   StateMachine<TargetTable> machine_;
   Timeout source_vote_timeout_;
   StreamOffset cutover_offset_;

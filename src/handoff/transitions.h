@@ -9,7 +9,7 @@
 namespace hst::core {
 
 enum class Trigger : std::uint8_t {
-  // A verdict has arrived; in the order of the Verdict enumeration.
+  // A vote has arrived; in the order of the Vote enumeration.
   kCommitVote,
   kAbortVote,
   kCommitOutcome,

@@ -6,9 +6,6 @@
 
 namespace hst::core {
 
-using OffsetRange = Range<StreamOffset>;
-using OffsetRangeSet = RangeSet<StreamOffset>;
-
 // Keeps the offsets in flight within the range of a wide header field.
 inline constexpr std::size_t kMaxBufferSize = std::size_t{1} << 30;
 

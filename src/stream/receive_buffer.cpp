@@ -70,7 +70,7 @@ RangeReportFrame ReceiveBuffer::make_range_report() const {
 }
 
 void ReceiveBuffer::export_state(TransferredState& state) const {
-  HST_CHECK(is_settled(), "acknowledged_offset={} is behind consumed_offset={} at the cutover",
+  HST_CHECK(is_fully_acknowledged(), "acknowledged_offset={} is behind consumed_offset={} at the cutover",
             acknowledged_offset_.get_value(), get_consumed_offset().get_value());
   state.delivered_offset = acknowledged_offset_;
   state.received_offset = contiguous_offset_;

@@ -29,7 +29,7 @@ class ReceiveBuffer {
   bool is_blocked() const { return buffer_.is_blocked(); }
   bool has_fin_at(StreamOffset offset) const { return fin_offset_ == offset; }
   bool is_finished() const { return has_fin_at(contiguous_offset_); }
-  bool is_settled() const { return acknowledged_offset_ == get_consumed_offset(); }
+  bool is_fully_acknowledged() const { return acknowledged_offset_ == get_consumed_offset(); }
   bool is_complete() const { return has_fin_at(acknowledged_offset_); }
   // Advances whenever the application has something new to read, FIN included.
   StreamOffset get_readable_end() const { return contiguous_offset_ + (is_finished() ? 1 : 0); }

@@ -13,6 +13,7 @@ constexpr int kProbesWithoutBackoff = 4;
 constexpr int kMaxProbeCount = 100;
 constexpr int kBlackHoleProbeCount = 3;
 constexpr Duration kMaxProbeInterval = 1s;
+constexpr Duration kLossyProbeMargin = 1ms;
 
 // Enough copies to bring the chance of losing all transmissions to about 1%.
 int get_copy_count(const LossRecovery& recovery) {
@@ -25,9 +26,9 @@ int get_copy_count(const LossRecovery& recovery) {
 
 }  // namespace
 
-SegmentSender::SegmentSender(StreamRole role, const PathEstimate& estimate, std::size_t datagram_size_limit,
-                             SendBuffer& buffer)
-    : recovery_(estimate), role_(role), mtu_(datagram_size_limit) {
+SegmentSender::SegmentSender(const RecoveryProfile& profile, const PathEstimate& estimate,
+                             std::size_t datagram_size_limit, SendBuffer& buffer)
+    : recovery_(estimate), profile_(&profile), mtu_(datagram_size_limit) {
   OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
   if (resent.get_size() > kMaxBlindResendSize) {
     unreported_ranges_ = std::make_unique<OffsetRangeSet>(buffer.get_unreceived_ranges());
@@ -42,7 +43,8 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   bool has_progress = false;
   if (const auto& acknowledgement = packet.header.acknowledgement) {
     has_progress |= buffer.mark_saved(acknowledgement->saved_offset);
-    has_progress |= recovery_.handle_sack(now, *acknowledgement, packet.find_frame<SackFrame>(), buffer);
+    has_progress |= recovery_.handle_sack(now, *acknowledgement, packet.find_frame<SackFrame>(),
+                                          buffer.get_sent_ranges());
   }
   if (const auto* window = packet.find_frame<WindowFrame>())
     has_progress |= buffer.raise_limit(window->limit);
@@ -72,7 +74,7 @@ void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffe
 
 void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
   if (!copies_.is_empty()) copies_.retain(buffer.get_unreceived_ranges());
-  if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer);
+  if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer.get_sent_ranges());
   if (now >= probe_deadline_) {
     // One timer recovers a lost last packet, a lost ACK and a lost window update.
     is_probe_due_ = buffer.is_awaiting_peer();
@@ -116,9 +118,8 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
       sendable_end - range.begin <= max_size ? sendable_end : std::min(range.end, range.begin + max_size);
   if (is_path_lossy() || !copies_.is_empty()) range = add_copies(now, range, max_size);
 
-  const bool allows_late_ack = is_reply && role_ == StreamRole::kServer && !is_probe_due_ &&
-                               !is_path_lossy() && !buffer.is_finished() &&
-                               buffer.get_free_size() >= kBulkSize;
+  const bool allows_late_ack = is_reply && profile_->allows_late_acks && !is_probe_due_ && !is_path_lossy() &&
+                               !buffer.is_finished() && buffer.get_free_size() >= kBulkSize;
   segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
@@ -130,8 +131,7 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
   OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
   const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
   copies_.handle_sent(range, due_time);
-  // Random loss rarely defeats two rounds of copies, so the peer is more likely overloaded.
-  const bool is_peer_unresponsive = probe_count_ > 1 && role_ != StreamRole::kPeerLink;
+  const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count;
   if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty() && !is_peer_unresponsive)
     copies_.add(required, count, due_time);
   // The copy of a full packet loses its tail if this packet has more frames.
@@ -143,15 +143,12 @@ bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0
 
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
-  // Without loss, a late answer more likely means a busy server, which its clients' probes would overload.
-  const Duration min_margin = role_ == StreamRole::kPeerLink || is_path_lossy() ? 1ms : 10ms;
+  const Duration min_margin = is_path_lossy() ? kLossyProbeMargin : profile_->clean_probe_margin;
   const Duration base = rtt.get_current() + std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
-  // A peer link must outlast a loss burst within vote_timeout.
-  const int backoff_divisor = role_ == StreamRole::kPeerLink ? 16 : 2;
   Duration timeout = base;
   for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)
-    timeout += timeout / backoff_divisor;
+    timeout += timeout / profile_->probe_backoff_divisor;
   // After an overload the smoothed RTT can be many seconds, and only new packets correct it.
   return std::min(timeout, kMaxProbeInterval);
 }

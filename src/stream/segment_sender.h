@@ -1,8 +1,10 @@
 #pragma once
 
-#include "stream/loss_recovery.h"
-#include "stream/mtu_search.h"
-#include "stream/redundant_copies.h"
+#include "recovery/loss_recovery.h"
+#include "recovery/mtu_search.h"
+#include "recovery/recovery_profile.h"
+#include "recovery/redundant_copies.h"
+#include "stream/send_buffer.h"
 
 namespace hst::core {
 
@@ -10,13 +12,11 @@ namespace hst::core {
 inline constexpr Duration kAckDelay = 2ms;
 inline constexpr Duration kLateAckDelay = 250ms;
 
-enum class StreamRole : std::uint8_t { kClient, kServer, kPeerLink };
-
 // Decides when one epoch sends which stream bytes: retransmissions, new data, redundant copies and probes
 // (protocol.md, "Loss recovery").
 class SegmentSender {
  public:
-  SegmentSender(StreamRole role, const PathEstimate& estimate, std::size_t datagram_size_limit,
+  SegmentSender(const RecoveryProfile& profile, const PathEstimate& estimate, std::size_t datagram_size_limit,
                 SendBuffer& buffer);
 
   // Applies the packet's ACK, SACK, window and reports.
@@ -32,6 +32,7 @@ class SegmentSender {
   // Completes `packet`. `is_reply` says that it carries an ACK for which the peer is waiting.
   void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
 
+  const RecoveryProfile& get_profile() const { return *profile_; }
   const LossRecovery& get_recovery() const { return recovery_; }
 
  private:
@@ -48,7 +49,7 @@ class SegmentSender {
   // While a range report is awaited: what earlier epochs sent without getting a SACK. The report decides
   // which of it to resend. SACKed bytes have moved with the state, and only a probe would resend them.
   std::unique_ptr<OffsetRangeSet> unreported_ranges_;
-  StreamRole role_;
+  const RecoveryProfile* profile_;
   std::uint8_t probe_count_ = 0;  // Since the last progress.
   bool is_probe_due_ = false;
   bool is_ack_late_ = false;  // Every packet in flight allows a late acknowledgement.

@@ -3,21 +3,12 @@
 namespace hst::core {
 
 void SendBuffer::mark_sent(OffsetRange range) {
-  lost_.erase(range);
-  unreceived_.insert({sent_offset_, range.end});
+  ranges_.lost.erase(range);
+  ranges_.unreceived.insert({sent_offset_, range.end});
   sent_offset_ = std::max(sent_offset_, range.end);
 }
 
-void SendBuffer::mark_received(OffsetRange range) {
-  unreceived_.erase(range);
-  lost_.erase(range);
-}
-
-void SendBuffer::mark_lost(OffsetRange range) {
-  unreceived_.visit_intersection(range, [this](OffsetRange part) { lost_.insert(part); });
-}
-
-void SendBuffer::forget_receipts() { unreceived_.insert({saved_offset_, sent_offset_}); }
+void SendBuffer::forget_receipts() { ranges_.unreceived.insert({saved_offset_, sent_offset_}); }
 
 bool SendBuffer::mark_saved(StreamOffset offset) {
   if (offset <= saved_offset_ || offset > sent_offset_) return false;
@@ -65,8 +56,7 @@ bool SendBuffer::import_state(const TransferredState& state) {
 
 void SendBuffer::discard() {
   buffer_.release(get_written_offset());
-  unreceived_.clear();
-  lost_.clear();
+  ranges_ = {};
 }
 
 }  // namespace hst::core

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "recovery/sent_ranges.h"
 #include "stream/offset_buffer.h"
 #include "wire/peer_messages.h"
 
@@ -43,13 +44,14 @@ class SendBuffer {
     return {sent_offset_, std::min(window_end, release_limit_)};
   }
   // The offsets that were sent and are not known to have arrived.
-  const OffsetRangeSet& get_unreceived_ranges() const { return unreceived_; }
+  const OffsetRangeSet& get_unreceived_ranges() const { return ranges_.unreceived; }
   // The unreceived offsets that await retransmission.
-  const OffsetRangeSet& get_lost_ranges() const { return lost_; }
+  const OffsetRangeSet& get_lost_ranges() const { return ranges_.lost; }
+  SentRanges& get_sent_ranges() { return ranges_; }
 
   void mark_sent(OffsetRange range);
-  void mark_received(OffsetRange range);
-  void mark_lost(OffsetRange range);
+  void mark_received(OffsetRange range) { ranges_.mark_received(range); }
+  void mark_lost(OffsetRange range) { ranges_.mark_lost(range); }
   // Makes every unsaved offset that was sent unreceived again: what one owner received, the next may lack.
   void forget_receipts();
   // These return whether the value advanced. An ACK beyond the sent offset is ignored.
@@ -71,8 +73,7 @@ class SendBuffer {
   StreamOffset sent_offset_;
   StreamOffset peer_limit_;
   StreamOffset release_limit_{UINT64_MAX};
-  OffsetRangeSet unreceived_;
-  OffsetRangeSet lost_;
+  SentRanges ranges_;
 };
 
 }  // namespace hst::core

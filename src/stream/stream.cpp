@@ -11,11 +11,10 @@ constexpr Duration kMaxAnswerTimeout = 80ms;
 
 }  // namespace
 
-Stream::Stream(StreamRole role, const BufferLimits& limits)
+Stream::Stream(const RecoveryProfile& profile, const BufferLimits& limits)
     : receive_buffer_(limits.receive_size, limits.budget),
       send_buffer_(limits.send_size, limits.budget),
-      role_(role),
-      sender_(role, {}, kBaseDatagramSize, send_buffer_) {}
+      sender_(profile, {}, kBaseDatagramSize, send_buffer_) {}
 
 void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit) {
   const TransferredState state{.delivered_offset = receive_offset,
@@ -31,7 +30,7 @@ void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, Stre
 }
 
 void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit) {
-  sender_ = SegmentSender(role_, estimate, datagram_size_limit, send_buffer_);
+  sender_ = SegmentSender(sender_.get_profile(), estimate, datagram_size_limit, send_buffer_);
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
   window_repeat_count_ = 1;

@@ -14,7 +14,7 @@ struct BufferLimits {
 // Both directions of a connection. The buffers outlast epochs; the rest restarts with each.
 class Stream {
  public:
-  Stream(StreamRole role, const BufferLimits& limits);
+  Stream(const RecoveryProfile& profile, const BufferLimits& limits);
 
   SendBuffer& get_send_buffer() { return send_buffer_; }
   const SendBuffer& get_send_buffer() const { return send_buffer_; }
@@ -55,7 +55,6 @@ class Stream {
   std::uint16_t received_mtu_probe_size_ = 0;  // Unless zero, an MtuAckFrame is due.
   std::uint8_t window_repeat_count_ = 0;       // How many more packets carry the window.
   bool is_range_report_due_ = false;
-  StreamRole role_;
   SegmentSender sender_;
 };
 

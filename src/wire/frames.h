@@ -9,14 +9,14 @@ namespace hst::core {
 using Token = std::array<std::uint8_t, 8>;
 
 // A second vote decides a handoff, so whoever casts one announces the outcome instead.
-enum class Verdict : std::uint8_t {
+enum class Vote : std::uint8_t {
   kCommitVote,  // The target's first vote.
   kAbortVote,   // The source's first vote, after it has sent the state.
   kCommitted,
   kAborted,
 };
-constexpr Verdict get_last_enumerator(Verdict) { return Verdict::kAborted; }
-constexpr bool is_outcome(Verdict verdict) { return verdict >= Verdict::kCommitted; }
+constexpr Vote get_last_enumerator(Vote) { return Vote::kAborted; }
+constexpr bool is_outcome(Vote vote) { return vote >= Vote::kCommitted; }
 
 // Two runs of a range list, which alternates between values that are absent and values that are present.
 struct RangeStep {
@@ -149,13 +149,13 @@ struct ReadyFrame {
   HST_WIRE_FIELDS(epoch, path_token, target_rtt)
 };
 
-struct VerdictFrame {
+struct VoteFrame {
   static constexpr std::uint8_t kType = 17;
   Epoch epoch;
-  Verdict verdict{};
+  Vote vote{};
   StreamOffset cutover_offset;  // With a server's commit: the source's last ACK.
   bool requests_reply = false;  // The sender has not received the outcome from the receiver.
-  HST_WIRE_FIELDS(epoch, verdict, cutover_offset, requests_reply)
+  HST_WIRE_FIELDS(epoch, vote, cutover_offset, requests_reply)
 };
 
 // An unreliable message on a peer link.
@@ -200,7 +200,7 @@ struct ResumeFrame {
 using Frame =
     std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
                  MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
-                 CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VerdictFrame, DatagramFrame,
+                 CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
                  ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;

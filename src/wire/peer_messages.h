@@ -97,10 +97,10 @@ struct StateMessage {
   HST_WIRE_FIELDS(state)
 };
 
-struct VerdictMessage {
+struct VoteMessage {
   static constexpr std::uint8_t kType = 6;
-  Verdict verdict{};
-  HST_WIRE_FIELDS(verdict)
+  Vote vote{};
+  HST_WIRE_FIELDS(vote)
 };
 
 // The target has voted to commit, but will never activate or confirm. This is not a vote.
@@ -130,7 +130,7 @@ struct StoreMessage {
 
 struct PeerMessage {
   using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
-                            VerdictMessage, ForgottenMessage, EndRequestMessage, StoreMessage>;
+                            VoteMessage, ForgottenMessage, EndRequestMessage, StoreMessage>;
   ConnectionEpoch attempt;
   Body body;
 };

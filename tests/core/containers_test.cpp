@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "base/range_set.h"
-#include "endpoint/scheduler.h"
+#include "connection/scheduler.h"
 
 namespace hst::core {
 namespace {

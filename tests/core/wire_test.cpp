@@ -73,7 +73,7 @@ TEST(FramesTest, RejectsMalformedFrames) {
       {"missing terminator", {PingFrame::kType}},
       {"unknown type", {0x7f, 0}},
       {"length beyond the input", {DatagramFrame::kType, 9, 1, 0}},
-      {"enumerator out of range", {VerdictFrame::kType, 2, 4, 0, 0, 0}},
+      {"enumerator out of range", {VoteFrame::kType, 2, 4, 0, 0, 0}},
       {"boolean out of range", {ProbeFrame::kType, 0, 2, 0}},
       {"offset above 2^62", {WindowFrame::kType, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f, 0}},
       {"integer above 2^64",

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/node/debug_files.h"
-#include "endpoint/cleartext_mac.h"
+#include "connection/cleartext_mac.h"
 #include "tests/wireshark/tshark.h"
 #include "wire/peer_messages.h"
 

@@ -1,0 +1,400 @@
+#include "connection/client_connection.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+namespace {
+
+// After a deliberate close, delays the fence so that CLOSE, which carries the reason, arrives first.
+constexpr Duration kFenceDelay = 1s;
+
+}  // namespace
+
+ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle, ConnectionGroup& group,
+                                   const SocketAddress& address, const std::string& server_name,
+                                   const ConnectOptions& options)
+    : Connection(context, group, handle, Side::kClient),
+      failover_(options.failover_timeout ? std::make_unique<Failover>(context, *options.failover_timeout)
+                                         : nullptr),
+      handshake_(std::make_unique<ClientHandshake>(
+          context, get_route(), address, server_name, group_.profile,
+          failover_ ? failover_->make_parameters() : ClientParameters{{kLocalCapabilities}},
+          context.config.liveness_timeout)) {}
+
+ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle,
+                                   const ResumeState& state)
+    : Connection(context, context.application, handle, Side::kClient),
+      failover_(std::make_unique<Failover>(context, get_route(), state)),
+      checkpoint_offset_(state.point.final_offset) {
+  const LogMember member = failover_->select_member();
+  handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
+                                                 group_.profile, failover_->make_parameters(),
+                                                 failover_->get_handshake_timeout());
+  id_ = state.point.connection;
+  stream_.skip_to(state.point.final_offset, state.point.consumed_offset, state.point.consumed_offset);
+  stream_.get_send_buffer().write(state.unsaved_bytes);
+  if (state.is_finished) stream_.get_send_buffer().finish();
+}
+
+// --- Incoming packets ---
+
+void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
+  if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
+  keepalive_.reset_silence();
+  handshake_->handle_packet(packet);
+  if (channel_ || !handshake_->is_complete() || handshake_->get_failure()) return;
+  const KeyLogRecord keys = handshake_->derive_keys();
+  id_ = keys.connection;
+  channel_.emplace(context_, Side::kClient, keys, handshake_->get_address());
+  const ServerParameters parameters = handshake_->get_server_parameters();
+  peer_capabilities_ = parameters.capabilities;
+  if (parameters.resume) start_resumed_epoch(*parameters.resume);
+}
+
+// The client has the ticket already, so its bytes need not wait for WELCOME.
+void ClientConnection::start_resumed_epoch(const ResumeOffer& offer) {
+  owner_.emplace(context_, get_route(), ConnectionEpoch{id_, offer.epoch}, channel_->get_peer_address(),
+                 offer.ticket);
+  owner_->update_group(offer.group);
+  stream_.get_send_buffer().raise_limit(offer.receive_limit);
+  start_epoch({.rtt = handshake_->get_rtt()});
+  is_established_ = true;
+}
+
+void ClientConnection::handle_cleartext_packet(const RetryPacket& packet) {
+  if (handshake_) handshake_->handle_packet(packet);
+}
+
+void ClientConnection::handle_query_reply(const auto& reply) {
+  if (resolver_) return resolver_->handle_reply(reply);
+  if (has_consented() && candidate_->owner.handle_reply(reply)) {
+    candidate_->has_ended |= candidate_->owner.has_ended();
+  } else if (!owner_ || !owner_->handle_reply(reply)) {
+    return context_.count_drop(DropReason::kAuthenticationFailed);
+  } else if (owner_->has_ended() && !owner_end_) {
+    owner_end_ = std::make_unique<OwnerEnd>(OwnerEnd{
+        CloseCause::kOwnerLost, "the server has failed, restarted or dropped the connection", context_.now});
+  }
+  end_if_no_owner_is_left();
+}
+
+void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) {
+  handle_query_reply(packet);
+}
+
+void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) { handle_query_reply(packet); }
+
+void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {
+  if (channel_ && try_handle_datagram(*channel_, datagram)) return;
+  if (candidate_ && try_handle_datagram(candidate_->channel, datagram)) return;
+  for (const Channel& channel : retired_channels_.get_channels()) {
+    if (try_handle_datagram(channel, datagram)) return;
+  }
+  context_.count_drop(DropReason::kAuthenticationFailed);
+}
+
+bool ClientConnection::try_handle_datagram(const Channel& channel, ByteView datagram) {
+  const std::optional<Packet> packet = channel.open_packet(context_, datagram, stream_);
+  if (!packet) return false;
+  if (channel.is_duplicate(*packet)) {
+    context_.count_drop(DropReason::kDuplicate);
+  } else {
+    handle_packet(channel.get_epoch(), *packet);
+  }
+  return true;
+}
+
+void ClientConnection::handle_packet(Epoch epoch, const Packet& packet) {
+  // A vote may change the role of the packet's channel, so it goes first.
+  if (packet.header.has_frames) apply_handoff_frames(epoch, packet);
+  if (epoch == channel_->get_epoch()) {
+    handle_owner_packet(packet);
+  } else {
+    handle_non_owner_packet(epoch, packet);
+  }
+}
+
+void ClientConnection::apply_handoff_frames(Epoch epoch, const Packet& packet) {
+  const bool had_consented = has_consented();
+  if (epoch == channel_->get_epoch()) {
+    for (const Frame& frame : packet.frames) {
+      if (const auto* vote = std::get_if<VoteFrame>(&frame)) handle_owner_vote(*vote);
+    }
+  } else if (candidate_ && epoch == candidate_->handoff.get_epoch()) {
+    candidate_->handoff.handle_target_frames(context_.now, packet);
+    reconcile_candidate();
+  }
+  // READY answers the challenge that comes with the first PROBE_ACK.
+  const auto* challenge = packet.find_frame<PathChallengeFrame>();
+  if (challenge != nullptr && (had_consented || !has_consented()))
+    get_channel(epoch).set_path_response(challenge->token);
+}
+
+void ClientConnection::handle_owner_packet(const Packet& packet) {
+  if (failover_ && packet.header.acknowledgement && !has_ended()) failover_->handle_committed_activation();
+  if (channel_->is_newest(packet)) {
+    const auto* stall = packet.find_frame<StallFrame>();
+    stall_start_time_ = stall == nullptr ? kNever : context_.now - stall->duration;
+  }
+  if (packet.header.has_frames) {
+    channel_->get_votes().handle_packet(packet);
+    if (const auto* welcome = packet.find_frame<WelcomeFrame>()) handle_welcome(*welcome);
+    if (const auto* report = packet.find_frame<StorePositionFrame>())
+      handle_store_position(*report, packet.header);
+    if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
+    for (const Frame& frame : packet.frames) {
+      if (const auto* group = std::get_if<LogGroupFrame>(&frame)) handle_log_group(*group);
+    }
+    if (const auto* close = packet.find_frame<CloseFrame>())
+      handle_owner_close(*close, get_close_reason(packet));
+    // The address has changed, so an earlier owner that lacks its confirmation can no longer ask for it.
+    if (packet.find_frame<PathChallengeFrame>() != nullptr) retired_channels_.repeat_votes();
+  }
+  receive_packet(packet);
+  if (stall_start_time_ <= context_.now - context_.config.liveness_timeout) {
+    end_connection(CloseCause::kTimedOut,
+                   {ReasonCode::kStorageUnavailable, "the server committed nothing within liveness_timeout"});
+  }
+}
+
+void ClientConnection::handle_non_owner_packet(Epoch epoch, const Packet& packet) {
+  Channel& channel = get_channel(epoch);
+  channel.get_votes().handle_packet(packet);
+  channel.record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
+  const auto* vote = packet.find_frame<VoteFrame>();
+  const bool is_overruled = vote != nullptr && vote->vote == Vote::kAbortVote;
+  if (packet.header.acknowledgement || is_overruled) context_.count_drop(DropReason::kStaleEpoch);
+  if (candidate_ && &channel == &candidate_->channel && packet.find_frame<CloseFrame>()) {
+    candidate_->has_ended = true;
+    end_if_no_owner_is_left();
+  }
+}
+
+Channel& ClientConnection::get_channel(Epoch epoch) {
+  if (candidate_ && epoch == candidate_->channel.get_epoch()) return candidate_->channel;
+  if (Channel* retired = retired_channels_.find_channel(epoch)) return *retired;
+  HST_CHECK(epoch == channel_->get_epoch(), "no channel has epoch={}", epoch.get_value());
+  return *channel_;
+}
+
+void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
+  if (!handshake_) return;
+  if (!is_established_) {
+    start_epoch({.rtt = handshake_->get_rtt()});
+    owner_.emplace(context_, get_route(), ConnectionEpoch{id_, channel_->get_epoch()},
+                   channel_->get_peer_address(), welcome.ticket);
+  }
+  handshake_.reset();
+  ++context_.statistics.handshakes_completed;
+  emit_event(Connected{});
+  is_established_ = true;
+}
+
+void ClientConnection::handle_store_position(const StorePositionFrame& frame, const PacketHeader& header) {
+  if (!owner_) return;
+  const StreamOffset sent_offset = get_info().sent_offset;
+  const bool is_checkpoint = header.acknowledgement && header.acknowledgement->saved_offset >= sent_offset;
+  owner_->record_store_position(frame.position, is_checkpoint);
+  if (is_checkpoint) checkpoint_offset_ = sent_offset;
+}
+
+void ClientConnection::handle_log_group(const LogGroupFrame& frame) {
+  if (owner_ && owner_->get_epoch() == frame.epoch) owner_->update_group(frame.group);
+  if (candidate_ && candidate_->owner.get_epoch() == frame.epoch) candidate_->owner.update_group(frame.group);
+}
+
+// --- Handoff ---
+
+void ClientConnection::handle_prepare(const PrepareFrame& prepare) {
+  if (candidate_ && prepare.epoch == candidate_->handoff.get_epoch())
+    candidate_->handoff.handle_repeated_prepare(context_.now);
+  if (!owner_ || has_ended() || prepare.epoch <= get_last_epoch()) return;
+  abort_candidate();
+  if (has_ended()) return;
+  const Secret secret = derive_next_secret(channel_->derive_offer_secret(prepare.epoch), prepare.epoch,
+                                           prepare.target_ticket.incarnation);
+  candidate_ = std::make_unique<Candidate>(Candidate{
+      .handoff = {*this, prepare, context_.now},
+      .channel = {context_,
+                  Side::kClient,
+                  {id_, prepare.epoch, get_route(), prepare.target_route, secret},
+                  prepare.target_address},
+      .owner = {context_, get_route(), {id_, prepare.epoch}, prepare.target_address, prepare.target_ticket},
+  });
+}
+
+void ClientConnection::handle_owner_vote(const VoteFrame& vote) {
+  if (vote.epoch > get_last_epoch() && vote.vote == Vote::kAborted) {
+    // The attempt's PREPARE has not arrived.
+    abort_candidate();
+    channel_->get_votes().exit.announce_vote(vote.epoch, Vote::kAborted);
+  } else if (candidate_) {
+    candidate_->handoff.handle_vote(vote);
+    reconcile_candidate();
+  }
+}
+
+Epoch ClientConnection::get_last_epoch() const {
+  return candidate_ ? candidate_->handoff.get_epoch()
+                    : std::max(channel_->get_epoch(), channel_->get_votes().exit.get_epoch());
+}
+
+void ClientConnection::abort_candidate() {
+  if (candidate_) handle_owner_vote({.epoch = candidate_->handoff.get_epoch(), .vote = Vote::kAborted});
+}
+
+void ClientConnection::reconcile_candidate() {
+  const bool has_committed = candidate_->handoff.get_state() == ClientHandoff::kCommitted;
+  if (!has_committed && candidate_->handoff.get_state() != ClientHandoff::kAborted) return;
+  const std::unique_ptr<Candidate> candidate = std::move(candidate_);
+  const Vote outcome = has_committed ? Vote::kCommitted : Vote::kAborted;
+  channel_->get_votes().exit.announce_vote(candidate->handoff.get_epoch(), outcome);
+  candidate->channel.get_votes().entry.announce_vote(candidate->handoff.get_epoch(), outcome);
+  if (has_committed) {
+    std::swap(*channel_, candidate->channel);
+    if (failover_ && owner_) failover_->set_former_owner(*owner_);
+    stall_start_time_ = kNever;
+    owner_ = candidate->owner;
+    owner_end_.reset();
+    keepalive_.reset_silence();
+    checkpoint_offset_ = get_info().saved_offset;
+    start_epoch(stream_.estimate_path(candidate->handoff.get_target_rtt()));
+    notify_application();
+  }
+  retired_channels_.add_channel(std::move(candidate->channel),
+                                context_.now + context_.config.liveness_timeout);
+  end_if_no_owner_is_left();
+}
+
+// --- Ending ---
+
+void ClientConnection::handle_owner_close(const CloseFrame& close, const Reason& reason) {
+  SendBuffer& buffer = stream_.get_send_buffer();
+  buffer.mark_saved(close.saved_offset);
+  const CloseCause cause = get_close_cause(close, CloseCause::kOwnerLost);
+  owner_end_ =
+      std::make_unique<OwnerEnd>(OwnerEnd{cause, reason, owner_end_ ? owner_end_->time : context_.now});
+  // CLOSE carries the owner's last ACK. Only a resume needs more: whether the log has its activation.
+  if (!failover_ || cause != CloseCause::kOwnerLost) {
+    owner_.reset();
+    if (resolver_) resolver_->handle_last_ack(channel_->get_epoch(), buffer.exclude_fin(close.saved_offset));
+  }
+  end_if_no_owner_is_left();
+}
+
+void ClientConnection::end_if_no_owner_is_left() {
+  if (owner_end_ && (!has_consented() || candidate_->has_ended))
+    end_connection(owner_end_->cause, owner_end_->reason);
+}
+
+CloseCause ClientConnection::handle_end(CloseCause cause) {
+  if (handshake_ && cause == CloseCause::kTimedOut) cause = CloseCause::kHandshakeFailed;
+  if (cause == CloseCause::kHandshakeFailed) ++context_.statistics.handshakes_failed;
+  if (cause != CloseCause::kCompleted && group_.profile.resolves_final_offset) {
+    const ConnectionInfo info = get_info();
+    const bool is_failure = cause != CloseCause::kClosedLocally && cause != CloseCause::kClosedByPeer;
+    resolver_ = std::make_unique<FinalOffsetResolver>(
+        context_, OffsetRange{info.saved_offset, info.sent_offset},
+        cause == CloseCause::kClosedLocally && !has_consented() ? kFenceDelay : 0s);
+    if (failover_ && is_failure) {
+      failover_->save_stream({id_, channel_ ? get_last_epoch() : Epoch{}}, stream_);
+      if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
+    }
+    if (owner_)
+      resolver_->add_owner(*owner_,
+                           info.saved_offset > checkpoint_offset_ ? info.saved_offset : StreamOffset{});
+    if (has_consented()) resolver_->add_owner(candidate_->owner, {});
+  }
+  if (candidate_) candidate_->handoff.handle_connection_end();
+  candidate_.reset();
+  handshake_.reset();
+  return cause;
+}
+
+void ClientConnection::report_closed(Closed closed) {
+  const ByteView unread_bytes = stream_.get_receive_buffer().peek();
+  closed.unread_bytes.assign(unread_bytes.begin(), unread_bytes.end());
+  emit_event(std::move(closed));
+}
+
+bool ClientConnection::is_finished() const {
+  return Connection::is_finished() && !resolver_ && retired_channels_.is_confirmed();
+}
+
+// --- Outgoing packets ---
+
+std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) {
+  update_timers();
+  if (!channel_) return std::nullopt;
+  OutgoingPacket packet = channel_->start_packet(context_, stream_);
+  if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
+  const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
+  const std::optional<Transmit> transmit = send_packet(packet, buffer);
+  if (!transmit) return poll_non_owner_channels(buffer);
+  if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
+  if (owner_end_ && has_consented()) {
+    candidate_->owner.send_liveness_query(context_);
+  } else if (owner_ && !handshake_ && get_silence() >= stream_.get_rtt() + kOverdueSilence) {
+    owner_->send_liveness_query(context_);
+  }
+  return transmit;
+}
+
+void ClientConnection::update_timers() {
+  if (handshake_) {
+    keepalive_.record_request(context_.now);
+    const std::optional<std::string> failure = handshake_->get_failure();
+    if (failure) {
+      end_connection(CloseCause::kHandshakeFailed, *failure);
+    } else {
+      handshake_->send_due_packets();
+    }
+  }
+  update_close_state();
+  if (failover_) monitor_owner();
+  if (resolver_ && is_closed()) {
+    if (const auto result = resolver_->poll_result()) report_final_offset(*result);
+  }
+  retired_channels_.remove_expired(context_.now);
+}
+
+void ClientConnection::monitor_owner() {
+  const Duration rtt = stream_.get_min_rtt();
+  if (owner_end_ && has_consented())
+    return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
+  failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,
+                           std::min(keepalive_.get_silence_start_time(), stall_start_time_), rtt);
+}
+
+void ClientConnection::report_final_offset(FinalOffsetResolved result) {
+  const PossibleOwner* predecessor = resolver_->find_last_active_owner();
+  if (failover_ && result.final_offset && predecessor != nullptr)
+    result.resume_state = failover_->make_resume_state(*predecessor, *result.final_offset);
+  emit_event(std::move(result));
+  resolver_.reset();
+  failover_.reset();
+}
+
+void ClientConnection::attach_frames(Writer& frames) {
+  if (failover_ && !has_ended()) failover_->write_frames(frames);
+}
+
+std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteView buffer) {
+  if (const auto transmit = retired_channels_.poll_transmit(context_, stream_, buffer)) return transmit;
+  if (!candidate_) return std::nullopt;
+  OutgoingPacket packet = candidate_->channel.start_packet(context_, stream_);
+  candidate_->handoff.write_target_frames(context_.now, /*is_source_lost=*/owner_end_ != nullptr,
+                                          packet.frames);
+  return candidate_->channel.send_control_packet(context_, stream_, packet, buffer);
+}
+
+TimePoint ClientConnection::get_deadline() const {
+  TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
+  if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
+  if (failover_) deadline = std::min(deadline, failover_->get_deadline());
+  if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
+  if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
+  return deadline;
+}
+
+}  // namespace hst::core

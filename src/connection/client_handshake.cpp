@@ -1,0 +1,68 @@
+#include "connection/client_handshake.h"
+
+namespace hst::core {
+
+ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
+                                 const std::string& server_name, const ConnectionProfile& profile,
+                                 const ClientParameters& parameters, Duration timeout)
+    : context_(context),
+      profile_(profile),
+      address_(address),
+      resume_point_(parameters.resume),
+      stream_(context.config.credentials->create_client_handshake(server_name),
+              {.id = {route, context.generate_random<Token>()},
+               .is_from_client = true,
+               .is_peer_link = profile.handshake_link_flag},
+              [parameters](ByteView) { return encode_parameters(parameters); }) {
+  timer_.start();
+  timeout_.start(timeout);
+}
+
+void ClientHandshake::handle_packet(const HandshakePacket& packet) {
+  if (packet.id.token != stream_.get_identity().id.token) return;
+  const bool was_complete = is_complete();
+  cookie_ = packet.cookie;
+  stream_.handle_packet(context_.now, packet);
+  if (!is_complete() || was_complete) return;
+  timer_.start();
+  // The server of a resume is now a possible owner, whose silence the connection detects.
+  if (resume_point_) timeout_.stop();
+}
+
+void ClientHandshake::handle_packet(const RetryPacket& packet) {
+  if (packet.id.token != stream_.get_identity().id.token || packet.cookie == cookie_) return;
+  cookie_ = packet.cookie;
+  timer_.start();
+}
+
+void ClientHandshake::send_due_packets() {
+  timeout_.anchor(context_.now);
+  if (!timer_.poll_due(context_.now, get_rtt())) return;
+  timer_.limit_deadline(context_.now + profile_.max_handshake_interval);
+  stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+}
+
+std::optional<std::string> ClientHandshake::get_failure() const {
+  if (const auto* failure = std::get_if<Handshake::Failed>(&stream_.get_progress())) return failure->reason;
+  if (resume_point_ && is_complete() && !get_server_parameters().resume)
+    return fmt::format("{} has no log group", to_string(address_));
+  if (!timeout_.has_expired(context_.now)) return std::nullopt;
+  return fmt::format("{} did not complete the handshake {}", to_string(address_),
+                     resume_point_ ? "of a resume in time" : "within liveness_timeout");
+}
+
+ServerParameters ClientHandshake::get_server_parameters() const {
+  ServerParameters parameters = decode_parameters<ServerParameters>(stream_.get_result().peer_parameters);
+  if (!resume_point_) parameters.resume.reset();
+  return parameters;
+}
+
+KeyLogRecord ClientHandshake::derive_keys() const {
+  const std::optional<ResumeOffer> offer = get_server_parameters().resume;
+  if (!offer) return stream_.derive_keys(std::nullopt);
+  return stream_.derive_keys(ConnectionEpoch{resume_point_->connection, offer->epoch});
+}
+
+Duration ClientHandshake::get_rtt() const { return stream_.get_rtt().value_or(profile_.initial_rtt); }
+
+}  // namespace hst::core

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "connection/handshake_stream.h"
+
+namespace hst::core {
+
+// The client's side of a handshake. It alone retransmits; the server only answers.
+class ClientHandshake {
+ public:
+  ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
+                  const std::string& server_name, const ConnectionProfile& profile,
+                  const ClientParameters& parameters, Duration timeout);
+
+  void handle_packet(const HandshakePacket& packet);
+  void handle_packet(const RetryPacket& packet);
+  void send_due_packets();
+
+  // Empty unless the handshake has failed or timed out.
+  std::optional<std::string> get_failure() const;
+  bool is_complete() const { return stream_.is_complete(); }
+  // Both require is_complete().
+  ServerParameters get_server_parameters() const;
+  KeyLogRecord derive_keys() const;
+  const SocketAddress& get_address() const { return address_; }
+  Duration get_rtt() const;
+  TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), timer_.get_deadline()); }
+
+ private:
+  EndpointContext& context_;
+  const ConnectionProfile& profile_;
+  SocketAddress address_;
+  std::optional<ResumePoint> resume_point_;
+  HandshakeStream stream_;
+  MacField cookie_{};
+  RepeatTimer timer_;
+  Timeout timeout_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,321 @@
+#include "connection/connection.h"
+
+namespace hst::core {
+namespace {
+
+// More datagram messages than this get packets of their own.
+constexpr std::size_t kMaxAttachedDatagramSize = 256;
+
+}  // namespace
+
+Connection::Connection(EndpointContext& context, ConnectionGroup& group, ConnectionHandle handle, Side side,
+                       bool is_recorded)
+    : context_(context),
+      group_(group),
+      handle_(handle),
+      acknowledgement_gate_(is_recorded),
+      stream_(side == Side::kClient ? group.profile.client_recovery : group.profile.server_recovery,
+              {group.profile.send_buffer_size, group.profile.receive_buffer_size, group.budget}),
+      side_(side),
+      is_recorded_(is_recorded) {
+  ++group_.handle_count;
+}
+
+// --- The application's calls ---
+
+Status Connection::check_owner() const {
+  if (get_access() == Access::kFrozen) return Status::kFrozen;
+  if (has_ended()) return Status::kClosed;
+  return get_access() == Access::kNone && side_ == Side::kServer ? Status::kInvalidState : Status::kOk;
+}
+
+Status Connection::check_writable() const {
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  return close_state_ || stream_.get_send_buffer().is_finished() ? Status::kClosed : Status::kOk;
+}
+
+WriteResult Connection::write(ByteView data) {
+  if (const Status status = check_writable(); status != Status::kOk) return {status};
+  SendBuffer& buffer = stream_.get_send_buffer();
+  const std::size_t size = std::min(data.size(), buffer.get_free_size());
+  buffer.write(data.first(size));
+  if (is_recorded_ && size > 0) record_output(data.first(size));
+  return {size < data.size() ? request_writable() : Status::kOk, size};
+}
+
+Status Connection::request_writable() {
+  const SendBuffer& buffer = stream_.get_send_buffer();
+  readiness_.request_writable(buffer.get_saved_offset());
+  if (buffer.is_limited_by_budget()) {
+    stop_waiting_for_capacity();
+    awaited_capacity_ = buffer.get_free_size() + 1;
+    context_.capacity_waiters.emplace(awaited_capacity_, handle_);
+  }
+  return Status::kOk;
+}
+
+void Connection::handle_capacity_growth() {
+  stop_waiting_for_capacity();
+  readiness_.handle_capacity_growth();
+  notify_application();
+}
+
+Status Connection::consume(std::size_t size, ByteView record_payload) {
+  if (size > peek().size()) {
+    if (close_state_) return Status::kClosed;
+    return is_delivering() ? Status::kInvalidArgument : Status::kFrozen;
+  }
+  if (record_payload.size() > DeliveryRecord::kMaxPayloadSize) return Status::kInvalidArgument;
+  ReceiveBuffer& buffer = stream_.get_receive_buffer();
+  const OffsetRange range{buffer.get_consumed_offset(), buffer.get_consumed_offset() + size};
+  buffer.consume(size);
+  if (is_recorded_ && size > 0) record_input(range, record_payload);
+  return group_.profile.defers_acknowledgement ? Status::kOk : acknowledge(range.end);
+}
+
+Status Connection::acknowledge(StreamOffset offset) {
+  if (offset > stream_.get_receive_buffer().get_consumed_offset()) return Status::kInvalidArgument;
+  acknowledgement_gate_.handle_acknowledgement(offset);
+  apply_acknowledgement_gate();
+  return Status::kOk;
+}
+
+void Connection::apply_acknowledgement_gate() {
+  acknowledgement_gate_.apply(stream_.get_receive_buffer());
+  close_if_ack_is_final();
+}
+
+bool Connection::is_peer_finished() const {
+  const ReceiveBuffer& buffer = stream_.get_receive_buffer();
+  return buffer.has_fin_at(buffer.get_consumed_offset() + peek().size());
+}
+
+Status Connection::request_end(const EndRequestMessage& request) {
+  if (const Status status = check_owner(); status != Status::kOk) return status;
+  switch (request.kind) {
+    case EndKind::kFinish:
+      if (stream_.get_send_buffer().is_finished()) break;
+      stream_.get_send_buffer().finish();
+      if (is_recorded_) record_output({});
+      break;
+    case EndKind::kClose:
+      if (close_state_) return Status::kClosed;
+      close_state_ = std::make_unique<CloseState>(context_, request.reason);
+      break;
+    case EndKind::kAbort:
+      end_connection(CloseCause::kClosedLocally, request.reason);
+      break;
+  }
+  return Status::kOk;
+}
+
+void Connection::send_datagram(ByteView message) {
+  if (!datagrams_) datagrams_ = std::make_unique<DatagramQueue>();
+  datagrams_->push(message);
+}
+
+ConnectionInfo Connection::get_info() const {
+  const SendBuffer& send_buffer = stream_.get_send_buffer();
+  return {
+      .id = id_,
+      .epoch = channel_ ? channel_->get_epoch() : Epoch{},
+      .peer_address = channel_ ? channel_->get_peer_address() : SocketAddress{},
+      .smoothed_rtt = stream_.get_rtt(),
+      .saved_offset = send_buffer.exclude_fin(send_buffer.get_saved_offset()),
+      .sent_offset = send_buffer.exclude_fin(send_buffer.get_sent_offset()),
+      .written_offset = send_buffer.get_written_offset(),
+      .acknowledged_offset = stream_.get_receive_buffer().get_acknowledged_offset(),
+      .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
+  };
+}
+
+// --- Events ---
+
+bool Connection::changes_ownership(const Event::Details& details) const {
+  return side_ == Side::kServer && (std::holds_alternative<HandoffActivated>(details) ||
+                                    std::holds_alternative<HandoffFinished>(details));
+}
+
+void Connection::emit_event(Event::Details details) {
+  if (changes_ownership(details)) ++queued_ownership_event_count_;
+  group_.events.push_back({handle_, std::move(details)});
+}
+
+void Connection::trace_transition(TraceRecord record) {
+  if (!context_.config.trace_callback || !group_.profile.is_traced) return;
+  record.time = context_.now;
+  record.connection = id_;
+  context_.config.trace_callback(record);
+}
+
+void Connection::notify_application() {
+  const StreamOffset readable_end = stream_.get_receive_buffer().get_readable_end();
+  if (is_delivering() && readiness_.poll_readable(readable_end)) emit_event(Readable{});
+  const StreamOffset saved_offset = stream_.get_send_buffer().get_saved_offset();
+  if (is_sending() && queued_ownership_event_count_ == 0 && readiness_.poll_writable(saved_offset))
+    emit_event(Writable{});
+}
+
+void Connection::restart_delivery() {
+  readiness_.rearm_readable(stream_.get_receive_buffer().get_consumed_offset());
+  notify_application();
+}
+
+void Connection::handle_polled_event(const Event& event) {
+  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) restart_delivery();
+  if (std::holds_alternative<Readable>(event.details)) readiness_.handle_polled_readable();
+  if (!std::holds_alternative<Closed>(event.details)) return;
+  is_handle_valid_ = false;
+  stop_waiting_for_capacity();
+  --group_.handle_count;
+  stream_.get_send_buffer().discard();
+  stream_.get_receive_buffer().discard();
+}
+
+// --- Packets ---
+
+void Connection::start_epoch(const PathEstimate& estimate) {
+  const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
+  stream_.start_epoch(estimate, std::clamp(context_.config.max_mtu - ip_and_udp_header_size,
+                                           kBaseDatagramSize, kMaxDatagramSize));
+}
+
+bool Connection::receive_packet(const Packet& packet) {
+  keepalive_.reset_silence();
+  if (packet.header.has_frames) {
+    is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
+    for (const Frame& frame : packet.frames) {
+      const auto* datagram = std::get_if<DatagramFrame>(&frame);
+      if (datagram != nullptr && !has_ended())
+        context_.link_datagrams.push_back({handle_, datagram->message});
+    }
+  }
+  if (close_state_) close_state_->handle_packet(packet);
+
+  if (get_access() == Access::kNone || has_ended()) {
+    if (packet.header.segment) context_.count_drop(DropReason::kStaleEpoch);
+    channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
+    return false;
+  }
+  const bool is_kept = stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet));
+  if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
+  channel_->record_packet(context_.now, packet, is_kept);
+  notify_application();
+  return is_kept && packet.header.segment;
+}
+
+std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
+  const TimePoint now = context_.now;
+  stream_deadline_ = is_sending() ? stream_.apply_deadlines(now) : kNever;
+  if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
+    packet.frames.write_tagged(PingFrame{});
+    keepalive_.record_ping(now);
+  }
+  if (close_state_) {
+    // A frozen source does not own FIN, so it must not acknowledge it.
+    const ReceiveBuffer& received = stream_.get_receive_buffer();
+    close_state_->write_frames(
+        stream_.get_rtt(),
+        get_access() == Access::kFrozen ? received.get_acknowledged_offset() : received.get_saved_offset(),
+        peer_capabilities_, packet.frames);
+  }
+
+  const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
+  const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||
+                      now >= std::min(stream_deadline_, channel_->get_votes().get_deadline());
+  if (is_due) {
+    if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
+    channel_->get_votes().write_frames(now, stream_, packet.frames);
+    attach_frames(packet.frames);
+    if (is_sending()) write_stream(packet);
+  } else if (datagram_size > 0) {
+    datagrams_->write_frames(packet);
+  } else {
+    return std::nullopt;
+  }
+  return Transmit{channel_->get_peer_address(), channel_->seal_packet(context_, packet, buffer),
+                  handle_.get_value()};
+}
+
+void Connection::write_stream(OutgoingPacket& packet) {
+  const SendBuffer& buffer = stream_.get_send_buffer();
+  const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
+  channel_->add_acknowledgement(context_.now, packet);
+  stream_.fill_packet(context_.now, packet);
+  if (side_ == Side::kClient && packet.header.segment) keepalive_.record_request(context_.now);
+  const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
+  context_.statistics.stream_bytes_sent += new_size;
+  context_.statistics.stream_bytes_resent += packet.data.size() - new_size;
+}
+
+// --- Timers ---
+
+TimePoint Connection::get_liveness_deadline() const {
+  return channel_ && !has_ended() ? channel_->get_last_receive_time() + context_.config.liveness_timeout
+                                  : kNever;
+}
+
+TimePoint Connection::get_keepalive_deadline() const {
+  if (has_ended()) return kNever;
+  return keepalive_.get_deadline(side_, group_.profile.repeats_keepalives_early,
+                                 channel_->get_last_receive_time(), stream_.get_rtt(),
+                                 context_.config.liveness_timeout);
+}
+
+TimePoint Connection::get_deadline() const {
+  const TimePoint deadline = close_state_ ? close_state_->get_deadline() : kNever;
+  if (!channel_) return deadline;
+  return std::min({deadline, stream_deadline_, get_keepalive_deadline(), get_liveness_deadline(),
+                   channel_->get_votes().get_deadline()});
+}
+
+void Connection::apply_liveness_deadline() {
+  if (context_.now >= get_liveness_deadline())
+    end_connection(CloseCause::kTimedOut, "no packet arrived within liveness_timeout");
+}
+
+// --- Closing ---
+
+CloseCause Connection::get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const {
+  if (stream_.is_complete()) return CloseCause::kCompleted;
+  return frame.is_deliberate ? CloseCause::kClosedByPeer : failure_cause;
+}
+
+Reason Connection::get_close_reason(const Packet& packet) {
+  const std::string_view text = packet.find_frame<CloseFrame>()->reason;
+  const auto* details = packet.find_frame<ReasonFrame>();
+  return details == nullptr ? Reason(text) : Reason(details->code, text, details->retry_delay);
+}
+
+void Connection::update_close_state() {
+  if (stream_.is_complete() && !defers_close()) end_connection(CloseCause::kCompleted, {});
+  if (!close_state_) return;
+  if (!has_ended() &&
+      (close_state_->has_phase_expired() || (stream_.get_send_buffer().is_saved() && !defers_close()))) {
+    end_connection(CloseCause::kClosedLocally, close_state_->get_reason());
+  }
+  close_state_->apply_timeout();
+}
+
+void Connection::end_connection(CloseCause cause, const Reason& reason) {
+  if (has_ended()) return;
+  if (!close_state_) close_state_ = std::make_unique<CloseState>(context_, reason);
+  close_state_->await_last_ack(handle_end(cause), reason);
+  trace_transition({.epoch = get_info().epoch,
+                    .machine = "connection",
+                    .from_state = "open",
+                    .to_state = "ended",
+                    .trigger = to_string(close_state_->get_cause())});
+  close_if_ack_is_final();
+}
+
+void Connection::close_if_ack_is_final() {
+  if (!has_ended() || is_closed() || !acknowledgement_gate_.is_final(stream_.get_receive_buffer())) return;
+  close_state_->handle_last_ack(/*can_send=*/channel_.has_value());
+  const ConnectionInfo info = get_info();
+  const Reason& reason = close_state_->get_reason();
+  report_closed({close_state_->get_cause(), reason.text, info.saved_offset, info.sent_offset, reason.code,
+                 reason.retry_delay});
+}
+
+}  // namespace hst::core

@@ -1,0 +1,153 @@
+#pragma once
+
+#include "connection/acknowledgement_gate.h"
+#include "connection/channel.h"
+#include "connection/close_state.h"
+#include "connection/datagram_queue.h"
+#include "connection/keepalive_timer.h"
+#include "connection/readiness_tracker.h"
+#include "handoff/handoff_host.h"
+
+namespace hst::core {
+
+// What a client and a server connection have in common: a Stream that runs over the current epoch's Channel,
+// the application's calls on that stream, keepalives and closing.
+class Connection : public HandoffHost {
+ public:
+  // --- Called by the endpoint, which schedules the connection afterwards ---
+
+  virtual void handle_datagram(const SocketAddress& source, ByteView datagram) = 0;
+  void apply_liveness_deadline();
+  virtual std::optional<Transmit> poll_transmit(MutableByteView buffer) = 0;
+  // Valid after poll_transmit has returned nothing.
+  virtual TimePoint get_deadline() const;
+  virtual bool is_finished() const {
+    return !is_handle_valid_ && close_state_->get_phase() == CloseState::Phase::kExpired;
+  }
+  void handle_polled_event(const Event& event);
+  // Delivery was stopped, so an earlier Readable may have found nothing to read.
+  void restart_delivery();
+  void handle_capacity_growth();
+
+  ConnectionHandle get_handle() const final { return handle_; }
+  bool is_handle_valid() const { return is_handle_valid_; }
+  // The time since the oldest unanswered request.
+  Duration get_silence() const { return keepalive_.get_silence(context_.now); }
+  Side get_side() const { return side_; }
+  bool is_in_group(const ConnectionGroup& group) const { return &group_ == &group; }
+  bool is_recorded() const { return is_recorded_; }
+  Capabilities get_peer_capabilities() const { return peer_capabilities_; }
+
+  // --- The application's calls; see Endpoint ---
+
+  WriteResult write(ByteView data);
+  std::size_t get_send_capacity() const {
+    return check_writable() == Status::kOk ? stream_.get_send_buffer().get_free_size() : 0;
+  }
+  Status request_writable();
+  ByteView peek() const { return is_delivering() ? stream_.get_receive_buffer().peek() : ByteView{}; }
+  Status consume(std::size_t size, ByteView record_payload);
+  Status acknowledge(StreamOffset offset);
+  bool is_peer_finished() const;
+  virtual Status request_end(const EndRequestMessage& request);
+  Status abort(const Reason& reason) { return request_end({EndKind::kAbort, reason}); }
+  ConnectionInfo get_info() const;
+  // The peer passes `message` to EndpointContext::link_datagrams, unless it is lost.
+  void send_datagram(ByteView message);
+
+  const EndpointConfig& get_config() const final { return context_.config; }
+  Stream& get_stream() final { return stream_; }
+  EpochVotes& get_votes() final { return channel_->get_votes(); }
+  std::optional<LogPosition> find_committed_position() const override { return LogPosition{}; }
+  void emit_event(Event::Details details) final;
+  void trace_transition(TraceRecord record) final;
+
+ protected:
+  // How much of the stream this side may use, as far as the handshake and handoffs are concerned.
+  enum class Access : std::uint8_t {
+    kNone,      // Not yet connected, or not yet the owner.
+    kFrozen,    // Keeps what arrives, but delivers, acknowledges and sends nothing.
+    kSendOnly,  // Delivery has stopped.
+    kFull,
+  };
+
+  Connection(EndpointContext& context, ConnectionGroup& group, ConnectionHandle handle, Side side,
+             bool is_recorded = false);
+
+  virtual Access get_access() const = 0;
+  // Ends the side's handoffs and returns the cause to report.
+  virtual CloseCause handle_end(CloseCause cause) = 0;
+  virtual void report_closed(Closed closed) = 0;
+  // Whether a completed or flushed connection must stay open, because a handoff is undecided.
+  virtual bool defers_close() const = 0;
+  // Adds the frames that are piggybacked on a packet of the current channel, but do not cause one.
+  virtual void attach_frames(Writer& /*frames*/) {}
+  // On a recorded connection: the application has consumed `range`, or has written `data` or FIN.
+  virtual void record_input(OffsetRange /*range*/, ByteView /*payload*/) {}
+  virtual void record_output(ByteView /*data*/) {}
+
+  void start_epoch(const PathEstimate& estimate);
+  // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
+  bool receive_packet(const Packet& packet);
+  CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
+  // Requires that `packet` has a CloseFrame.
+  static Reason get_close_reason(const Packet& packet);
+  // Ends a completed or flushed connection, and applies the timeouts of closing.
+  void update_close_state();
+  // Completes a packet of the current channel. Returns nothing if there is nothing to send.
+  std::optional<Transmit> send_packet(OutgoingPacket& packet, MutableByteView buffer);
+  void notify_application();
+  // Stops delivery and sending permanently. Only the first call has an effect.
+  void end_connection(CloseCause cause, const Reason& reason);
+  void apply_acknowledgement_gate();
+  Status check_owner() const;
+
+  bool is_activation_committed() const { return context_.recorder.is_committed(activation_batch_); }
+  bool has_queued_ownership_event() const { return queued_ownership_event_count_ > 0; }
+  bool has_ended() const {
+    return close_state_ && close_state_->get_phase() >= CloseState::Phase::kAwaitingLastAck;
+  }
+  bool is_closed() const { return close_state_ && close_state_->get_phase() >= CloseState::Phase::kClosing; }
+  TimePoint get_liveness_deadline() const;
+  Route get_route() const { return get_index(handle_); }
+
+  EndpointContext& context_;
+  ConnectionGroup& group_;
+  const ConnectionHandle handle_;
+  ConnectionId id_;
+  std::unique_ptr<CloseState> close_state_;
+  Capabilities peer_capabilities_;
+  BatchNumber activation_batch_;  // The stream sends nothing before it is committed.
+  AcknowledgementGate acknowledgement_gate_;
+  KeepaliveTimer keepalive_;
+  std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
+  Stream stream_;
+
+ private:
+  // The application sees no byte before the event that tells it that it is the owner.
+  bool is_delivering() const {
+    return get_access() == Access::kFull && !close_state_ && !has_queued_ownership_event() &&
+           !(is_recorded_ && context_.recorder.is_stalled());
+  }
+  bool changes_ownership(const Event::Details& details) const;
+  bool is_sending() const {
+    return get_access() >= Access::kSendOnly && !has_ended() && is_activation_committed();
+  }
+  Status check_writable() const;
+  TimePoint get_keepalive_deadline() const;
+  void write_stream(OutgoingPacket& packet);
+  void close_if_ack_is_final();
+  void stop_waiting_for_capacity() { context_.capacity_waiters.erase({awaited_capacity_, handle_}); }
+
+  const Side side_;
+  const bool is_recorded_;
+  bool is_handle_valid_ = true;
+  bool is_reply_due_ = false;
+  std::uint32_t queued_ownership_event_count_ = 0;
+  std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
+  ReadinessTracker readiness_;
+  TimePoint stream_deadline_ = kNever;
+  std::unique_ptr<DatagramQueue> datagrams_;
+};
+
+}  // namespace hst::core

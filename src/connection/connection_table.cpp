@@ -1,0 +1,47 @@
+#include "connection/connection_table.h"
+
+namespace hst::core {
+
+// The count starts at a random 39-bit value, so that another endpoint's handles are not valid here.
+ConnectionTable::ConnectionTable(EndpointContext& context)
+    : context_(context),
+      handle_count_(std::bit_cast<std::uint64_t>(context.generate_random<Token>()) >> 25) {}
+
+ConnectionHandle ConnectionTable::allocate_handle() {
+  if (free_routes_.empty()) {
+    if (connections_.size() == kRouteCount) {
+      throw Error(ErrorKind::kInvalidArgument,
+                  fmt::format("an endpoint cannot hold more than {} connections", kRouteCount));
+    }
+    free_routes_.push_back(connections_.size());
+    connections_.emplace_back();
+    context_.scheduler.add_route();
+  }
+  // The low 24 bits are get_index(handle). The count above them makes the handle unique.
+  ++handle_count_;
+  const ConnectionHandle handle{(handle_count_ << 24) | free_routes_.front()};
+  free_routes_.pop_front();
+  ++context_.statistics.record_count;
+  return handle;
+}
+
+void ConnectionTable::insert(std::unique_ptr<Connection> connection) {
+  const ConnectionHandle handle = connection->get_handle();
+  connections_[get_index(handle)] = std::move(connection);
+  context_.schedule(handle);
+}
+
+void ConnectionTable::release_route(Route route) {
+  if (const ServerConnection* server = as_server(find(route))) ownerships_.erase(server->get_ownership());
+  connections_[route].reset();
+  context_.scheduler.set_deadline(route, kNever);
+  free_routes_.push_back(route);
+  --context_.statistics.record_count;
+}
+
+ServerConnection* ConnectionTable::find(const ConnectionEpoch& ownership) const {
+  const auto entry = ownerships_.find(ownership);
+  return entry == ownerships_.end() ? nullptr : entry->second;
+}
+
+}  // namespace hst::core

@@ -1,0 +1,90 @@
+#include "connection/failover.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+namespace {
+
+// A live member completes a handshake in this time, also at 30% loss and with a lost owner's other clients.
+constexpr Duration kFirstHandshakeTimeout = 1s;
+
+}  // namespace
+
+Failover::Failover(EndpointContext& context, Duration timeout)
+    : context_(context), timeout_(timeout), secret_(context.generate_random<Secret>()) {}
+
+Failover::Failover(EndpointContext& context, Route client_route, const ResumeState& state)
+    : context_(context),
+      timeout_(state.failover_timeout),
+      secret_(state.secret),
+      former_owner_(state.predecessor),
+      attempt_(Attempt{state.point, state.failed_attempt_count, state.expiry_time}) {
+  former_owner_->set_client_route(client_route);
+}
+
+ClientParameters Failover::make_parameters() const {
+  return {{kLocalCapabilities, hash_resume_secret(secret_)},
+          attempt_ ? std::optional(attempt_->point) : std::nullopt};
+}
+
+LogMember Failover::select_member() const {
+  const std::vector<LogMember> members = former_owner_->rank_members();
+  return members[attempt_->index % members.size()];
+}
+
+Duration Failover::get_handshake_timeout() const {
+  return kFirstHandshakeTimeout * static_cast<Duration::rep>(attempt_->index + 1);
+}
+
+void Failover::write_frames(Writer& frames) const {
+  if (attempt_)
+    frames.write_tagged(ResumeFrame{former_owner_->get_epoch(), former_owner_->get_incarnation(), secret_});
+}
+
+void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, Duration rtt) {
+  query_deadline_ = kNever;
+  if (owner == nullptr || !owner->has_group() || silence_start_time == kNever) return;
+  // The probes let the members check the owner during the second half. No answer is overdue before that.
+  const Duration timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
+  const TimePoint probe_time = silence_start_time + timeout / 2;
+  const TimePoint fence_time = silence_start_time + timeout;
+  const auto get_next_time = [&] {
+    if (last_query_time_ < probe_time) return probe_time;
+    const TimePoint time = last_query_time_ + get_repeat_interval(timeout, last_query_time_ - probe_time);
+    return last_query_time_ < fence_time ? std::min(time, fence_time) : time;
+  };
+  if (context_.now >= get_next_time()) {
+    last_query_time_ = context_.now;
+    owner->query_group(context_, context_.now >= fence_time ? QueryKind::kFenceIfSilent : QueryKind::kProbe,
+                       timeout);
+  }
+  query_deadline_ = get_next_time();
+}
+
+void Failover::save_stream(const ConnectionEpoch& last_ownership, const Stream& stream) {
+  const SendBuffer& output = stream.get_send_buffer();
+  const ByteView unsaved_bytes = output.get_view(output.get_unsaved_range());
+  saved_stream_ = {{last_ownership.connection, last_ownership.epoch, output.get_unsaved_range().begin,
+                    stream.get_receive_buffer().get_consumed_offset()},
+                   Bytes(unsaved_bytes.begin(), unsaved_bytes.end()),
+                   output.is_finished()};
+}
+
+std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwner& predecessor,
+                                                               StreamOffset final_offset) {
+  std::optional<SavedStream> stream = std::exchange(saved_stream_, std::nullopt);
+  if (!stream || !predecessor.has_group() || (attempt_ && context_.now >= attempt_->expiry_time))
+    return nullptr;
+  Bytes& bytes = stream->unsaved_bytes;
+  const StreamOffset saved_offset = std::exchange(stream->point.final_offset, final_offset);
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(final_offset - saved_offset));
+  ResumeState state{timeout_, secret_, predecessor, stream->point, std::move(bytes), stream->is_finished};
+  if (attempt_) {
+    state.point.last_epoch = std::max(state.point.last_epoch, attempt_->point.last_epoch);
+    state.failed_attempt_count = attempt_->index + 1;
+  }
+  state.expiry_time = attempt_ ? attempt_->expiry_time : context_.now + context_.config.final_offset_timeout;
+  return std::make_shared<const ResumeState>(std::move(state));
+}
+
+}  // namespace hst::core

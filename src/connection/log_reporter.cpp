@@ -1,0 +1,35 @@
+#include "connection/log_reporter.h"
+
+namespace hst::core {
+namespace {
+
+// Shorter than the default keepalive interval, so that every keepalive reply reports the position.
+constexpr Duration kReportInterval = 4s;
+// A report waits for a packet with few other frames, because a group can fill a third of one.
+constexpr std::size_t kMaxAccompanyingSize = kBaseDatagramSize / 10;
+// Ordinary commits, also with a lost packet between the servers, are not reported.
+constexpr Duration kMinReportedStall = 20ms;
+
+}  // namespace
+
+void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
+                                bool has_welcome, Writer& frames) {
+  const bool is_report_due =
+      context.now - report_time_ >= kReportInterval && frames.get_size() <= kMaxAccompanyingSize;
+  if (is_report_due) {
+    report_time_ = context.now;
+    frames.write_tagged(StorePositionFrame{context.recorder.get_committed_position()});
+  }
+  if (context.recorder.get_replicated_store() == nullptr ||
+      !client_capabilities.contains(Capability::kLogGroups))
+    return;
+  if (const TimePoint start_time = context.recorder.get_wait_start_time();
+      start_time <= context.now - kMinReportedStall) {
+    frames.write_tagged(StallFrame{context.now - start_time});
+  }
+  if (!is_report_due && !has_welcome) return;
+  const LogGroup& group = *context.find_local_group();
+  if (has_welcome || group.version != first_group_version_) frames.write_tagged(LogGroupFrame{epoch, group});
+}
+
+}  // namespace hst::core

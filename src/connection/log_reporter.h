@@ -1,0 +1,28 @@
+#pragma once
+
+#include "connection/endpoint_context.h"
+
+namespace hst::core {
+
+// Tells one client what it needs to know about its owner's log: the position, the group and a stall.
+class LogReporter {
+ public:
+  // The client gets `ticket_group`, which may be null, or a later one together with its ticket.
+  LogReporter(const EndpointContext& context, const LogGroup* ticket_group)
+      : report_time_(context.now),
+        first_position_(context.recorder.get_committed_position()),
+        first_group_version_(ticket_group == nullptr ? 0 : ticket_group->version) {}
+
+  // Every record of the ownership follows it.
+  std::uint64_t get_first_position() const { return first_position_; }
+  // Adds to a packet that is sent for another reason. `has_welcome` says that it carries the ticket.
+  void attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
+                     bool has_welcome, Writer& frames);
+
+ private:
+  TimePoint report_time_;
+  const std::uint64_t first_position_;
+  const std::uint64_t first_group_version_;
+};
+
+}  // namespace hst::core

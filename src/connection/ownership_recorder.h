@@ -1,0 +1,43 @@
+#pragma once
+
+#include "connection/recorder.h"
+#include "hst/events.h"
+#include "stream/stream.h"
+
+namespace hst::core {
+
+// Appends the records that a replicated log has for one ownership beside its deliveries: enough to order it
+// after its predecessor and, if the client may resume it, to rebuild its state on another server.
+class OwnershipRecorder {
+ public:
+  // Appends the activation. `stream` must outlive this object.
+  OwnershipRecorder(Recorder& recorder, const ConnectionEpoch& ownership, const Stream& stream,
+                    const ActivationRecord& activation, const HandoffActivated& state);
+
+  bool is_resumable() const { return is_resumable_; }
+  // The next three do nothing unless is_resumable(). `data` has just been written.
+  void record_output(ByteView data);
+  void record_checkpoint(std::uint32_t version, ByteView state);
+  void record_change(std::uint32_t version, ByteView change);
+  void record_end(CloseCause cause);
+  // A change in another version than its checkpoint's could not be applied.
+  bool accepts_change(std::uint32_t version) const { return version == checkpoint_version_; }
+  bool is_checkpoint_due(std::uint32_t version) const {
+    return is_resumable_ && (changes_size_ > checkpoint_size_ || !accepts_change(version));
+  }
+
+ private:
+  void append_record(const OwnershipRecord::Details& details, std::size_t payload_size = 0) {
+    recorder_.append_record({ownership_.connection, ownership_.epoch, details}, payload_size);
+  }
+
+  Recorder& recorder_;
+  const Stream& stream_;
+  const ConnectionEpoch ownership_;
+  const bool is_resumable_;
+  std::uint32_t checkpoint_version_ = 0;
+  std::size_t checkpoint_size_ = 0;
+  std::size_t changes_size_ = 0;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,95 @@
+#include "connection/possible_owner.h"
+
+#include <numeric>
+
+#include "connection/cleartext_mac.h"
+
+namespace hst::core {
+
+PossibleOwner::PossibleOwner(EndpointContext& context, Route client_route, const ConnectionEpoch& ownership,
+                             const SocketAddress& address, const OwnerTicket& ticket)
+    : address_(address),
+      status_key_(ticket.status_key),
+      question_{.client_route = client_route,
+                .challenge = context.generate_random<Token>(),
+                .connection = ownership.connection,
+                .epoch = ownership.epoch,
+                .incarnation = ticket.incarnation,
+                .first_store_position = ticket.store_position,
+                .last_store_position = ticket.store_position} {}
+
+void PossibleOwner::record_store_position(std::uint64_t position, bool is_checkpoint) {
+  if (is_checkpoint) question_.first_store_position = position;
+  question_.last_store_position = std::max(question_.last_store_position, position);
+}
+
+void PossibleOwner::update_group(const LogGroup& group) {
+  if (group.members.empty() || (has_group() && group.version <= group_.version)) return;
+  group_ = group;
+  responsive_members_.reset();
+}
+
+std::vector<LogMember> PossibleOwner::rank_members() const {
+  std::vector<std::size_t> indexes(group_.members.size());
+  std::iota(indexes.rbegin(), indexes.rend(), 0);
+  // The owner's node stays last. The connection ID spreads a lost owner's clients over the other members.
+  const std::size_t rotation =
+      question_.connection.get_value() % std::max<std::size_t>(indexes.size() - 1, 1);
+  std::rotate(indexes.begin(), indexes.begin() + static_cast<std::ptrdiff_t>(rotation), indexes.end() - 1);
+  std::vector<LogMember> members;
+  for (const bool is_responsive : {true, false}) {
+    for (const std::size_t index : indexes) {
+      if (responsive_members_[index] == is_responsive) members.push_back(group_.members[index]);
+    }
+  }
+  return members;
+}
+
+void PossibleOwner::query_owner(EndpointContext& context, bool is_fence) const {
+  StatusQueryPacket query{question_};
+  query.question.is_fence = is_fence;
+  context.send_cleartext(address_, encode_with_mac(status_key_, query));
+}
+
+void PossibleOwner::query_group(EndpointContext& context, QueryKind kind, Duration failover_timeout) const {
+  // The owner's node cannot confirm the owner's silence.
+  for (std::size_t index = kind == QueryKind::kFence ? 0 : 1; index < group_.members.size(); ++index) {
+    const GroupQueryPacket query{question_, kind, failover_timeout, group_.version,
+                                 static_cast<std::uint8_t>(index)};
+    context.send_cleartext(index == 0 ? address_ : group_.members[index].public_address,
+                           encode_with_mac(status_key_, query));
+  }
+}
+
+void PossibleOwner::send_fence(EndpointContext& context) const {
+  if (has_group()) return query_group(context, QueryKind::kFence);
+  query_owner(context, /*is_fence=*/true);
+}
+
+bool PossibleOwner::is_own_reply(const auto& reply) const {
+  return reply.question.challenge == question_.challenge && has_valid_mac(status_key_, reply);
+}
+
+bool PossibleOwner::handle_reply(const StatusReplyPacket& reply) {
+  if (!is_own_reply(reply)) return false;
+  has_ended_ = true;
+  if (reply.question.is_fence) record_answer({reply.state, reply.end_offset});
+  return true;
+}
+
+bool PossibleOwner::handle_reply(const GroupReplyPacket& reply) {
+  if (!is_own_reply(reply)) return false;
+  if (reply.queried_version == group_.version && reply.member_index < group_.members.size())
+    responsive_members_.set(reply.member_index);
+  update_group(reply.newer_group);
+  record_answer({reply.state, reply.end_offset});
+  return true;
+}
+
+void PossibleOwner::record_answer(const DeliveryAnswer& answer) {
+  if (answer.state == DeliveryState::kPending || answer_.state != DeliveryState::kPending) return;
+  answer_ = answer;
+  has_ended_ = true;
+}
+
+}  // namespace hst::core

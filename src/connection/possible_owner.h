@@ -1,0 +1,58 @@
+#pragma once
+
+#include <bitset>
+
+#include "connection/endpoint_context.h"
+#include "wire/cleartext_packets.h"
+
+namespace hst::core {
+
+// A server that owns, or may come to own, an epoch of a client's connection, and the client's queries about
+// that ownership (protocol.md, "Final offset").
+class PossibleOwner {
+ public:
+  PossibleOwner(EndpointContext& context, Route client_route, const ConnectionEpoch& ownership,
+                const SocketAddress& address, const OwnerTicket& ticket);
+
+  Epoch get_epoch() const { return question_.epoch; }
+  Incarnation get_incarnation() const { return question_.incarnation; }
+  // A resumed connection has another route.
+  void set_client_route(Route route) { question_.client_route = route; }
+  // At a checkpoint no byte is in doubt, so the store's earlier records may expire.
+  void record_store_position(std::uint64_t position, bool is_checkpoint);
+
+  // Ignores a group that is empty or not newer than the known one.
+  void update_group(const LogGroup& group);
+  bool has_group() const { return !group_.members.empty(); }
+  // The most promising for a resume first.
+  std::vector<LogMember> rank_members() const;
+
+  // Asks the owner's address whether the ownership still exists there.
+  void send_liveness_query(EndpointContext& context) const { query_owner(context, /*is_fence=*/false); }
+  // Requires has_group().
+  void query_group(EndpointContext& context, QueryKind kind, Duration failover_timeout = {}) const;
+  void send_fence(EndpointContext& context) const;
+  // These return whether the reply is about this ownership.
+  bool handle_reply(const StatusReplyPacket& reply);
+  bool handle_reply(const GroupReplyPacket& reply);
+  void record_answer(const DeliveryAnswer& answer);
+
+  // Whether a server has reported that the ownership is over.
+  bool has_ended() const { return has_ended_; }
+  // kPending until the ownership's answer is final.
+  const DeliveryAnswer& get_answer() const { return answer_; }
+
+ private:
+  void query_owner(EndpointContext& context, bool is_fence) const;
+  bool is_own_reply(const auto& reply) const;
+
+  SocketAddress address_;
+  bool has_ended_ = false;
+  Secret status_key_;
+  StatusQuestion question_;
+  DeliveryAnswer answer_{DeliveryState::kPending};
+  LogGroup group_;
+  std::bitset<LogGroup::kMaxMemberCount> responsive_members_;
+};
+
+}  // namespace hst::core

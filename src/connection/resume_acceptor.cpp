@@ -1,0 +1,93 @@
+#include "connection/resume_acceptor.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+namespace {
+
+// The lost owner may have offered epochs that the client never saw. It cannot have offered this many.
+constexpr std::uint64_t kMinEpochGap = std::uint64_t{1} << 32;
+
+}  // namespace
+
+ResumeOffer ResumeAcceptor::make_offer(EndpointContext& context, const ResumePoint& point) {
+  // The client has proved nothing yet. The random part keeps it from obtaining another ownership's ticket.
+  const auto random_gap =
+      std::bit_cast<std::uint32_t>(context.generate_random<std::array<std::uint8_t, 4>>());
+  const Epoch epoch{point.last_epoch.get_value() + kMinEpochGap + random_gap};
+  return {epoch, context.make_ticket({point.connection, epoch}, /*is_recorded=*/true),
+          *context.find_local_group(),
+          point.final_offset + std::min(context.config.receive_buffer_size, BufferBudget::kGuaranteedSize)};
+}
+
+ResumeAcceptor::ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point,
+                               Epoch epoch)
+    : context_(context), handle_(handle), point_(point), epoch_(epoch) {
+  context_.pending_resumes.emplace(point_.connection, handle_);
+  timeout_.start(context.config.prepare_timeout);
+}
+
+ResumeAcceptor::~ResumeAcceptor() { context_.pending_resumes.erase({point_.connection, handle_}); }
+
+void ResumeAcceptor::handle_client_frames(const Packet& packet) {
+  const auto* frame = packet.find_frame<ResumeFrame>();
+  if (frame == nullptr || !std::holds_alternative<AwaitingProof>(state_)) return;
+  state_ = ResumeRequest{
+      {point_.connection, frame->epoch, frame->incarnation}, hash_resume_secret(frame->secret), epoch_};
+}
+
+std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
+  timeout_.anchor(context_.now);
+  if (timeout_.has_expired(context_.now))
+    refuse({ReasonCode::kTimeout, "the resume was not accepted within prepare_timeout"});
+  const auto* request = std::get_if<ResumeRequest>(&state_);
+  if (request == nullptr) return std::nullopt;
+  std::visit(
+      Overloaded{
+          [](ResumePending) {},
+          [&](ResumeMisdirected) {
+            refuse({ReasonCode::kWrongRole, "the server is not a member of the lost owner's log group"});
+          },
+          [&](const ResumeDenied& denial) {
+            state_ = Refusal{/*is_permanent=*/true, {ReasonCode::kNotResumable, denial.reason}};
+          },
+          [&](ResumeGranted&& grant) { state_ = verify_grant(std::move(grant)); },
+      },
+      context_.use_replicated_store().request_resume(*request));
+  const auto* grant = std::get_if<ResumeGranted>(&state_);
+  if (grant == nullptr) return std::nullopt;
+  is_announced_ = true;
+  return HandoffOffered{.state_version = grant->state_version, .is_resume = true};
+}
+
+ResumeAcceptor::State ResumeAcceptor::verify_grant(ResumeGranted grant) const {
+  const OffsetRange output{grant.output_offset, grant.output_offset + grant.output.size()};
+  if (point_.final_offset == grant.delivered_offset && point_.consumed_offset >= output.begin &&
+      point_.consumed_offset <= output.end) {
+    return grant;
+  }
+  return Refusal{
+      /*is_permanent=*/true,
+      {ReasonCode::kNotResumable,
+       fmt::format("final_offset={} and consumed_offset={} do not match the log's {} and [{}, {}]",
+                   point_.final_offset.get_value(), point_.consumed_offset.get_value(),
+                   grant.delivered_offset.get_value(), output.begin.get_value(), output.end.get_value())}};
+}
+
+void ResumeAcceptor::accept(SendBuffer& output) {
+  ResumeGranted& grant = std::get<ResumeGranted>(state_);
+  HandoffActivated state{std::move(grant.checkpoint), std::move(grant.changes), grant.state_version};
+  const auto& validator = context_.config.state_validator;
+  if (const std::optional<Reason> reason = validator ? validator(handle_, state) : std::nullopt)
+    return refuse(*reason);
+  output.write(ByteView(grant.output).subspan(point_.consumed_offset - grant.output_offset));
+  if (grant.has_fin) output.finish();
+  state_ = Activation{grant.predecessor, std::move(state)};
+}
+
+std::optional<ResumeAcceptor::Activation> ResumeAcceptor::take_activation() {
+  auto* activation = std::get_if<Activation>(&state_);
+  return activation == nullptr ? std::nullopt : std::optional(std::move(*activation));
+}
+
+}  // namespace hst::core

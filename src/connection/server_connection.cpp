@@ -1,0 +1,398 @@
+#include "connection/server_connection.h"
+
+#include "crypto/key_schedule.h"
+
+namespace hst::core {
+
+ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle handle,
+                                   const AcceptedHandshake& handshake)
+    : Connection(context, handshake.group, handle, Side::kServer, handshake.is_recorded),
+      log_reporter_(context,
+                    handshake.resume_offer ? &handshake.resume_offer->group : context.find_local_group()),
+      resume_secret_hash_(handshake.parameters.properties.resume_secret_hash),
+      last_epoch_(handshake.keys.epoch) {
+  id_ = handshake.keys.connection;
+  peer_capabilities_ = handshake.parameters.properties.capabilities;
+  channel_.emplace(context, Side::kServer, handshake.keys, handshake.client_address);
+  if (const std::optional<ResumeOffer>& offer = handshake.resume_offer) {
+    const ResumePoint& point = *handshake.parameters.resume;
+    stream_.skip_to(point.consumed_offset, point.final_offset, offer->receive_limit);
+    state_ = std::make_unique<ResumeAcceptor>(context, handle, point, offer->epoch);
+  } else {
+    activate({}, {.state_version = context.config.state_version});
+    welcome_timer_.start();
+    emit_event(Accepted{handshake.peer});
+  }
+  start_epoch({.rtt = handshake.rtt});
+}
+
+ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle handle,
+                                   const ConnectionEpoch& attempt, const OfferMessage& offer,
+                                   std::unique_ptr<PeerSender> peer)
+    : Connection(context, context.application, handle, Side::kServer,
+                 /*is_recorded=*/context.config.delivery_store != nullptr),
+      state_(std::make_unique<TargetHandoff>(*this, std::move(peer), attempt.epoch, offer.state_version)),
+      log_reporter_(context, context.find_local_group()),
+      resume_secret_hash_(offer.client.resume_secret_hash),
+      last_epoch_(attempt.epoch) {
+  id_ = attempt.connection;
+  peer_capabilities_ = offer.client.capabilities;
+  const Secret secret =
+      derive_next_secret(offer.secret, attempt.epoch, context.get_incarnation(is_recorded()));
+  channel_.emplace(context, Side::kServer,
+                   KeyLogRecord{id_, attempt.epoch, offer.client_route, get_route(), secret},
+                   SocketAddress{});
+  start_epoch({.rtt = offer.client_rtt});
+}
+
+// --- State ---
+
+Connection::Access ServerConnection::get_access() const {
+  return std::visit(
+      Overloaded{[](const Owning&) { return Access::kFull; }, [](const Resuming&) { return Access::kFrozen; },
+                 [](const Arriving&) { return Access::kNone; },
+                 [](const Leaving& source) {
+                   if (source->is_frozen()) return Access::kFrozen;
+                   return source->stops_delivery() ? Access::kSendOnly : Access::kFull;
+                 },
+                 [](const Ended& ended) { return ended.last_access; }},
+      state_);
+}
+
+template <typename Alternative>
+Status ServerConnection::apply_input(const auto& input) {
+  auto* machine = find_machine<Alternative>();
+  if (machine == nullptr) return Status::kInvalidState;
+  bool has_applied = true;
+  if constexpr (std::is_void_v<decltype(input(*machine))>) {
+    input(*machine);
+  } else {
+    has_applied = input(*machine);
+  }
+  advance_state(*machine);
+  if (deferred_end_ && std::holds_alternative<Owning>(state_))
+    Connection::request_end(*std::exchange(deferred_end_, {}));
+  return has_applied ? Status::kOk : Status::kInvalidState;
+}
+
+void ServerConnection::advance_state(ResumeAcceptor& acceptor) {
+  if (const ResumeAcceptor::Refusal* refusal = acceptor.get_refusal()) {
+    // A client does not resume after a deliberate close.
+    end_connection(refusal->is_permanent ? CloseCause::kClosedLocally : CloseCause::kNeverActivated,
+                   Reason(refusal->reason));
+  } else if (std::optional<ResumeAcceptor::Activation> activation = acceptor.take_activation()) {
+    activate(activation->predecessor, activation->state);
+    welcome_timer_.start();
+    emit_event(std::move(activation->state));
+  }
+}
+
+void ServerConnection::advance_state(TargetHandoff& target) {
+  if (target.get_path_token()) path_validator_.handle_response(*target.get_path_token(), *channel_);
+  if (target.has_failed()) return end_connection(CloseCause::kNeverActivated, Reason(target.get_reason()));
+  if (target.get_state() != TargetHandoff::kActive) return;
+  start_epoch(target.get_path_estimate());
+  HandoffActivated state = target.take_activation();
+  unconfirmed_source_ = target.take_source();
+  activate(LogPosition(target.get_source_position()), state);
+  emit_event(std::move(state));
+  confirm_activation();
+}
+
+void ServerConnection::advance_state(SourceHandoff& source) {
+  if (source.has_aborted()) {
+    state_ = Owning{};
+  } else if (const auto cause = source.get_release_cause(); cause && !has_queued_ownership_event()) {
+    // Until the application has seen the outcome, it may still end the connection through this source.
+    end_connection(*cause, {});
+  }
+}
+
+void ServerConnection::activate(const LogPosition& predecessor, const HandoffActivated& state) {
+  state_ = Owning{};
+  if (!is_recorded()) return;
+  SendBuffer& output = stream_.get_send_buffer();
+  output.set_release_limit(output.get_end_offset());
+  if (context_.recorder.get_replicated_store() == nullptr) return;
+  const ActivationRecord activation{stream_.get_receive_buffer().get_consumed_offset(), predecessor,
+                                    resume_secret_hash_};
+  ownership_recorder_ =
+      std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
+  if (!is_resumable() || channel_->get_epoch() == Epoch{1}) return;
+  // Until the activation is committed, a resume starts from the predecessor's state.
+  hold_output();
+  activation_batch_ = last_batch_;
+}
+
+void ServerConnection::confirm_activation() {
+  if (unconfirmed_source_ && is_activation_committed())
+    std::exchange(unconfirmed_source_, {})->send_vote(Vote::kCommitted);
+}
+
+CloseCause ServerConnection::handle_end(CloseCause cause) {
+  const ResumeAcceptor* acceptor = find_machine<Resuming>();
+  const bool is_announced = acceptor == nullptr || acceptor->is_announced();
+  if (acceptor != nullptr && is_announced) cause = CloseCause::kNeverActivated;
+  if (TargetHandoff* target = find_machine<Arriving>()) {
+    target->handle_connection_end();
+    cause = CloseCause::kNeverActivated;
+  } else if (SourceHandoff* source = find_machine<Leaving>()) {
+    source->handle_connection_end();
+    if (source->get_state() == SourceHandoff::kUnknown) cause = CloseCause::kOutcomeUnknown;
+    if (source->get_state() == SourceHandoff::kReleased)
+      cause = source->get_release_cause().value_or(CloseCause::kHandedOffUnconfirmed);
+  }
+  state_ = Ended{get_access(), is_announced};
+  if (unconfirmed_source_)
+    std::exchange(unconfirmed_source_, {})->send_message(LinkKind::kControl, ForgottenMessage{});
+  welcome_timer_.stop();
+  channel_->get_votes().entry.stop_repeating();
+  channel_->get_votes().exit.stop_repeating();
+  return cause;
+}
+
+void ServerConnection::report_closed(Closed closed) {
+  if (ownership_recorder_) ownership_recorder_->record_end(closed.cause);
+  if (get_access() == Access::kFrozen) closed.sent_offset = stream_.get_send_buffer().get_written_offset();
+  if (!std::get<Ended>(state_).is_announced) return handle_polled_event({handle_, std::move(closed)});
+  emit_event(std::move(closed));
+}
+
+Status ServerConnection::request_end(const EndRequestMessage& request) {
+  SourceHandoff* source = find_machine<Leaving>();
+  const bool is_outcome_awaited =
+      source != nullptr && source->is_frozen() &&
+      (source->get_state() != SourceHandoff::kReleased || has_queued_ownership_event());
+  if (!is_outcome_awaited) return Connection::request_end(request);
+  if (deferred_end_ && deferred_end_->kind >= request.kind) return Status::kOk;
+  deferred_end_ = std::make_unique<EndRequestMessage>(request);
+  source->forward_end_request(request);
+  return Status::kOk;
+}
+
+// --- Packets ---
+
+void ServerConnection::handle_datagram(const SocketAddress& address, ByteView datagram) {
+  const std::optional<Packet> packet = channel_->open_packet(context_, datagram, stream_);
+  if (!packet) return context_.count_drop(DropReason::kAuthenticationFailed);
+  if (channel_->is_duplicate(*packet)) return context_.count_drop(DropReason::kDuplicate);
+
+  if (address != channel_->get_peer_address() && channel_->is_newest(*packet))
+    path_validator_.handle_new_address(context_, address);
+  // A client acknowledges only after it has been welcomed. A resuming one stops sending its proof then.
+  if (packet->header.acknowledgement && packet->find_frame<ResumeFrame>() == nullptr) welcome_timer_.stop();
+  if (packet->header.has_frames) handle_frames(*packet);
+  if (!receive_packet(*packet)) return;
+  apply_input<Leaving>([&](SourceHandoff& source) {
+    source.handle_client_segment(*packet->header.segment, packet->data.size());
+  });
+}
+
+void ServerConnection::handle_frames(const Packet& packet) {
+  if (const auto* response = packet.find_frame<PathResponseFrame>())
+    path_validator_.handle_response(response->token, *channel_);
+  if (const auto* probe = packet.find_frame<ProbeFrame>()) probe_timestamp_ = probe->timestamp;
+  const auto handle_client_frames = [&](auto& machine) { machine.handle_client_frames(packet); };
+  apply_input<Resuming>(handle_client_frames);
+  apply_input<Arriving>(handle_client_frames);
+  apply_input<Leaving>(handle_client_frames);
+  channel_->get_votes().handle_packet(packet);
+  if (const auto* close = packet.find_frame<CloseFrame>()) {
+    stream_.get_send_buffer().mark_saved(close->saved_offset);
+    end_connection(get_close_cause(*close, CloseCause::kFenced), get_close_reason(packet));
+  }
+}
+
+std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) {
+  apply_input<Resuming>([&](ResumeAcceptor& acceptor) {
+    if (std::optional<HandoffOffered> offer = acceptor.poll_grant()) emit_event(std::move(*offer));
+  });
+  apply_input<Arriving>([&](TargetHandoff& target) { target.apply_timeout(context_.now); });
+  apply_input<Leaving>([&](SourceHandoff& source) {
+    if (close_state_) source.cancel();
+    source.advance_attempt(context_.now);
+  });
+  update_close_state();
+
+  OutgoingPacket packet = channel_->start_packet(context_, stream_);
+  if (probe_timestamp_) packet.frames.write_tagged(ProbeAckFrame{*std::exchange(probe_timestamp_, {})});
+  if (const std::optional<SocketAddress> address = path_validator_.write_challenge(packet.frames))
+    return Transmit{*address, channel_->seal_packet(context_, packet, buffer)};
+  if (is_activation_committed()) {
+    if (welcome_timer_.poll_due(context_.now, stream_.get_rtt())) packet.frames.write_tagged(PingFrame{});
+    if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
+  }
+  return send_packet(packet, buffer);
+}
+
+void ServerConnection::attach_frames(Writer& frames) {
+  const bool has_welcome = welcome_timer_.is_running() && is_activation_committed();
+  if (has_welcome) frames.write_tagged(WelcomeFrame{make_ticket()});
+  if (is_recorded())
+    log_reporter_.attach_frames(context_, channel_->get_epoch(), peer_capabilities_, has_welcome, frames);
+}
+
+OwnerTicket ServerConnection::make_ticket() const {
+  OwnerTicket ticket = context_.make_ticket(get_ownership(), is_recorded());
+  ticket.store_position = log_reporter_.get_first_position();
+  return ticket;
+}
+
+TimePoint ServerConnection::get_deadline() const {
+  if (!is_activation_committed()) return Connection::get_deadline();
+  const TimePoint machine_deadline =
+      std::visit(Overloaded{[](const Owning&) { return kNever; }, [](const Ended&) { return kNever; },
+                            [](const auto& machine) { return machine->get_deadline(); }},
+                 state_);
+  return std::min({Connection::get_deadline(), welcome_timer_.get_deadline(), machine_deadline});
+}
+
+// --- Durability ---
+
+void ServerConnection::record_input(OffsetRange range, ByteView payload) {
+  context_.recorder.append_record({id_, channel_->get_epoch(), range.begin, range.end, payload});
+  hold_output();
+}
+
+void ServerConnection::record_output(ByteView data) {
+  if (ownership_recorder_) ownership_recorder_->record_output(data);
+  hold_output();
+}
+
+void ServerConnection::hold_output() {
+  last_batch_ = context_.recorder.hold_output({handle_, stream_.get_receive_buffer().get_consumed_offset(),
+                                               stream_.get_send_buffer().get_end_offset()});
+}
+
+void ServerConnection::release_output(const Recorder::HeldOutput& output) {
+  stream_.get_send_buffer().set_release_limit(output.send_end_offset);
+  acknowledgement_gate_.handle_commit(output.consumed_offset);
+  apply_acknowledgement_gate();
+  confirm_activation();
+  notify_application();
+}
+
+std::optional<LogPosition> ServerConnection::find_committed_position() const {
+  if (!context_.recorder.is_committed(last_batch_)) return std::nullopt;
+  if (!is_recorded()) return LogPosition{};
+  return LogPosition{context_.get_incarnation(/*is_recorded=*/true),
+                     context_.recorder.get_committed_position()};
+}
+
+Status ServerConnection::record_checkpoint(ByteView application_state) {
+  if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
+  if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
+  ownership_recorder_->record_checkpoint(context_.config.state_version, application_state);
+  return Status::kOk;
+}
+
+Status ServerConnection::record_change(ByteView change) {
+  if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
+  if (change.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
+  if (!ownership_recorder_->accepts_change(context_.config.state_version)) return Status::kInvalidState;
+  ownership_recorder_->record_change(context_.config.state_version, change);
+  return Status::kOk;
+}
+
+DeliveryAnswer ServerConnection::handle_client_fence() {
+  end_connection(CloseCause::kFenced, "the client gave up and asked for the final offset");
+  if (!is_closed()) return DeliveryAnswer{DeliveryState::kPending};
+  if (get_access() == Access::kNone) return DeliveryAnswer{DeliveryState::kNothing};
+  return DeliveryAnswer{DeliveryState::kDelivered, stream_.get_receive_buffer().get_acknowledged_offset()};
+}
+
+void ServerConnection::handle_log_fence(const DeliveryAnswer& answer) {
+  ownership_recorder_.reset();
+  acknowledgement_gate_.handle_fence(answer.end_offset);
+  apply_acknowledgement_gate();
+  end_connection(CloseCause::kFenced, "the log group has fenced the connection");
+}
+
+// --- Handoff ---
+
+Status ServerConnection::check_handoff_start() const {
+  if (close_state_) return Status::kClosed;
+  const bool is_exempt = context_.config.delivery_store != nullptr && !is_recorded();
+  return std::holds_alternative<Owning>(state_) && !is_exempt ? Status::kOk : Status::kInvalidState;
+}
+
+void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address) {
+  last_epoch_ = get_next_attempt().epoch;
+  const OfferMessage offer{
+      .secret = channel_->derive_offer_secret(last_epoch_),
+      .client_route = channel_->get_peer_route(),
+      .client_rtt = stream_.get_rtt(),
+      .buffered_size = stream_.get_buffered_size(),
+      .client = {peer_capabilities_, resume_secret_hash_},
+      .application_protocol = context_.config.application_protocol,
+      .state_version = context_.config.state_version,
+  };
+  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target_address, offer);
+}
+
+Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {
+  if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
+  const Status status = apply_input<Leaving>([&](SourceHandoff& source) {
+    return epoch == last_epoch_ && !close_state_ &&
+           acknowledgement_gate_.has_application_acknowledged(stream_.get_receive_buffer()) &&
+           source.freeze(application_state);
+  });
+  if (status != Status::kOk || !is_recorded()) return status;
+  if (ownership_recorder_)
+    ownership_recorder_->record_checkpoint(context_.config.state_version, application_state);
+  hold_output();
+  return status;
+}
+
+Status ServerConnection::cancel_handoff() {
+  return apply_input<Leaving>(std::mem_fn(&SourceHandoff::cancel));
+}
+
+Status ServerConnection::accept_handoff() {
+  if (std::holds_alternative<Resuming>(state_))
+    return apply_input<Resuming>(
+        [&](ResumeAcceptor& acceptor) { acceptor.accept(stream_.get_send_buffer()); });
+  return apply_input<Arriving>([&](TargetHandoff& target) {
+    const LogGroup* group = context_.find_local_group();
+    return target.accept({get_route(), make_ticket(), group == nullptr ? LogGroup{} : *group});
+  });
+}
+
+Status ServerConnection::refuse_handoff(const Reason& reason) {
+  const auto refuse = [&](auto& machine) { return machine.refuse(reason); };
+  return std::holds_alternative<Resuming>(state_) ? apply_input<Resuming>(refuse)
+                                                  : apply_input<Arriving>(refuse);
+}
+
+void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
+  const auto* request = std::get_if<EndRequestMessage>(&body);
+  if (request == nullptr) {
+    apply_input<Arriving>([&](TargetHandoff& target) { target.handle_source_message(body); });
+  } else if (std::holds_alternative<Arriving>(state_)) {
+    deferred_end_ = std::make_unique<EndRequestMessage>(*request);
+  } else {
+    request_end(*request);
+  }
+}
+
+void ServerConnection::handle_forwarded_chunk(const ChunkMessage& chunk) {
+  if (has_ended() || !stream_.get_receive_buffer().import_chunk(chunk)) return;
+  apply_input<Leaving>([&](SourceHandoff& source) {
+    source.handle_client_segment({chunk.offset, chunk.has_fin}, chunk.data.size());
+  });
+  notify_application();
+}
+
+void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
+  apply_input<Leaving>([&](SourceHandoff& source) { source.handle_target_message(body); });
+}
+
+void ServerConnection::handle_link_failure(Epoch attempt_epoch, const Reason& reason) {
+  if (attempt_epoch == channel_->get_epoch()) {
+    apply_input<Arriving>(std::mem_fn(&TargetHandoff::handle_link_failure));
+  } else {
+    apply_input<Leaving>([&](SourceHandoff& source) { source.handle_link_failure(reason); });
+  }
+}
+
+}  // namespace hst::core

@@ -1,0 +1,128 @@
+#pragma once
+
+#include "connection/connection.h"
+#include "connection/log_reporter.h"
+#include "connection/ownership_recorder.h"
+#include "connection/path_validator.h"
+#include "connection/resume_acceptor.h"
+#include "handoff/source.h"
+#include "handoff/target.h"
+
+namespace hst::core {
+
+// What a completed handshake tells its server.
+struct AcceptedHandshake {
+  ConnectionGroup& group;
+  KeyLogRecord keys;
+  SocketAddress client_address;
+  Duration rtt{};
+  PeerIdentity peer;
+  bool is_recorded = false;
+  ClientParameters parameters;
+  std::optional<ResumeOffer> resume_offer;
+};
+
+// One epoch of a connection at a server. It begins with a handshake, as a handoff's target or with a resume,
+// and may end as a handoff's source.
+class ServerConnection final : public Connection {
+ public:
+  ServerConnection(EndpointContext& context, ConnectionHandle handle, const AcceptedHandshake& handshake);
+  ServerConnection(EndpointContext& context, ConnectionHandle handle, const ConnectionEpoch& attempt,
+                   const OfferMessage& offer, std::unique_ptr<PeerSender> peer);
+
+  void handle_datagram(const SocketAddress& address, ByteView datagram) override;
+  std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
+  TimePoint get_deadline() const override;
+  Status request_end(const EndRequestMessage& request) override;
+
+  ConnectionEpoch get_ownership() const { return {id_, channel_->get_epoch()}; }
+
+  // --- Durability ---
+
+  void release_output(const Recorder::HeldOutput& output);
+  std::optional<LogPosition> find_committed_position() const override;
+  // Ends the epoch, and returns what it delivered.
+  DeliveryAnswer handle_client_fence();
+  // The log group has fenced the epoch. The records beyond `answer` will never commit.
+  void handle_log_fence(const DeliveryAnswer& answer);
+  // See Endpoint.
+  Status record_checkpoint(ByteView application_state);
+  Status record_change(ByteView change);
+  bool is_checkpoint_due() const {
+    return ownership_recorder_ && ownership_recorder_->is_checkpoint_due(context_.config.state_version);
+  }
+  bool is_resumable() const { return ownership_recorder_ && ownership_recorder_->is_resumable(); }
+
+  // --- Handoff; see Endpoint ---
+
+  Status check_handoff_start() const;
+  ConnectionEpoch get_next_attempt() const { return {id_, Epoch{last_epoch_.get_value() + 1}}; }
+  // Requires that check_handoff_start() is kOk.
+  void start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address);
+  Status freeze(Epoch epoch, ByteView application_state);
+  Status cancel_handoff();
+  Status accept_handoff();
+  Status refuse_handoff(const Reason& reason);
+
+  // --- Peer links ---
+
+  void handle_source_message(const PeerMessage::Body& body);
+  void handle_forwarded_chunk(const ChunkMessage& chunk);
+  void handle_target_message(const PeerMessage::Body& body);
+  void handle_link_failure(Epoch attempt_epoch, const Reason& reason);
+
+ private:
+  // Resuming or Arriving -> Owning <-> Leaving. Each can become Ended.
+  struct Owning {};
+  using Resuming = std::unique_ptr<ResumeAcceptor>;
+  using Arriving = std::unique_ptr<TargetHandoff>;
+  using Leaving = std::unique_ptr<SourceHandoff>;
+  struct Ended {
+    Access last_access;
+    bool is_announced;  // The application has had, or will have, an event for the handle.
+  };
+
+  Access get_access() const override;
+  CloseCause handle_end(CloseCause cause) override;
+  void report_closed(Closed closed) override;
+  bool defers_close() const override { return get_access() < Access::kSendOnly; }
+  void attach_frames(Writer& frames) override;
+  void record_input(OffsetRange range, ByteView payload) override;
+  void record_output(ByteView data) override;
+
+  void handle_frames(const Packet& packet);
+  OwnerTicket make_ticket() const;
+
+  // Returns null in any other state.
+  template <typename Alternative>
+  typename Alternative::pointer find_machine() const {
+    const Alternative* machine = std::get_if<Alternative>(&state_);
+    return machine == nullptr ? nullptr : machine->get();
+  }
+  // Every input to a state's machine goes through here. Returns kInvalidState in any other state, or if
+  // `input` returns false.
+  template <typename Alternative>
+  Status apply_input(const auto& input);
+  // These destroy their argument if it has finished.
+  void advance_state(ResumeAcceptor& acceptor);
+  void advance_state(TargetHandoff& target);
+  void advance_state(SourceHandoff& source);
+  void activate(const LogPosition& predecessor, const HandoffActivated& state);
+  // The source may forget the connection once it has this confirmation.
+  void confirm_activation();
+  void hold_output();
+
+  std::variant<Owning, Resuming, Arriving, Leaving, Ended> state_;
+  std::unique_ptr<PeerSender> unconfirmed_source_;
+  std::unique_ptr<OwnershipRecorder> ownership_recorder_;  // From the activation on, with a replicated store.
+  std::unique_ptr<EndRequestMessage> deferred_end_;        // Waits for the outcome of a vote.
+  PathValidator path_validator_;
+  LogReporter log_reporter_;
+  std::optional<Secret> resume_secret_hash_;
+  std::optional<Duration> probe_timestamp_;  // To be echoed.
+  RepeatTimer welcome_timer_;
+  BatchNumber last_batch_;
+  Epoch last_epoch_;  // This epoch, or that of the latest attempt to leave it.
+};
+
+}  // namespace hst::core

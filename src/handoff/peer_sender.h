@@ -1,0 +1,33 @@
+#pragma once
+
+#include "stream/offset_buffer.h"
+#include "wire/peer_messages.h"
+
+namespace hst::core {
+
+// Large transfers have their own peer link, so that they delay no other handoff.
+enum class LinkKind : std::uint8_t { kControl, kBulk };
+
+// One attempt's access to the other server. It stays bound to the links that it started with: after they
+// break, nothing is sent, so no OFFER or STATE can reach a target twice.
+class PeerSender {
+ public:
+  // The largest chunk data that send_datagram takes.
+  static constexpr std::size_t kMaxDatagramChunkSize = 1120;
+
+  virtual ~PeerSender() = default;
+  virtual void send_message(LinkKind link_kind, const PeerMessage::Body& body) = 0;
+  // Unreliable, and may overtake other messages.
+  virtual void send_datagram(const PeerMessage::Body& body) = 0;
+  // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and
+  // the connection is updated whenever the backlog shrinks.
+  virtual OffsetRange get_bulk_backlog() = 0;
+
+  // The datagram overtakes messages that wait for a retransmission; the stream repeats until confirmed.
+  void send_vote(Vote vote) {
+    send_datagram(VoteMessage{vote});
+    send_message(LinkKind::kControl, VoteMessage{vote});
+  }
+};
+
+}  // namespace hst::core

@@ -1,0 +1,34 @@
+#include "peer/peer_link.h"
+
+namespace hst::core {
+
+void PeerLink::send_message(const PeerMessage& message) {
+  const ByteView bytes = encode_peer_message(message, context_.message_buffer);
+  if (use_connection().write(bytes).size < bytes.size())
+    abort({ReasonCode::kBufferLimit, "the peer link's send buffer is full"});
+}
+
+void PeerLink::send_datagram(const PeerMessage& message) {
+  use_connection().send_datagram(encode_peer_message(message, context_.message_buffer));
+}
+
+void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& handler) {
+  while (const std::size_t size = get_peer_message_size(connection_.peek())) {
+    const std::optional<PeerMessage> message = decode_peer_message(connection_.peek().first(size));
+    if (!message) return abort({ReasonCode::kProtocolViolation, "malformed peer message"});
+    use_connection().consume(size, {});
+    handler(*message);
+  }
+}
+
+void PeerLink::verify_peer(const std::string& name) {
+  const auto& filter = context_.config.peer_filter;
+  const bool is_established = connection_.get_info().id != ConnectionId{};
+  if (filter && !name.empty() && !filter(name)) {
+    abort({ReasonCode::kUnauthorized, fmt::format("{} is not a member of the cluster", name)});
+  } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
+    abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});
+  }
+}
+
+}  // namespace hst::core

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "connection/connection.h"
+
+namespace hst::core {
+
+// Exchanges peer messages with another server, over one connection (protocol.md, "Peer links").
+class PeerLink {
+ public:
+  // Valid until the Closed event of `connection` has been handled.
+  PeerLink(EndpointContext& context, Connection& connection) : context_(context), connection_(connection) {}
+
+  // Reliable and ordered. A full send buffer fails the link.
+  void send_message(const PeerMessage& message);
+  // Unreliable, and may overtake other messages.
+  void send_datagram(const PeerMessage& message);
+  // Calls `handler` for each complete message that has arrived.
+  void read_messages(const std::function<void(const PeerMessage&)>& handler);
+  // Fails the link unless the server `name` is a compatible member of the cluster.
+  void verify_peer(const std::string& name);
+  void abort(const Reason& reason) { use_connection().abort(reason); }
+
+  // The part of the stream that the peer has yet to read.
+  OffsetRange get_backlog() const { return connection_.get_stream().get_send_buffer().get_unsaved_range(); }
+  // Asks for a Writable event when the backlog shrinks.
+  void watch_backlog() { use_connection().request_writable(); }
+  Duration get_silence() const { return connection_.get_silence(); }
+
+ private:
+  Connection& use_connection() {
+    context_.schedule(connection_.get_handle());
+    return connection_;
+  }
+
+  EndpointContext& context_;
+  Connection& connection_;
+};
+
+}  // namespace hst::core

@@ -1,0 +1,235 @@
+#include "peer/peer_router.h"
+
+#include <absl/container/btree_map.h>
+
+namespace hst::core {
+
+// At a source, both links to one target. Otherwise one link.
+struct PeerRouter::Peer {
+  bool is_target = false;
+  PeerKey key;
+  // They fail together, and are empty from then on.
+  std::optional<PeerLink> control_link;
+  std::optional<PeerLink> bulk_link;
+  absl::btree_map<ConnectionEpoch, ConnectionHandle> attempts;
+  absl::btree_set<ConnectionHandle> bulk_users;
+};
+
+class PeerRouter::Sender final : public PeerSender {
+ public:
+  Sender(PeerRouter& router, std::shared_ptr<Peer> peer, const ConnectionEpoch& attempt,
+         ConnectionHandle user)
+      : router_(router), peer_(std::move(peer)), attempt_(attempt), user_(user) {
+    peer_->attempts[attempt_] = user_;
+  }
+  ~Sender() override {
+    peer_->attempts.erase(attempt_);
+    peer_->bulk_users.erase(user_);
+  }
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+
+  void send_message(LinkKind link_kind, const PeerMessage::Body& body) override {
+    std::optional<PeerLink>& link = link_kind == LinkKind::kBulk ? acquire_bulk_link() : peer_->control_link;
+    if (link) link->send_message({attempt_, body});
+  }
+
+  void send_datagram(const PeerMessage::Body& body) override {
+    if (!peer_->control_link) return;
+    peer_->control_link->send_datagram({attempt_, body});
+    if (std::holds_alternative<ChunkMessage>(body)) ++router_.context_.statistics.frames_forwarded;
+  }
+
+  OffsetRange get_bulk_backlog() override {
+    std::optional<PeerLink>& link = acquire_bulk_link();
+    if (!link) return {};
+    link->watch_backlog();
+    return link->get_backlog();
+  }
+
+ private:
+  std::optional<PeerLink>& acquire_bulk_link() {
+    if (!peer_->bulk_link && peer_->control_link) router_.connect_link(peer_, peer_->bulk_link);
+    peer_->bulk_users.insert(user_);
+    return peer_->bulk_link;
+  }
+
+  PeerRouter& router_;
+  const std::shared_ptr<Peer> peer_;
+  const ConnectionEpoch attempt_;
+  const ConnectionHandle user_;
+};
+
+// --- Links for handoffs ---
+
+std::unique_ptr<PeerSender> PeerRouter::open_sender(const HandoffTarget& target,
+                                                    const ConnectionEpoch& attempt, ConnectionHandle source) {
+  return std::make_unique<Sender>(*this, get_target_peer(target), attempt, source);
+}
+
+const std::shared_ptr<PeerRouter::Peer>& PeerRouter::get_target_peer(const HandoffTarget& target) {
+  const auto [entry, is_new] = target_peers_.try_emplace({target.peer_address, target.name});
+  std::shared_ptr<Peer>& peer = entry->second;
+  if (is_new) {
+    peer = std::make_shared<Peer>(Peer{.is_target = true, .key = entry->first});
+    connect_link(peer, peer->control_link);
+  }
+  return peer;
+}
+
+Duration PeerRouter::get_silence(const HandoffTarget& target) const {
+  const auto entry = target_peers_.find({target.peer_address, target.name});
+  return entry == target_peers_.end() ? 0s : entry->second->control_link->get_silence();
+}
+
+ConnectionHandle PeerRouter::connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link) {
+  const ConnectionHandle handle = table_.add_client(context_.links, peer->key.address, peer->key.name);
+  link.emplace(context_, *table_.find(handle));
+  peers_by_link_[handle] = peer;
+  return handle;
+}
+
+void PeerRouter::apply_peer_filter() {
+  for (const auto& [handle, peer] : peers_by_link_) {
+    if (peer->control_link) peer->control_link->verify_peer(peer->key.name);
+  }
+}
+
+// --- Links for the store ---
+
+PeerLinkId PeerRouter::open_link(const std::string& name, const SocketAddress& peer_address) {
+  const auto peer = std::make_shared<Peer>(Peer{.key = {peer_address, name}});
+  return PeerLinkId{connect_link(peer, peer->control_link).get_value()};
+}
+
+PeerLink* PeerRouter::find_link(PeerLinkId link) const {
+  const auto entry = peers_by_link_.find(ConnectionHandle{link.get_value()});
+  return entry != peers_by_link_.end() && entry->second->control_link ? &*entry->second->control_link
+                                                                      : nullptr;
+}
+
+void PeerRouter::close_link(PeerLinkId link) {
+  if (PeerLink* peer_link = find_link(link)) peer_link->abort("the log no longer needs the link");
+}
+
+void PeerRouter::send_message(PeerLinkId link, ByteView message) {
+  if (PeerLink* peer_link = find_link(link)) peer_link->send_message({.body = StoreMessage{message}});
+}
+
+std::size_t PeerRouter::get_backlog_size(PeerLinkId link) const {
+  const PeerLink* peer_link = find_link(link);
+  return peer_link == nullptr ? 0 : peer_link->get_backlog().get_size();
+}
+
+// --- Routing ---
+
+ServerConnection& PeerRouter::schedule_party(ConnectionHandle handle) {
+  context_.schedule(handle);
+  return *as_server(table_.find(handle));
+}
+
+void PeerRouter::dispatch_all() {
+  for (std::deque<Event>& events = context_.links.events; !events.empty(); events.pop_front())
+    handle_event(events.front());
+  for (const auto& [link, bytes] : context_.link_datagrams) {
+    const auto peer = peers_by_link_.find(link);
+    const std::optional<PeerMessage> message = decode_peer_message(bytes);
+    if (peer != peers_by_link_.end() && message)
+      dispatch_message(link, std::shared_ptr(peer->second), *message, /*is_datagram=*/true);
+  }
+  context_.link_datagrams.clear();
+}
+
+void PeerRouter::handle_event(const Event& event) {
+  Connection& connection = *table_.find(event.handle);
+  context_.schedule(event.handle);
+  connection.handle_polled_event(event);
+  PeerLink link(context_, connection);
+  if (const auto* accepted = std::get_if<Accepted>(&event.details)) {
+    peers_by_link_[event.handle] =
+        std::make_shared<Peer>(Peer{.key = {{}, accepted->peer.name}, .control_link = link});
+  }
+  const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
+  if (std::holds_alternative<Accepted>(event.details) || std::holds_alternative<Connected>(event.details)) {
+    link.verify_peer(peer->key.name);
+  } else if (std::holds_alternative<Readable>(event.details)) {
+    link.read_messages([&](const PeerMessage& message) {
+      dispatch_message(event.handle, peer, message, /*is_datagram=*/false);
+    });
+  } else if (std::holds_alternative<Writable>(event.details)) {
+    for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
+  } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
+    peers_by_link_.erase(event.handle);
+    handle_link_failure(*peer, {closed->reason_code, closed->reason});
+    if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)
+      context_.use_replicated_store().handle_link_failure(PeerLinkId{event.handle.get_value()});
+  }
+}
+
+void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer,
+                                  const PeerMessage& message, bool is_datagram) {
+  if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
+    if (context_.recorder.get_replicated_store() == nullptr) return;
+    return context_.use_replicated_store().handle_message(PeerLinkId{link.get_value()}, peer->key.name,
+                                                          store_message->data);
+  }
+  if (peer->is_target) {
+    const auto attempt = peer->attempts.find(message.attempt);
+    if (attempt != peer->attempts.end()) schedule_party(attempt->second).handle_target_message(message.body);
+    return;
+  }
+  ServerConnection* target = table_.find(message.attempt);
+  if (target == nullptr) {
+    // Having no record is never a vote, so other messages go unanswered.
+    if (const auto* offer = std::get_if<OfferMessage>(&message.body))
+      handle_offer(peer, message.attempt, *offer);
+    return;
+  }
+  context_.schedule(target->get_handle());
+  const auto* chunk = std::get_if<ChunkMessage>(&message.body);
+  if (is_datagram && chunk != nullptr) {
+    target->handle_forwarded_chunk(*chunk);
+  } else {
+    target->handle_source_message(message.body);
+  }
+}
+
+void PeerRouter::handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
+                              const OfferMessage& offer) {
+  if (const std::optional<Reason> refusal = check_offer(offer))
+    return Sender(*this, peer, attempt, {}).send_message(LinkKind::kControl, RefuseMessage{*refusal});
+  const ConnectionHandle handle = table_.allocate_handle();
+  table_.add_server(handle, attempt, offer, std::make_unique<Sender>(*this, peer, attempt, handle))
+      .emit_event(HandoffOffered{peer->key.name, offer.state_version});
+}
+
+std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
+  if (offer.application_protocol != context_.config.application_protocol) {
+    return Reason(ReasonCode::kIncompatibleApplication,
+                  fmt::format("the target runs application_protocol={:?}, and the source {:?}",
+                              context_.config.application_protocol, offer.application_protocol));
+  }
+  if (!context_.can_issue_tickets())
+    return Reason(ReasonCode::kStorageUnavailable, "the target has no log group yet");
+  if (context_.is_at_connection_limit())
+    return Reason(ReasonCode::kConnectionLimit, "the target has reached max_connections");
+  if (offer.buffered_size > context_.application.budget.get_allowed_size(0))
+    return Reason(ReasonCode::kBufferLimit, "the target would exceed max_buffered_bytes");
+  return std::nullopt;
+}
+
+void PeerRouter::handle_link_failure(Peer& peer, const Reason& reason) {
+  // Later attempts get new links.
+  for (std::optional<PeerLink>* link : {&peer.control_link, &peer.bulk_link}) {
+    if (*link) (*link)->abort("the other link to the same server failed");
+    link->reset();
+  }
+  if (const auto entry = target_peers_.find(peer.key);
+      entry != target_peers_.end() && entry->second.get() == &peer) {
+    target_peers_.erase(entry);
+  }
+  for (const auto& [attempt, handle] : std::exchange(peer.attempts, {}))
+    schedule_party(handle).handle_link_failure(attempt.epoch, reason);
+}
+
+}  // namespace hst::core

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "connection/connection_table.h"
+#include "peer/peer_link.h"
+
+namespace hst::core {
+
+// Owns an endpoint's peer links, and routes their messages to the handoffs and the replicated store.
+class PeerRouter final : public PeerNetwork {
+ public:
+  PeerRouter(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
+
+  // See Endpoint.
+  void open_target_link(const HandoffTarget& target) { get_target_peer(target); }
+  Duration get_silence(const HandoffTarget& target) const;
+  void apply_peer_filter();
+  // Connects the source of `attempt` with `target`.
+  std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
+                                          ConnectionHandle source);
+  // Handles the context's link events and link datagrams.
+  void dispatch_pending() {
+    if (!context_.links.events.empty() || !context_.link_datagrams.empty()) dispatch_all();
+  }
+
+  PeerLinkId open_link(const std::string& name, const SocketAddress& peer_address) override;
+  void close_link(PeerLinkId link) override;
+  void send_message(PeerLinkId link, ByteView message) override;
+  std::size_t get_backlog_size(PeerLinkId link) const override;
+
+ private:
+  struct Peer;
+  class Sender;
+  struct PeerKey {
+    SocketAddress address;
+    std::string name;
+    auto operator<=>(const PeerKey&) const = default;
+  };
+
+  const std::shared_ptr<Peer>& get_target_peer(const HandoffTarget& target);
+  ConnectionHandle connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link);
+  // Returns null if the link has failed.
+  PeerLink* find_link(PeerLinkId link) const;
+  ServerConnection& schedule_party(ConnectionHandle handle);
+
+  void dispatch_all();
+  void handle_event(const Event& event);
+  void dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer, const PeerMessage& message,
+                        bool is_datagram);
+  void handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
+                    const OfferMessage& offer);
+  std::optional<Reason> check_offer(const OfferMessage& offer) const;
+  void handle_link_failure(Peer& peer, const Reason& reason);
+
+  EndpointContext& context_;
+  ConnectionTable& table_;
+  std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
+  std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
+};
+
+}  // namespace hst::core

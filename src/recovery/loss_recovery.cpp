@@ -1,0 +1,90 @@
+#include "recovery/loss_recovery.h"
+
+namespace hst::core {
+namespace {
+
+// IP, UDP and HST headers, which dominate the load of a thin stream.
+constexpr std::uint32_t kPacketOverhead = 60;
+constexpr int kLossAverageLength = 32;
+constexpr Duration kMinReorderingWindow = 250us;
+
+}  // namespace
+
+void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class) {
+  const auto size = static_cast<std::uint32_t>(range.get_size());
+  packets_.push_back({number, now, range.begin, size, size_class, true});
+  bytes_in_flight_ += size + kPacketOverhead;
+  congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, rtt_);
+}
+
+bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
+                               SentRanges& ranges) {
+  if (bytes_in_flight_ == 0) return false;
+  const std::size_t earlier_bytes_in_flight = bytes_in_flight_;
+  const SentPacket* latest = nullptr;
+  PacketNumber cursor = acknowledgement.run_end;
+  const auto apply_step = [&](RangeStep step) {
+    const PacketNumber end = cursor - std::min<std::uint64_t>(step.gap, cursor.get_value());
+    cursor = end - std::min<std::uint64_t>(step.length, end.get_value());
+    auto* packet = std::partition_point(packets_.begin() + first_index_, packets_.end(),
+                                        [&](const SentPacket& sent) { return sent.number < cursor; });
+    for (; packet != packets_.end() && packet->number < end; ++packet) {
+      if (!packet->is_in_flight) continue;
+      remove_from_flight(*packet, /*is_lost=*/false);
+      black_hole_detector_.handle_sacked(packet->number, packet->size_class);
+      ranges.mark_received(packet->get_range());
+      if (latest == nullptr || packet > latest) latest = packet;
+    }
+  };
+  apply_step({0, acknowledgement.run_length});
+  if (frame != nullptr) std::for_each(frame->steps.begin(), frame->steps.end(), apply_step);
+  if (latest == nullptr) return false;
+
+  sacked_end_ = std::max(sacked_end_, latest->number + 1);
+  if (latest->number + 1 == acknowledgement.run_end && acknowledgement.delay < Acknowledgement::kMaxDelay) {
+    rtt_.add_sample(now - latest->time - acknowledgement.delay);
+  }
+  congestion_.handle_delivered(now, earlier_bytes_in_flight - bytes_in_flight_, latest->time, rtt_);
+  detect_losses(now, ranges);
+  return true;
+}
+
+void LossRecovery::detect_losses(TimePoint now, SentRanges& ranges) {
+  for (; first_index_ < packets_.size(); ++first_index_) {
+    SentPacket& packet = packets_[first_index_];
+    if (!packet.is_in_flight) continue;
+    if (now < get_loss_deadline()) break;
+    remove_from_flight(packet, /*is_lost=*/true);
+    black_hole_detector_.handle_lost(packet.number, packet.size_class);
+    ranges.mark_lost(packet.get_range());
+    congestion_.handle_lost(packet.size + kPacketOverhead);
+  }
+  if (first_index_ == packets_.size()) {
+    HST_CHECK(bytes_in_flight_ == 0, "bytes_in_flight={} without a packet in flight", bytes_in_flight_);
+    packets_.clear();
+    first_index_ = 0;
+  } else if (first_index_ > packets_.size() / 2) {
+    packets_.erase(packets_.begin(), packets_.begin() + std::exchange(first_index_, 0));
+  }
+}
+
+TimePoint LossRecovery::get_loss_deadline() const {
+  // A packet is lost once a later one has arrived and reordering no longer explains its absence.
+  if (packets_.empty() || packets_[first_index_].number >= sacked_end_) return kNever;
+  const Duration rtt = std::max(rtt_.get_smoothed(), rtt_.get_latest());
+  return packets_[first_index_].time + rtt + std::max(rtt / 8, kMinReorderingWindow);
+}
+
+PathEstimate LossRecovery::estimate_path(Duration rtt) const {
+  // The same window on a much shorter path would multiply the send rate.
+  const double scale = std::min(1.0, 2.0 * rtt / rtt_.get_smoothed());
+  return {rtt, static_cast<std::uint32_t>(scale * congestion_.get_measured_window()), loss_rate_};
+}
+
+void LossRecovery::remove_from_flight(SentPacket& packet, bool is_lost) {
+  packet.is_in_flight = false;
+  bytes_in_flight_ -= packet.size + kPacketOverhead;
+  loss_rate_ += ((is_lost ? UINT16_MAX : 0) - loss_rate_) / kLossAverageLength;
+}
+
+}  // namespace hst::core

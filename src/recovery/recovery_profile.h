@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/timers.h"
+
+namespace hst::core {
+
+// How a sender trades repeated packets against delay (protocol.md, "Loss recovery").
+struct RecoveryProfile {
+  // Added to the probe timeout on a path without loss, where a late answer more likely means a busy peer.
+  Duration clean_probe_margin;
+  // From the fifth probe on, each timeout grows by this fraction of itself.
+  int probe_backoff_divisor;
+  // Copies stop after this many unanswered probes, which random loss rarely causes.
+  int max_copied_probe_count;
+  // Whether a reply may wait for the next request to carry its acknowledgement.
+  bool allows_late_acks;
+};
+
+// A server has thousands of clients, whose early probes would overload it.
+inline constexpr RecoveryProfile kClientRecovery{10ms, 2, 1, /*allows_late_acks=*/false};
+inline constexpr RecoveryProfile kServerRecovery{10ms, 2, 1, /*allows_late_acks=*/true};
+// Many handoffs and commits wait for one peer link, which must outlast a loss burst within vote_timeout.
+inline constexpr RecoveryProfile kPeerLinkRecovery{1ms, 16, INT32_MAX, /*allows_late_acks=*/false};
+
+}  // namespace hst::core
