@@ -52,7 +52,7 @@ class EventLoop {
   void watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback);
   // Call it before closing `descriptor`. Has no effect if that is not watched.
   void unwatch_descriptor(int descriptor);
-  // `callback` runs once per iteration, between event handling and sending: the point for a group commit.
+  // `callback` runs once per iteration, between event handling and sending.
   // Nothing that an event handler wrote or consumed is sent or acknowledged before it has run. Events that it
   // raises are handled in the next iteration, which does not wait.
   void set_batch_callback(std::function<void()> callback);
