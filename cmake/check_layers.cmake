@@ -10,6 +10,8 @@ set(layer_of_include/hst/credential_files.h src/io)
 set(layer_of_include/hst/event_loop.h src/io)
 set(layer_of_include/hst/delivery_log.h src/storage)
 set(layer_of_include/hst/log_file_system.h src/storage)
+set(layer_of_include/hst/feed_client.h src/feed)
+set(layer_of_include/hst/feed_service.h src/feed)
 set(layer_of_include/hst/hst.h src/c_api)
 
 set(server_library_layers src/support src/server src/cluster src/runtime)

@@ -1,6 +1,6 @@
 #include "apps/node/recorder.h"
 
-#include "apps/venue/log_payload.h"
+#include "hst/log_payload.h"
 
 namespace hst::node {
 
@@ -11,7 +11,7 @@ void Recorder::consume_logon(const Session& session, std::size_t size) {
 void Recorder::consume_bytes(const Session& session, ByteView bytes) {
   if (bytes.empty()) return;
   payload_.clear();
-  if (log_ != nullptr) venue::append_log_payload(payload_, {session.state.account, bytes});
+  if (log_ != nullptr) append_log_payload(payload_, {session.state.account, bytes});
   consume_range(session.handle, bytes.size(), payload_);
 }
 

@@ -1,7 +1,7 @@
 // The time of commands that a user waits for, at the usual size and at ten times that size.
-#include "apps/venue/log_payload.h"
 #include "bench/cases/measurements.h"
 #include "bench/transports/sockets.h"
+#include "hst/log_payload.h"
 #include "loadtest/history/log_reducer.h"
 
 namespace hst::bench {
@@ -54,7 +54,7 @@ void write_order_log(const std::filesystem::path& directory, std::uint32_t conne
       Bytes order;
       venue::append_message(order, venue::hash_account(account), venue::Order{kOrderSize, sequence});
       Bytes payload;
-      venue::append_log_payload(payload, {account, order});
+      append_log_payload(payload, {account, order});
       const StreamOffset offset{sequence * kOrderSize};
       log.append_record({ConnectionId{index + 1}, Epoch{1}, offset, offset + kOrderSize, payload});
     }

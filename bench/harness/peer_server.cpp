@@ -4,10 +4,10 @@
 #include <iostream>
 #include <unordered_map>
 
-#include "apps/venue/log_payload.h"
 #include "bench/harness/commit_queue.h"
 #include "bench/harness/peer_message.h"
 #include "hst/cluster_credentials.h"
+#include "hst/log_payload.h"
 #include "hst/token.h"
 
 namespace hst::bench {
@@ -90,7 +90,7 @@ class PeerSession final : public StreamHandler {
     }
     if (commits.has_log() && !orders.empty()) {
       server_.log_payload.clear();
-      venue::append_log_payload(server_.log_payload, {account_name_, orders});
+      append_log_payload(server_.log_payload, {account_name_, orders});
       append_record(orders.size(), server_.log_payload);
     }
     commits.queue_output(stream_);

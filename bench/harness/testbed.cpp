@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "apps/venue/log_payload.h"
 #include "bench/harness/peer_server.h"
 #include "bench/transports/sockets.h"
 #include "hst/cluster_credentials.h"
 #include "hst/delivery_log.h"
+#include "hst/log_payload.h"
 
 namespace hst::bench {
 namespace {
@@ -35,7 +35,7 @@ TerminalConfig create_terminal_config(Implementation implementation, const Clust
 }
 
 // Returns the number of orders.
-std::uint64_t verify_logged_orders(const venue::LogPayload& payload) {
+std::uint64_t verify_logged_orders(const LogPayload& payload) {
   std::uint64_t count = 0;
   for (ByteView data = payload.stream_bytes; !data.empty(); ++count) {
     const venue::ParsedMessage parsed = venue::parse_message(data);
@@ -152,7 +152,7 @@ void Testbed::verify_logs() const {
   std::uint64_t order_count = 0;
   for (const ClusterNode& node : servers_.get_cluster().get_nodes(NodeRole::kGateway)) {
     replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
-      if (const auto payload = venue::parse_log_payload(record.payload))
+      if (const auto payload = parse_log_payload(record.payload))
         order_count += verify_logged_orders(*payload);
     });
   }

@@ -10,24 +10,37 @@
 namespace hst {
 
 class LogFileSystem;
+// The committed records that a node holds, as a server's feed service reads them.
+class LogSource;
 
 struct DeliveryLogConfig {
   // Segment files start small and grow to this size: 4 KiB to 1 GiB.
   std::uint64_t segment_size = std::uint64_t{16} << 20;
   // The oldest segment is removed while get_retained_size() exceeds `retention_size` bytes, or its last
-  // commit is older than `retention_age`. The segment being written is never removed.
+  // commit is older than `retention_age`. Retention also runs while the log is idle.
   std::uint64_t retention_size = UINT64_MAX;
   Duration retention_age = Duration::max();
-  // If set, retention moves segments into this directory, which replay_delivery_log() can read. It must be on
-  // the log's file system and belong to this log alone. A custom LogFileSystem decides this itself.
+  // If set, retention moves segments into this directory. It must be on the log's file system and belong to
+  // this log alone. Replay of make_posix_file_system(directory, archive_directory) reads both. A custom
+  // LogFileSystem decides this itself.
   std::string archive_directory;
   // Recovery reads only the newest segments that add up to this size, which bounds the restart time. For
   // find_delivery() the older ones count as expired; replay still returns them.
   std::uint64_t recovery_size = std::uint64_t{2} << 30;
+  // The least time between the starts of two syncs. It trades latency for CPU time: journal/log-sync.md.
+  Duration commit_interval{};
 };
 
-// Not thread-safe. Storage failures throw Error with ErrorKind::kStorage and are fatal: every later
-// commit throws too.
+struct LogStatistics {
+  std::uint64_t sync_count = 0;
+  Duration current_sync_duration{};  // How long the running commit has taken so far. Zero if there is none.
+  std::uint64_t retained_size = 0;   // Of the segments in use and of the space for the index file, in bytes.
+  std::uint64_t available_size = 0;  // The free bytes of the file system, measured once per second.
+};
+
+// Not thread-safe. Workers make all disk calls, so only the constructor, the destructor, flush_records() and
+// close() wait. Storage failures throw Error with ErrorKind::kStorage and are fatal: every later commit
+// throws too.
 class DeliveryLog final : public DeliveryStore {
  public:
   // Creates and locks `directory`, recovers the earlier incarnations and makes a new one durable. Damage to
@@ -45,8 +58,11 @@ class DeliveryLog final : public DeliveryStore {
   void close();
 
   bool has_uncommitted_records() const;
-  // The size of the segments in use and of the space for the index file, in bytes.
-  std::uint64_t get_retained_size() const;
+  LogStatistics get_statistics() const;
+  std::uint64_t get_retained_size() const { return get_statistics().retained_size; }
+  // The durations of the commits since the previous call, or of the first 8,192 of them.
+  std::vector<Duration> take_sync_durations();
+  LogSource& get_source();
   // For the operator: why an earlier incarnation is answered with kUnknown. Empty after an ordinary crash.
   const std::vector<std::string>& get_recovery_warnings() const;
 
@@ -63,10 +79,13 @@ class DeliveryLog final : public DeliveryStore {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// `payload` is valid during the callback.
+// `payload` and `node_name` are valid during the callback.
 struct ReplayedRecord : DeliveryRecord {
   Incarnation incarnation;
   std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;
+  std::string_view node_name;     // Of the node that delivered the bytes. Empty in a log without replication.
+  std::uint64_t generation = 0;   // Of the record's log. Zero without replication.
+  std::uint64_t entry_index = 0;  // In the log, of the entry or batch that has the record.
 };
 using ReplayCallback = std::function<void(const ReplayedRecord&)>;
 
@@ -75,11 +94,23 @@ struct ReplaySummary {
   bool is_prefix_removed = false;  // Retention has removed the oldest segments.
   // One message for each corrupt or missing range. Replay continues after it. A torn tail is not damage.
   std::vector<std::string> damage;
+  // One message for each log that may have committed records after the last one replayed: the directory is a
+  // copy or was restored, or its writer ended before it learned whether the log's last entries committed.
+  std::vector<std::string> uncertain_ends;
+  // Circumstances in which later records can exist elsewhere, although nothing indicates that they do.
+  std::vector<std::string> warnings;
 };
 
-// Calls `callback` for every retained record, in append order. It changes nothing and takes no lock, so a
-// node may be writing to `directory`; the last records may then belong to a commit that has not returned yet.
+// Calls `callback` for every retained, committed record that the directory's node delivered itself, in append
+// order. It changes nothing and takes no lock, so a node may be writing to `directory`.
 ReplaySummary replay_delivery_log(const std::string& directory, const ReplayCallback& callback);
 ReplaySummary replay_delivery_log(LogFileSystem& file_system, const ReplayCallback& callback);
+
+// Calls `callback` once for every committed record of which any of the directories holds a copy, whichever
+// node delivered it. Each log's records are consecutive and in append order.
+ReplaySummary replay_cluster_logs(const std::vector<std::string>& directories,
+                                  const ReplayCallback& callback);
+ReplaySummary replay_cluster_logs(const std::vector<LogFileSystem*>& file_systems,
+                                  const ReplayCallback& callback);
 
 }  // namespace hst

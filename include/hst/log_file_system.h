@@ -2,8 +2,8 @@
 // Every failure throws Error with ErrorKind::kStorage.
 #pragma once
 
-#include <future>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "hst/types.h"
@@ -38,20 +38,43 @@ class LogFile {
   virtual void sync_data() = 0;
   // Makes later reads come from the device: after a failed sync, the cache has bytes that the device lacks.
   virtual void drop_cache() = 0;
+
+  // Tells readers that the bytes from `offset` on are not committed, until this object is destroyed. `offset`
+  // never decreases.
+  virtual void lock_suffix(std::uint64_t offset) = 0;
+  // The `offset` of the suffix that another object, in any process, has locked.
+  virtual std::optional<std::uint64_t> find_locked_suffix() const = 0;
 };
 
-// One directory of files.
+// A thread, or a simulator's substitute, that runs one function repeatedly. The destructor stops it.
+class LogWorker {
+ public:
+  // Returns the delay after which it runs again without wake(), or Duration::max(). A step that returns zero
+  // has left writes for the next step to sync, so a simulator lets the duration of a sync pass between them.
+  using Step = std::function<Duration()>;
+
+  virtual ~LogWorker() = default;
+  // Makes a step start after this call has started. Any thread may call it.
+  virtual void wake() = 0;
+  // Returns when no wake() is outstanding and the last step has returned a positive delay.
+  virtual void wait_until_idle() = 0;
+  // Waits for a running step. No step starts afterwards, and wake() has no effect.
+  virtual void stop_steps() = 0;
+};
+
+// One directory of files. Its workers call it concurrently.
 class LogFileSystem {
  public:
   virtual ~LogFileSystem() = default;
 
   // Creates the directory if necessary, and locks it until the result is destroyed. Throws if it is locked.
+  // It precedes every change to the directory.
   virtual std::unique_ptr<LogFile> lock_directory() = 0;
   virtual bool is_locked() const = 0;
   virtual std::string get_path() const = 0;
 
   virtual std::vector<std::string> list_files() const = 0;
-  // Opens for reading and syncing. Returns null if the file does not exist.
+  // Opens for reading and syncing. Returns null if neither the directory nor its archive has the file.
   virtual std::unique_ptr<LogFile> open_file(const std::string& name) = 0;
   // Creates an empty file, in place of any file of that name.
   virtual std::unique_ptr<LogFile> create_file(const std::string& name) = 0;
@@ -63,12 +86,26 @@ class LogFileSystem {
   virtual std::vector<std::string> list_archived_files() const { return {}; }
   // Makes every earlier creation, rename and removal durable.
   virtual void sync_directory() = 0;
+  // The inode that the directory's path and `name` lead to now, also if the directory was replaced.
+  virtual std::optional<std::uint64_t> find_inode(const std::string& name) const = 0;
+  // The free space, in bytes.
+  virtual std::uint64_t get_available_size() const = 0;
 
-  // Runs `task`, which calls this object, on another thread or before returning.
-  virtual std::future<void> start_task(std::function<void()> task) = 0;
+  // `step` first runs after LogWorker::wake(), and does not throw.
+  virtual std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) = 0;
   // The clock of FileStatus::change_time.
   virtual SystemTime get_time() const = 0;
   virtual std::uint64_t generate_random() = 0;
 };
+
+// The real directory `path`, which need not exist yet. `archive_path` is
+// DeliveryLogConfig::archive_directory.
+std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path,
+                                                      const std::string& archive_path = {});
+
+// Decorates `file_system`: each sync of a file or of the directory first calls `before_sync`, on the thread
+// that syncs. It may count the sync, delay it, or fail it by throwing Error.
+std::unique_ptr<LogFileSystem> intercept_syncs(std::unique_ptr<LogFileSystem> file_system,
+                                               std::function<void()> before_sync);
 
 }  // namespace hst

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "apps/venue/log_payload.h"
+#include "hst/log_payload.h"
 
 namespace hst::history {
 namespace {
@@ -30,7 +30,7 @@ void LogReducer::add_record(const ReplayedRecord& record) {
   if (!advance_copy(ownership, record)) return;
 
   StreamOffset offset = record.begin_offset;
-  if (const std::optional<venue::LogPayload> payload = venue::parse_log_payload(record.payload)) {
+  if (const std::optional<LogPayload> payload = parse_log_payload(record.payload)) {
     const venue::AccountHash account = venue::hash_account(payload->account);
     ByteView bytes = payload->stream_bytes;
     while (offset < record.end_offset && offset + bytes.size() == record.end_offset) {

@@ -26,6 +26,7 @@ struct MemoryDisk::Inode {
   FileImage cached;
   FileImage durable;
   std::set<std::size_t> dirty_sectors;
+  std::weak_ptr<const std::uint64_t> locked_offset;
 
   void store_sector(std::size_t index) {
     const ByteView sector = get_sector(cached.bytes, index);
@@ -75,6 +76,16 @@ class MemoryDisk::File final : public LogFile {
     if (inode_->dirty_sectors.empty()) inode_->cached.bytes = inode_->durable.bytes;
   }
 
+  void lock_suffix(std::uint64_t offset) override {
+    locked_offset_ = std::make_shared<std::uint64_t>(offset);
+    inode_->locked_offset = locked_offset_;
+  }
+
+  std::optional<std::uint64_t> find_locked_suffix() const override {
+    const auto offset = inode_->locked_offset.lock();
+    return offset ? std::optional(*offset) : std::nullopt;
+  }
+
  private:
   void write_to_cache(std::uint64_t offset, ByteView bytes) {
     if (bytes.empty()) return;
@@ -89,6 +100,7 @@ class MemoryDisk::File final : public LogFile {
 
   MemoryDisk& disk_;
   std::shared_ptr<Inode> inode_;
+  std::shared_ptr<const std::uint64_t> locked_offset_;
 };
 
 MemoryDisk::MemoryDisk(std::uint64_t seed, std::function<TimePoint()> clock)
@@ -201,10 +213,10 @@ void MemoryDisk::sync_directory() {
   durable_entries_ = entries_;
 }
 
-std::future<void> MemoryDisk::start_task(std::function<void()> task) {
-  std::packaged_task<void()> packaged_task(std::move(task));
-  packaged_task();
-  return packaged_task.get_future();
+std::optional<std::uint64_t> MemoryDisk::find_inode(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->second->cached.identity.inode;
 }
 
 std::shared_ptr<MemoryDisk::Inode> MemoryDisk::create_inode() {

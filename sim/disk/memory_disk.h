@@ -10,6 +10,7 @@
 #include <random>
 
 #include "hst/log_file_system.h"
+#include "sim/disk/worker_scheduler.h"
 
 namespace hst::sim {
 
@@ -50,6 +51,20 @@ class MemoryDisk final : public LogFileSystem {
   // Cancels the three faults above.
   void clear_faults();
 
+  // A log's workers run inside the call that wakes them, and syncs take no time, until this is called. Then
+  // they run only in run_due_workers() and in blocking calls. A batch is written when its worker is free, and
+  // synced one `sync_delay` later. An empty function restores the default.
+  void set_sync_delay(std::function<Duration()> sync_delay) {
+    scheduler_.set_sync_delay(std::move(sync_delay));
+  }
+  // Timers, such as that of idle retention, need these two in either mode.
+  TimePoint get_next_deadline() const { return scheduler_.get_next_deadline(); }
+  void run_due_workers() { scheduler_.run_due_workers(); }
+  // `callback` runs when get_next_deadline() may have become earlier. It must not run the workers.
+  void set_wakeup_callback(std::function<void()> callback) {
+    scheduler_.set_wakeup_callback(std::move(callback));
+  }
+
   // The remaining faults require that no log is open.
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power();
@@ -70,7 +85,11 @@ class MemoryDisk final : public LogFileSystem {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   void sync_directory() override;
-  std::future<void> start_task(std::function<void()> task) override;
+  std::optional<std::uint64_t> find_inode(const std::string& name) const override;
+  std::uint64_t get_available_size() const override { return is_full_ ? 0 : std::uint64_t{1} << 40; }
+  std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) override {
+    return scheduler_.create_worker(std::move(step));
+  }
   SystemTime get_time() const override { return SystemTime{clock_().time_since_epoch()}; }
   std::uint64_t generate_random() override { return random_(); }
 
@@ -86,6 +105,7 @@ class MemoryDisk final : public LogFileSystem {
 
   std::mt19937_64 random_;
   std::function<TimePoint()> clock_;
+  WorkerScheduler scheduler_{clock_};
   Entries entries_;
   Entries durable_entries_;
   std::weak_ptr<Inode> lock_;

@@ -12,20 +12,20 @@ namespace {
 
 constexpr int kTimeoutStepCount = 10;
 
-EndpointConfig make_endpoint_config(const ClusterConfig& cluster) {
+}  // namespace
+
+EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster) {
   return {.credentials = load_operator_credentials(cluster),
           .liveness_timeout = cluster.settings.endpoint.liveness_timeout,
           // A failed request is reported and never resent, so the final offset has no use.
           .final_offset_timeout = std::chrono::milliseconds{1}};
 }
 
-SocketConfig make_socket_config(const ClusterConfig& cluster) {
+SocketConfig make_operator_socket_config(const ClusterConfig& cluster) {
   const bool is_ipv4 =
       std::ranges::all_of(cluster.nodes, &SocketAddress::is_ipv4, &ClusterNode::control_address);
   return {.bind_address = parse_address(is_ipv4 ? "0.0.0.0:0" : "[::]:0")};
 }
-
-}  // namespace
 
 bool is_last_reply(const ControlReply::Body& reply) {
   const auto* progress = std::get_if<MoveProgress>(&reply);
@@ -35,8 +35,8 @@ bool is_last_reply(const ControlReply::Body& reply) {
 ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
     : loop_(loop),
       reply_timeout_(reply_timeout),
-      endpoint_(make_endpoint_config(cluster), read_clock()),
-      driver_(loop, endpoint_, make_socket_config(cluster),
+      endpoint_(make_operator_endpoint_config(cluster), read_clock()),
+      driver_(loop, endpoint_, make_operator_socket_config(cluster),
               [this](const Event& event) { handle_event(event); }) {}
 
 ControlClient::~ControlClient() {

@@ -3,11 +3,15 @@
 #include <functional>
 #include <map>
 
+#include "hst/cluster_file.h"
 #include "hst/control.h"
 #include "hst/event_loop.h"
 #include "server/line_channel.h"
 
 namespace hst {
+
+EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster);
+SocketConfig make_operator_socket_config(const ClusterConfig& cluster);
 
 // Whether no further reply to the same request follows.
 bool is_last_reply(const ControlReply::Body& reply);

@@ -1,6 +1,6 @@
 #include "storage/delivery_index.h"
 
-#include "hst/error.h"
+#include <utility>
 
 namespace hst::storage {
 namespace {
@@ -38,26 +38,31 @@ DeliveryAnswer DeliveryIndex::find_delivery(const OwnershipId& ownership,
 
 void DeliveryIndex::evict_idle_entries() {
   // Waiting for growth by half keeps the cost constant per ownership, and lets memory shrink after a burst.
-  if (deliveries_.size() < size_after_eviction_ + std::max(kBlockEntryCount, size_after_eviction_ / 2))
-    return;
+  if (deliveries_.size() >= size_after_eviction_ + std::max(kBlockEntryCount, size_after_eviction_ / 2) &&
+      !file_->is_writing()) {
+    start_eviction();
+  }
+  if (const auto entries = file_->take_written_entries()) finish_eviction(*entries);
+}
+
+void DeliveryIndex::start_eviction() {
   absl::erase_if(deliveries_,
                  [&](const auto& entry) { return entry.second.is_idle && !is_retained(entry.second); });
   std::vector<IndexFile::Entry> idle_entries;
   for (auto& [key, delivery] : deliveries_) {
-    // A running search does not see new blocks, so its older result would replace the evicted entry.
-    if (delivery.is_idle && !file_->is_searching_for(key))
+    if (std::exchange(delivery.is_idle, true))
       idle_entries.push_back({key.first, key.second, delivery.end_offset, delivery.position});
-    delivery.is_idle = true;
   }
-  for (std::span rest = idle_entries; rest.size() >= kBlockEntryCount;
-       rest = rest.subspan(kBlockEntryCount)) {
-    const auto block = rest.first<kBlockEntryCount>();
-    try {
-      file_->write_block(block);
-    } catch (const Error&) {
-      break;  // On a full disk the entries stay in memory, until a later eviction.
-    }
-    for (const IndexFile::Entry& entry : block) deliveries_.erase({entry.connection, entry.epoch});
+  idle_entries.resize(idle_entries.size() - idle_entries.size() % kBlockEntryCount);
+  if (idle_entries.empty()) return finish_eviction({});
+  file_->start_write(std::move(idle_entries));
+}
+
+void DeliveryIndex::finish_eviction(const std::vector<IndexFile::Entry>& written_entries) {
+  for (const IndexFile::Entry& written : written_entries) {
+    const auto entry = deliveries_.find({written.connection, written.epoch});
+    // A running search does not see new blocks, so its older result would replace the evicted entry.
+    if (entry->second.is_idle && !file_->is_searching_for(entry->first)) deliveries_.erase(entry);
   }
   deliveries_.rehash(0);
   size_after_eviction_ = deliveries_.size();

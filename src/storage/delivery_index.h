@@ -26,6 +26,7 @@ class DeliveryIndex {
   DeliveryAnswer find_delivery(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions);
 
   // Once memory has grown enough, moves the entries that were idle since the previous eviction to the file.
+  // They leave memory in the first call after they are written.
   void evict_idle_entries();
   // The most that the file can have after the next eviction, in bytes.
   std::uint64_t get_max_file_size() const;
@@ -40,6 +41,8 @@ class DeliveryIndex {
     bool is_idle = false;
   };
 
+  void start_eviction();
+  void finish_eviction(const std::vector<IndexFile::Entry>& written_entries);
   void merge_delivery(const OwnershipKey& key, StreamOffset end_offset, std::uint64_t position);
   void merge_search_results();
   bool requires_search(const OwnershipKey& key, std::uint64_t start_position) const;

@@ -87,13 +87,20 @@ void BatchBuffer::append_record(const DeliveryRecord& record) {
 }
 
 ByteView BatchBuffer::encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset) {
-  const ByteView body = ByteView(bytes_).subspan(sizeof(BatchHeader));
+  const ByteView body = get_body();
   header.body_size = static_cast<std::uint32_t>(body.size());
   header.body_checksum = compute_checksum(body);
   header.checksum = compute_header_checksum(view_value(header), salt + offset);
   store_value(header, bytes_);
   bytes_.resize(get_padded_size());
   return bytes_;
+}
+
+void BatchBuffer::clear() {
+  constexpr std::size_t kAlwaysKeptCapacity = 64 << 10;
+  const bool is_oversized = bytes_.capacity() > std::max(kAlwaysKeptCapacity, 16 * bytes_.size());
+  bytes_.resize(sizeof(BatchHeader));
+  if (is_oversized) bytes_.shrink_to_fit();
 }
 
 std::optional<BatchHeader> decode_batch_header(ByteView sector, std::uint64_t salt, std::uint64_t offset) {
@@ -109,8 +116,12 @@ bool is_body_valid(const BatchHeader& header, ByteView body) {
       return body.size() == sizeof(Predecessor);
     case BatchKind::kRecords:
       while (!body.empty()) {
-        if (!decode_record(body)) return false;
+        if (!decode_batch_record(body)) return false;
       }
+      return true;
+    case BatchKind::kReplicatedStart:
+      return body.size() >= sizeof(Predecessor);
+    case BatchKind::kItems:
       return true;
     case BatchKind::kSegmentEnd:
     case BatchKind::kIncarnationEnd:
@@ -119,7 +130,7 @@ bool is_body_valid(const BatchHeader& header, ByteView body) {
   return false;
 }
 
-std::optional<DeliveryRecord> decode_record(ByteView& body) {
+std::optional<DeliveryRecord> decode_batch_record(ByteView& body) {
   if (body.size() < sizeof(RecordHeader)) return {};
   const auto header = load_value<RecordHeader>(body);
   if (header.payload_size > body.size() - sizeof(RecordHeader)) return {};

@@ -7,12 +7,14 @@
 
 #include "hst/delivery_log.h"
 #include "hst/log_file_system.h"
+#include "wire/message_buffer.h"
 
 namespace hst::storage {
 
 static_assert(std::endian::native == std::endian::little, "the structures are stored in host byte order");
 
-inline constexpr std::uint64_t kFormatVersion = 1;
+// Version 2 adds the batch kinds of replicated logs.
+inline constexpr std::uint64_t kFormatVersion = 2;
 // The unit that a device writes atomically.
 inline constexpr std::size_t kSectorSize = 512;
 // The first and the last sector of a segment each hold a copy of its header.
@@ -36,7 +38,16 @@ enum class BatchKind : std::uint32_t {
   kRecords = 2,
   kSegmentEnd = 3,  // The incarnation continues in the next segment, which is already durable.
   kIncarnationEnd = 4,
+  kReplicatedStart = 5,  // One Predecessor, and then the items of a checkpoint.
+  kItems = 6,
 };
+
+constexpr bool is_incarnation_start(BatchKind kind) {
+  return kind == BatchKind::kIncarnationStart || kind == BatchKind::kReplicatedStart;
+}
+constexpr bool has_items(BatchKind kind) {
+  return kind == BatchKind::kReplicatedStart || kind == BatchKind::kItems;
+}
 
 // A batch is one write and one sync. It starts on a sector boundary and is padded with zeros to the next.
 struct BatchHeader {
@@ -98,12 +109,14 @@ class BatchBuffer {
  public:
   void append_bytes(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
   void append_record(const DeliveryRecord& record);
+  void append_item(const core::WireMessage auto& item) { core::append_tagged_message(bytes_, item); }
+  ByteView get_body() const { return ByteView(bytes_).subspan(sizeof(BatchHeader)); }
   bool is_empty() const { return bytes_.size() == sizeof(BatchHeader); }
   std::uint64_t get_padded_size() const { return round_up_to_sector(bytes_.size()); }
   // Returns the sectors to write at `offset`, with the size and checksums of `header` filled in.
   ByteView encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset);
-  void shrink_to_fit() { bytes_.shrink_to_fit(); }
-  void clear() { bytes_.resize(sizeof(BatchHeader)); }
+  // Keeps the capacity, unless that is far more than the batch has used.
+  void clear();
 
  private:
   Bytes bytes_ = Bytes(sizeof(BatchHeader));
@@ -112,6 +125,6 @@ class BatchBuffer {
 std::optional<BatchHeader> decode_batch_header(ByteView sector, std::uint64_t salt, std::uint64_t offset);
 bool is_body_valid(const BatchHeader& header, ByteView body);
 // Removes the first record from `body`. Empty if `body` does not start with a whole record.
-std::optional<DeliveryRecord> decode_record(ByteView& body);
+std::optional<DeliveryRecord> decode_batch_record(ByteView& body);
 
 }  // namespace hst::storage

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <deque>
 #include <optional>
 
@@ -31,7 +32,11 @@ class IndexFile {
 
   explicit IndexFile(LogFileSystem& file_system);
 
-  void write_block(std::span<const Entry, kBlockEntryCount> entries);
+  // A worker makes all disk calls. One write runs at a time; `entries` fill whole blocks.
+  void start_write(std::vector<Entry> entries);
+  bool is_writing() const { return write_state_ != JobState::kIdle; }
+  // The entries that later searches find. On a full disk they are fewer than were passed.
+  std::optional<std::vector<Entry>> take_written_entries();
   // Frees the blocks that have only entries before `position`.
   void remove_prefix(std::uint64_t position);
   // Every entry is before this position.
@@ -39,7 +44,7 @@ class IndexFile {
   // The file's size after `block_count` more blocks.
   std::uint64_t get_size_after(std::size_t block_count) const;
 
-  // One search runs at a time, on another thread, for all keys that were requested before it started.
+  // One search runs at a time, for all keys that were requested before it started.
   void request_search(const OwnershipKey& key, std::uint64_t start_position);
   bool is_searching_for(const OwnershipKey& key) const { return search_.keys.contains(key); }
   std::optional<Search> take_finished_search();
@@ -51,16 +56,29 @@ class IndexFile {
     std::uint64_t end_position = 0;  // Of this and all earlier blocks.
   };
 
-  bool read_block(const Block& block, MutableByteView buffer) const;
-  void search_blocks(const std::vector<Block>& blocks);
+  // The worker owns a job's data while the job is running.
+  enum class JobState : std::uint8_t { kIdle, kRunning, kFinished };
 
-  LogFileSystem& file_system_;
+  Duration run_jobs();
+  void write_blocks();
+  bool read_block(const Block& block, MutableByteView buffer) const;
+  void search_blocks();
+
   const std::unique_ptr<LogFile> file_;
   std::deque<Block> blocks_;  // Oldest first.
   std::vector<std::uint64_t> free_offsets_;
+  std::uint64_t allocated_size_ = 0;
+
+  std::atomic<JobState> write_state_ = JobState::kIdle;
+  std::vector<Entry> write_entries_;
+  std::vector<Block> write_blocks_;
+
   Search next_search_;
-  Search search_;                  // The task writes the results, until `search_task_` is ready.
-  std::future<void> search_task_;  // Last, so that its destructor joins the task first.
+  std::atomic<JobState> search_state_ = JobState::kIdle;
+  Search search_;  // Both threads read its keys.
+  std::vector<Block> search_blocks_;
+
+  const std::unique_ptr<LogWorker> worker_;  // Last, so that it stops first.
 };
 
 }  // namespace hst::storage

@@ -23,7 +23,7 @@ struct IncarnationScan {
 
 class LogScanner {
  public:
-  explicit LogScanner(const RecordCallback& callback) : callback_(callback) {}
+  explicit LogScanner(const BatchCallback& callback) : callback_(callback) {}
 
   void add_unreadable_segment(std::uint64_t number, const FileStatus& status) {
     // It cannot be attributed. An incarnation that needs it has a gap or lacks its end.
@@ -49,7 +49,10 @@ class LogScanner {
     if (!is_current(segment)) start_incarnation(segment);
     last_number_ = header.number;
     current_->expects_next_segment = false;
-    for (const Batch& batch : segment.batches) add_batch(batch);
+    for (const Batch& batch : segment.batches) {
+      add_batch(batch.header);
+      callback_(header, batch);
+    }
 
     const bool has_end_marker = current_->expects_next_segment || current_->is_closed;
     if (segment.is_tail_corrupt && !has_end_marker) {
@@ -68,7 +71,8 @@ class LogScanner {
   LogSummary finish_scan(bool is_live) {
     // A live writer can have moved on to a segment that was created after the listing.
     if (current_ && is_live) current_->expects_next_segment = false;
-    if (current_) finish_incarnation(!current_->is_last_segment_restored);
+    summary_.is_copy = current_ && current_->is_last_segment_restored && !is_live;
+    if (current_) finish_incarnation(!summary_.is_copy);
     return std::move(summary_);
   }
 
@@ -92,7 +96,7 @@ class LogScanner {
   void start_incarnation(const Segment& segment) {
     const Batch* first_batch = segment.batches.empty() ? nullptr : &segment.batches.front();
     Predecessor predecessor;
-    if (first_batch && first_batch->header.kind == BatchKind::kIncarnationStart) {
+    if (first_batch && is_incarnation_start(first_batch->header.kind)) {
       predecessor = load_value<Predecessor>(first_batch->body);
     }
     if (current_) apply_verdict(predecessor);
@@ -125,7 +129,8 @@ class LogScanner {
     if (current_->expects_next_segment) report_missing_segment();
     const bool has_ended = is_end_verified || current_->is_closed;
     if (!has_ended && !current_->is_damaged) {
-      summary_.staleness_warnings.push_back(
+      summary_.staleness_warnings.emplace_back(
+          current_->summary.incarnation,
           fmt::format("incarnation {:016x}: {} was copied, restored or changed, and may lack later commits",
                       current_->summary.incarnation.get_value(), get_segment_name(last_number_)));
     }
@@ -133,17 +138,11 @@ class LogScanner {
     summary_.incarnations.push_back(current_->summary);
   }
 
-  void add_batch(const Batch& batch) {
-    const BatchHeader& header = batch.header;
+  void add_batch(const BatchHeader& header) {
     if (header.position != current_->summary.end_position) report_gap(header.position);
     current_->summary.end_position = header.position + (header.kind == BatchKind::kSegmentEnd ? 0 : 1);
     current_->is_closed = header.kind == BatchKind::kIncarnationEnd;
     current_->expects_next_segment = header.kind == BatchKind::kSegmentEnd;
-    if (header.kind != BatchKind::kRecords) return;
-    ByteView body = batch.body;
-    while (const auto record = decode_record(body)) {
-      callback_(ReplayedRecord{*record, current_->summary.incarnation, header.time}, header.position);
-    }
   }
 
   void report_gap(std::uint64_t end_position) {
@@ -162,15 +161,15 @@ class LogScanner {
         fmt::format("incarnation {:016x}: {}", current_->summary.incarnation.get_value(), message));
   }
 
-  const RecordCallback& callback_;
+  const BatchCallback& callback_;
   LogSummary summary_;
   std::optional<IncarnationScan> current_;
   std::uint64_t last_number_ = 0;  // Of the latest segment of `current_`.
 };
 
-// Earlier batches were whole before a later one was started, but the writer can overtake a single read. So
+// A writer of version 1 locks no suffix, and can overtake a single read. So
 // the first read only finds the last whole batch, and the second supplies everything up to it.
-std::optional<Segment> read_live_segment(const LogFile& file, std::uint64_t number, Bytes& buffer) {
+std::optional<Segment> read_unlocked_segment(const LogFile& file, std::uint64_t number, Bytes& buffer) {
   auto segment = read_segment(file, number, buffer);
   const std::uint64_t last_offset = segment && !segment->batches.empty() ? segment->batches.back().offset : 0;
   segment = read_segment(file, number, buffer);
@@ -181,18 +180,34 @@ std::optional<Segment> read_live_segment(const LogFile& file, std::uint64_t numb
   return segment;
 }
 
+bool is_version_1(const LogFile& file, std::uint64_t number) {
+  const auto header = read_segment_header(file, number);
+  return header && header->version == 1;
+}
+
 }  // namespace
 
+void sync_last_segments(LogFileSystem& file_system, std::span<const std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers.last(std::min(numbers.size(), kWritableSegmentCount))) {
+    if (const auto file = file_system.open_file(get_segment_name(number))) {
+      file->sync_data();
+      file->drop_cache();
+    }
+  }
+}
+
 LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> numbers, bool is_live,
-                    const RecordCallback& callback) {
+                    const BatchCallback& callback) {
   LogScanner scanner(callback);
   Bytes buffer;
   for (const std::uint64_t number : numbers) {
     const auto file = file_system.open_file(get_segment_name(number));
-    if (!file) continue;                                               // A live writer has removed it.
-    const bool is_writable = is_live && numbers.back() - number <= 1;  // The active segment or its spare.
-    const auto segment =
-        is_writable ? read_live_segment(*file, number, buffer) : read_segment(*file, number, buffer);
+    if (!file) continue;  // A live writer has removed it.
+    const bool is_writable = is_live && numbers.back() - number < kWritableSegmentCount;
+    const std::optional<std::uint64_t> committed_size = file->find_locked_suffix();
+    const auto segment = is_writable && is_version_1(*file, number)
+                             ? read_unlocked_segment(*file, number, buffer)
+                             : read_segment(*file, number, buffer, committed_size);
     if (!segment) {
       scanner.add_unreadable_segment(number, file->get_status());
     } else if (is_live && number == numbers.back() && scanner.follows_open_segment(*segment)) {
@@ -200,6 +215,7 @@ LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> n
     } else {
       scanner.add_segment(*segment);
     }
+    if (committed_size) break;
   }
   return scanner.finish_scan(is_live);
 }

@@ -27,14 +27,22 @@ struct LogSummary {
   std::vector<std::uint64_t> unused_segment_numbers;
   bool is_prefix_removed = false;
   std::vector<std::string> damage;
-  std::vector<std::string> staleness_warnings;  // Readable incarnations that may have continued elsewhere.
+  // Readable incarnations that may have continued elsewhere.
+  std::vector<std::pair<Incarnation, std::string>> staleness_warnings;
+  bool is_copy = false;  // The newest segment is not the file that was written.
 };
 
-// Also passes the position of the record's batch.
-using RecordCallback = std::function<void(const ReplayedRecord&, std::uint64_t position)>;
+// The active segment and at most one spare.
+inline constexpr std::size_t kWritableSegmentCount = 2;
 
-// `is_live` tells whether a writer may still be changing the segments `numbers`.
+using BatchCallback = std::function<void(const SegmentHeader&, const Batch&)>;
+
+// A killed process leaves unsynced sectors in its active segment. This makes later reads of the segments
+// `numbers` return only what the device holds.
+void sync_last_segments(LogFileSystem& file_system, std::span<const std::uint64_t> numbers);
+
+// Passes every valid, committed batch. `is_live` tells whether a writer may still be changing the segments.
 LogSummary scan_log(LogFileSystem& file_system, std::span<const std::uint64_t> numbers, bool is_live,
-                    const RecordCallback& callback);
+                    const BatchCallback& callback);
 
 }  // namespace hst::storage

@@ -1,15 +1,15 @@
-#include "storage/posix_file_system.h"
-
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <filesystem>
+#include <utility>
 
 #include "hst/error.h"
+#include "hst/log_file_system.h"
+#include "storage/thread_worker.h"
 
 namespace hst {
 namespace {
@@ -76,40 +76,60 @@ class PosixFile final : public LogFile {
     if (error_number != 0) throw_storage_error("drop the cache of", path_, error_number);
   }
 
-  void sync_all() {
-    if (::fsync(descriptor_) != 0) throw_storage_error("sync", path_);
+  // All locks are open file description locks, because unlike flock() a reader can test them without taking
+  // them. Publishing the committed size this way dirties no page.
+  void lock_suffix(std::uint64_t offset) override {
+    if (!std::exchange(has_suffix_lock_, true) && !try_lock(F_WRLCK)) throw_storage_error("lock", path_);
+    struct flock lock{.l_type = F_UNLCK, .l_whence = SEEK_SET, .l_len = static_cast<off_t>(offset)};
+    if (offset > 0 && ::fcntl(descriptor_, F_OFD_SETLK, &lock) != 0) throw_storage_error("unlock", path_);
   }
 
-  // An open file description lock, because unlike flock() a reader can test it without taking it.
-  bool try_lock() {
+  std::optional<std::uint64_t> find_locked_suffix() const override {
     struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (::fcntl(descriptor_, F_OFD_GETLK, &lock) != 0) throw_storage_error("test the lock on", path_);
+    if (lock.l_type == F_UNLCK) return std::nullopt;
+    return static_cast<std::uint64_t>(lock.l_start);
+  }
+
+  bool try_lock(short type) {
+    struct flock lock{.l_type = type, .l_whence = SEEK_SET};
     if (::fcntl(descriptor_, F_OFD_SETLK, &lock) == 0) return true;
     if (errno != EAGAIN && errno != EACCES) throw_storage_error("lock", path_);
     return false;
   }
 
-  bool is_locked() const {
-    struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-    if (::fcntl(descriptor_, F_OFD_GETLK, &lock) != 0) throw_storage_error("test the lock on", path_);
-    return lock.l_type != F_UNLCK;
+  void sync_all() {
+    if (::fsync(descriptor_) != 0) throw_storage_error("sync", path_);
   }
+
+  int get_descriptor() const { return descriptor_; }
+  void keep_open(std::unique_ptr<PosixFile> file) { dependent_file_ = std::move(file); }
 
  private:
   Path path_;
   int descriptor_;
+  bool has_suffix_lock_ = false;
+  std::unique_ptr<PosixFile> dependent_file_;
 };
 
-std::unique_ptr<PosixFile> open_if_exists(const Path& path, int flags) {
-  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0640);
+// With `directory`, only the last component of `path` is resolved.
+std::unique_ptr<PosixFile> open_if_exists(const Path& path, int flags, const PosixFile* directory = nullptr) {
+  const int descriptor = ::openat(directory ? directory->get_descriptor() : AT_FDCWD,
+                                  (directory ? path.filename() : path).c_str(), flags | O_CLOEXEC, 0640);
   if (descriptor >= 0) return std::make_unique<PosixFile>(path, descriptor);
   if (errno != ENOENT) throw_storage_error("open", path);
   return nullptr;
 }
 
-std::unique_ptr<PosixFile> open_path(const Path& path, int flags) {
-  auto file = open_if_exists(path, flags);
+std::unique_ptr<PosixFile> open_path(const Path& path, int flags, const PosixFile* directory = nullptr) {
+  auto file = open_if_exists(path, flags, directory);
   if (!file) throw_storage_error("open", path, ENOENT);
   return file;
+}
+
+bool has_lock(const Path& path) {
+  const auto file = open_if_exists(path, O_RDONLY);
+  return file && file->find_locked_suffix();
 }
 
 std::vector<std::string> list_directory(const Path& path) {
@@ -138,23 +158,26 @@ class PosixFileSystem final : public LogFileSystem {
   PosixFileSystem(Path path, Path archive_path)
       : path_(std::move(path)), lock_path_(path_ / "lock"), archive_path_(std::move(archive_path)) {}
 
+  // The file `lock` alone could be deleted. A directory cannot be opened for writing, so its lock is a shared
+  // one that nobody else may hold.
   std::unique_ptr<LogFile> lock_directory() override {
     create_durable_directories(path_);
-    auto file = open_path(lock_path_, O_RDWR | O_CREAT);
-    if (!file->try_lock()) {
+    auto directory_lock = open_path(path_, O_RDONLY | O_DIRECTORY);
+    auto file = open_path(lock_path_, O_RDWR | O_CREAT, directory_lock.get());
+    if (!file->try_lock(F_WRLCK) || !directory_lock->try_lock(F_RDLCK) ||
+        directory_lock->find_locked_suffix()) {
       throw Error(
           ErrorKind::kStorage,
           fmt::format("delivery log: {} is locked by a running node; stop it or use another directory",
                       path_.native()));
     }
+    directory_ = open_path(path_ / ".", O_RDONLY | O_DIRECTORY, directory_lock.get());
+    file->keep_open(std::move(directory_lock));
     if (!archive_path_.empty()) prepare_archive();
     return file;
   }
 
-  bool is_locked() const override {
-    const auto file = open_if_exists(lock_path_, O_RDONLY);
-    return file && file->is_locked();
-  }
+  bool is_locked() const override { return has_lock(lock_path_) || has_lock(path_); }
 
   std::string get_path() const override { return path_; }
 
@@ -165,23 +188,24 @@ class PosixFileSystem final : public LogFileSystem {
   }
 
   std::unique_ptr<LogFile> open_file(const std::string& name) override {
-    return open_if_exists(path_ / name, O_RDONLY);
+    auto file = open_if_exists(path_ / name, O_RDONLY, directory_.get());
+    if (!file && !archive_path_.empty()) file = open_if_exists(archive_path_ / name, O_RDONLY);
+    return file;
   }
 
   std::unique_ptr<LogFile> create_file(const std::string& name) override {
-    return open_path(path_ / name, O_RDWR | O_CREAT | O_TRUNC);
+    return open_path(path_ / name, O_RDWR | O_CREAT | O_TRUNC, &get_directory());
   }
 
   void rename_file(const std::string& old_name, const std::string& new_name) override {
-    std::error_code error;
-    std::filesystem::rename(path_ / old_name, path_ / new_name, error);
-    if (error) throw_storage_error("rename", path_ / old_name, error.value());
+    const int directory = get_directory().get_descriptor();
+    if (::renameat(directory, old_name.c_str(), directory, new_name.c_str()) != 0)
+      throw_storage_error("rename", path_ / old_name);
   }
 
   void remove_file(const std::string& name) override {
-    std::error_code error;
-    std::filesystem::remove(path_ / name, error);
-    if (error) throw_storage_error("remove", path_ / name, error.value());
+    if (::unlinkat(get_directory().get_descriptor(), name.c_str(), 0) != 0 && errno != ENOENT)
+      throw_storage_error("remove", path_ / name);
   }
 
   void expire_file(const std::string& name) override {
@@ -189,21 +213,30 @@ class PosixFileSystem final : public LogFileSystem {
     // A restored log expires its segments a second time, and must not replace the archived originals.
     Path destination = archive_path_ / name;
     while (::access(destination.c_str(), F_OK) == 0) destination += ".duplicate";
-    if (::rename((path_ / name).c_str(), destination.c_str()) != 0)
+    if (::renameat(get_directory().get_descriptor(), name.c_str(), AT_FDCWD, destination.c_str()) != 0)
       throw_storage_error("archive", path_ / name);
     sync_directory_at(archive_path_);
   }
 
-  void sync_directory() override { sync_directory_at(path_); }
+  void sync_directory() override { get_directory().sync_all(); }
 
-  // The thread inherits a full signal mask, so that it never takes a signal meant for the application.
-  std::future<void> start_task(std::function<void()> task) override {
-    sigset_t all_signals;
-    sigset_t previous_mask;
-    ::sigfillset(&all_signals);
-    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-    const absl::Cleanup restore_mask = [&] { ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
-    return std::async(std::launch::async, std::move(task));
+  // It asks for no timestamp: since Linux 6.13 that makes the next write update the inode.
+  std::optional<std::uint64_t> find_inode(const std::string& name) const override {
+    const std::string path = path_.native() + '/' + name;
+    struct statx status{};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &status) == 0) return status.stx_ino;
+    if (errno != ENOENT) throw_storage_error("stat", path);
+    return std::nullopt;
+  }
+
+  std::uint64_t get_available_size() const override {
+    struct statvfs status{};
+    if (::fstatvfs(get_directory().get_descriptor(), &status) != 0) throw_storage_error("stat", path_);
+    return std::uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+  std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) override {
+    return std::make_unique<storage::ThreadWorker>(std::move(step));
   }
 
   SystemTime get_time() const override { return std::chrono::system_clock::now(); }
@@ -215,6 +248,11 @@ class PosixFileSystem final : public LogFileSystem {
   }
 
  private:
+  PosixFile& get_directory() const {
+    if (!directory_) throw_storage_error("change the unlocked directory", path_, EBADF);
+    return *directory_;
+  }
+
   // An unusable archive must fail at start, not at the first expiry.
   void prepare_archive() {
     create_durable_directories(archive_path_);
@@ -229,13 +267,19 @@ class PosixFileSystem final : public LogFileSystem {
   Path path_;
   Path lock_path_;
   Path archive_path_;
+  // The directory that was locked. All changes go there, and never to one that has replaced it at `path_`.
+  std::unique_ptr<PosixFile> directory_;
 };
 
 }  // namespace
 
 std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path,
                                                       const std::string& archive_path) {
-  return std::make_unique<PosixFileSystem>(path, archive_path);
+  // Every commit resolves the path, also after the process has changed its working directory.
+  std::error_code error;
+  Path absolute_path = std::filesystem::absolute(path, error);
+  if (error) throw_storage_error("resolve", path, error.value());
+  return std::make_unique<PosixFileSystem>(std::move(absolute_path), archive_path);
 }
 
 }  // namespace hst

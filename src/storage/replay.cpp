@@ -1,27 +1,186 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
 #include "hst/delivery_log.h"
+#include "hst/error.h"
+#include "storage/entry_replayer.h"
 #include "storage/log_scanner.h"
-#include "storage/posix_file_system.h"
 
 namespace hst {
+namespace storage {
+namespace {
+
+std::vector<std::uint64_t> list_all_segments(const LogFileSystem& file_system) {
+  std::vector<std::string> names = file_system.list_files();
+  std::ranges::move(file_system.list_archived_files(), std::back_inserter(names));
+  std::vector<std::uint64_t> numbers = parse_segment_numbers(names);
+  numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
+  return numbers;
+}
+
+class Replay {
+ public:
+  explicit Replay(const ReplayCallback& callback) : callback_(callback), replayer_(callback, summary_) {}
+
+  // It passes records on during the scan, while their segment is still cached and retained.
+  ReplaySummary replay_own_logs(LogFileSystem& file_system) {
+    is_limited_to_own_logs_ = true;
+    scan_directory(file_system, [&](const SegmentHeader& segment, const Batch& batch) {
+      if (batch.header.kind == BatchKind::kIncarnationStart) {
+        for (const LogDescription& log : list_logs()) replayer_.replay_remainder(log);
+      } else if (batch.header.kind == BatchKind::kSegmentEnd) {
+        for (const LogDescription& log : list_logs()) {
+          if (!replayer_.replay_prefix(log)) break;
+        }
+      }
+      visit_records(batch, [&](const DeliveryRecord& record) {
+        ++summary_.record_count;
+        callback_({record, segment.incarnation, batch.header.time, {}, 0, batch.header.position});
+      });
+    });
+    return finish_logs();
+  }
+
+  ReplaySummary replay_all_logs(const std::vector<LogFileSystem*>& file_systems) {
+    for (LogFileSystem* file_system : file_systems)
+      scan_directory(*file_system, [](const auto&, const auto&) {});
+    return finish_logs();
+  }
+
+ private:
+  void scan_directory(LogFileSystem& file_system, const BatchCallback& callback) {
+    // A writer that takes the lock after this test writes only to segments that are not in the earlier
+    // listing.
+    const std::vector<std::uint64_t> numbers = list_all_segments(file_system);
+    const bool is_live = file_system.is_locked();
+    try {
+      if (!is_live) sync_last_segments(file_system, numbers);
+    } catch (const Error& error) {
+      summary_.warnings.emplace_back(error.what());  // As on some read-only file systems.
+    }
+    Catalog& catalog = replayer_.add_directory(file_system);
+    bool is_first_batch = true;
+    LogSummary log =
+        scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
+          catalog.apply_batch(segment, batch);
+          // The first checkpoint refers to segments that have expired.
+          if (std::exchange(is_first_batch, false)) catalog.remove_missing_segments(numbers);
+          callback(segment, batch);
+        });
+    catalog.remove_missing_segments(numbers);
+
+    if (is_live && !log.incarnations.empty()) live_logs_.insert(log.incarnations.back().incarnation);
+    summary_.is_prefix_removed = summary_.is_prefix_removed || log.is_prefix_removed;
+    std::ranges::move(log.damage, std::back_inserter(summary_.damage));
+    stale_ends_.insert(log.staleness_warnings.begin(), log.staleness_warnings.end());
+    if (log.is_copy) {
+      summary_.warnings.push_back(
+          fmt::format("{} is a copy, and lacks whatever its node has written since", file_system.get_path()));
+    }
+  }
+
+  std::vector<LogDescription> list_logs() const {
+    std::vector<LogDescription> logs = replayer_.list_logs();
+    if (is_limited_to_own_logs_)
+      std::erase_if(logs, [](const LogDescription& log) { return !log.is_own || !log.is_replicated(); });
+    return logs;
+  }
+
+  ReplaySummary finish_logs() {
+    for (const LogDescription& log : list_logs()) {
+      if (replayer_.replay_remainder(log)) {
+        stale_ends_.erase(log.log);
+      } else if (log.is_replicated() && !live_logs_.contains(log.log)) {
+        report_open_end(log);
+      }
+    }
+    for (auto& [log, message] : stale_ends_) summary_.uncertain_ends.push_back(std::move(message));
+    return std::move(summary_);
+  }
+
+  void report_open_end(const LogDescription& log) {
+    if (replayer_.has_undecided_records(log)) {
+      summary_.uncertain_ends.push_back(fmt::format(
+          "log {:016x}: only its group knows whether its last records are committed", log.log.get_value()));
+    } else {
+      summary_.warnings.push_back(fmt::format(
+          "log {:016x} is not sealed, so other members may hold later records", log.log.get_value()));
+    }
+  }
+
+  const ReplayCallback& callback_;
+  ReplaySummary summary_;
+  EntryReplayer replayer_;
+  bool is_limited_to_own_logs_ = false;
+  std::set<Incarnation> live_logs_;
+  std::map<Incarnation, std::string> stale_ends_;
+};
+
+// What the newest segments hold of the running writer's own log, if that is replicated.
+std::optional<LogDescription> describe_live_log(LogFileSystem& file_system) {
+  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+  if (!file_system.is_locked()) return std::nullopt;
+  Catalog catalog;
+  Incarnation writer;
+  scan_log(file_system, std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount)),
+           /*is_live=*/true, [&](const SegmentHeader& segment, const Batch& batch) {
+             writer = segment.incarnation;
+             catalog.apply_batch(segment, batch);
+           });
+  for (const LogDescription& log : catalog.list_logs()) {
+    if (log.log == writer && log.is_replicated()) return log;
+  }
+  return std::nullopt;
+}
+
+// An owner records a commit a few milliseconds after it has acknowledged it. A reader that starts in between
+// waits for that record. Returns false after a timeout.
+bool wait_for_recorded_commits(LogFileSystem& file_system) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds{5};
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+  std::uint64_t target_index = UINT64_MAX;
+  while (const std::optional<LogDescription> log = describe_live_log(file_system)) {
+    target_index = std::min(target_index, log->appended_index);
+    if (log->get_committed_index() >= target_index) break;
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+}  // namespace
+}  // namespace storage
 
 ReplaySummary replay_delivery_log(LogFileSystem& file_system, const ReplayCallback& callback) {
-  // A writer that takes the lock after this test writes only to segments that are not in the earlier listing.
-  const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(file_system.list_files());
-  const bool is_live = file_system.is_locked();
-
-  std::uint64_t record_count = 0;
-  storage::LogSummary log =
-      storage::scan_log(file_system, numbers, is_live, [&](const ReplayedRecord& record, std::uint64_t) {
-        ++record_count;
-        callback(record);
-      });
-  return {.record_count = record_count,
-          .is_prefix_removed = log.is_prefix_removed,
-          .damage = std::move(log.damage)};
+  return storage::Replay(callback).replay_own_logs(file_system);
 }
 
 ReplaySummary replay_delivery_log(const std::string& directory, const ReplayCallback& callback) {
-  return replay_delivery_log(*make_posix_file_system(directory), callback);
+  const auto file_system = make_posix_file_system(directory);
+  const bool is_current = storage::wait_for_recorded_commits(*file_system);
+  ReplaySummary summary = replay_delivery_log(*file_system, callback);
+  if (!is_current)
+    summary.warnings.emplace_back("the node has not yet recorded whether its last entries are committed");
+  return summary;
+}
+
+ReplaySummary replay_cluster_logs(const std::vector<LogFileSystem*>& file_systems,
+                                  const ReplayCallback& callback) {
+  return storage::Replay(callback).replay_all_logs(file_systems);
+}
+
+ReplaySummary replay_cluster_logs(const std::vector<std::string>& directories,
+                                  const ReplayCallback& callback) {
+  std::vector<std::unique_ptr<LogFileSystem>> owners;
+  std::vector<LogFileSystem*> file_systems;
+  for (const std::string& directory : directories) {
+    file_systems.push_back(owners.emplace_back(make_posix_file_system(directory)).get());
+    storage::wait_for_recorded_commits(*file_systems.back());
+  }
+  return replay_cluster_logs(file_systems, callback);
 }
 
 }  // namespace hst

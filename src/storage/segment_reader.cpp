@@ -2,12 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "hst/error.h"
 
 namespace hst::storage {
 namespace {
 
-std::optional<SegmentHeader> read_header(const LogFile& file, std::uint64_t file_size) {
+std::optional<SegmentHeader> find_header_copy(const LogFile& file) {
+  const std::uint64_t file_size = file.get_status().size;
   std::array<std::uint8_t, kSectorSize> sector;
   if (file_size < kSectorSize) return {};
   for (const std::uint64_t offset : {std::uint64_t{0}, file_size - kSectorSize}) {
@@ -61,20 +64,27 @@ struct SectorView {
 
 }  // namespace
 
-std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer) {
-  const FileStatus status = file.get_status();
-  const auto header = read_header(file, status.size);
+std::optional<SegmentHeader> read_segment_header(const LogFile& file, std::uint64_t number) {
+  const auto header = find_header_copy(file);
   if (!header) return {};
-  if (header->version != kFormatVersion) {
+  if (header->version == 0 || header->version > kFormatVersion) {
     throw Error(
         ErrorKind::kStorage,
-        fmt::format("delivery log: {} has format version {}, and this build reads version {}; use the "
+        fmt::format("delivery log: {} has format version {}, and this build reads versions 1 to {}; use the "
                     "release that wrote it",
                     get_segment_name(number), header->version, kFormatVersion));
   }
   if (header->number != number || header->size < kSegmentOverhead) return {};
+  return header;
+}
 
-  buffer.resize(std::min(status.size, header->size - kSectorSize));
+std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer,
+                                    std::optional<std::uint64_t> committed_size) {
+  const FileStatus status = file.get_status();
+  const auto header = read_segment_header(file, number);
+  if (!header) return {};
+
+  buffer.resize(std::min({status.size, header->size - kSectorSize, committed_size.value_or(UINT64_MAX)}));
   const std::size_t read_size = file.read_at(0, buffer);
   const SectorView sectors{ByteView(buffer).first(read_size - read_size % kSectorSize), header->salt};
 
@@ -93,6 +103,28 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
   if (const auto torn_header = sectors.find_header(tail_offset)) segment.last_write_time = torn_header->time;
   segment.is_tail_corrupt = status.size != header->size || !sectors.is_unwritten_or_torn(tail_offset);
   return segment;
+}
+
+std::optional<Batch> BatchReader::read_batch() {
+  if (!fill_window(kSectorSize)) return {};
+  const auto header = decode_batch_header(window_, header_.salt, offset_);
+  if (!header || !fill_window(get_batch_size(*header))) return {};
+  const Batch batch{*header, offset_, window_.subspan(sizeof(BatchHeader), header->body_size)};
+  if (!is_body_valid(*header, batch.body)) return {};
+  offset_ += get_batch_size(*header);
+  window_ = window_.subspan(get_batch_size(*header));
+  return batch;
+}
+
+// The read size doubles, so that a few batches cost little and many cost few calls.
+bool BatchReader::fill_window(std::uint64_t size) {
+  constexpr std::uint64_t kMinReadSize = 4 << 10;
+  constexpr std::uint64_t kMaxReadSize = 256 << 10;
+  if (window_.size() >= size) return true;
+  if (offset_ > header_.size || size > header_.size - offset_) return false;
+  buffer_.resize(std::max(size, std::clamp(2 * buffer_.size(), kMinReadSize, kMaxReadSize)));
+  window_ = ByteView(buffer_).first(file_.read_at(offset_, buffer_));
+  return window_.size() >= size;
 }
 
 }  // namespace hst::storage

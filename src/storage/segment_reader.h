@@ -10,6 +10,13 @@ struct Batch {
   ByteView body;
 };
 
+// Calls `visitor` with each record of `batch`, if that is of kind kRecords.
+void visit_records(const Batch& batch, const auto& visitor) {
+  if (batch.header.kind != BatchKind::kRecords) return;
+  ByteView body = batch.body;
+  while (const auto record = decode_batch_record(body)) visitor(*record);
+}
+
 struct Segment {
   SegmentHeader header;
   FileStatus status;
@@ -19,7 +26,30 @@ struct Segment {
   std::optional<SystemTime> last_write_time;  // Of the last batch with a valid header, which may be torn.
 };
 
-// The result refers to `buffer`. Empty if neither header copy is valid. Throws if the version is unsupported.
-std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer);
+// Empty if neither copy is valid. Throws if the version is unsupported.
+std::optional<SegmentHeader> read_segment_header(const LogFile& file, std::uint64_t number);
+// The result refers to `buffer`. A writer may be changing the bytes from `committed_size` on, which are
+// ignored.
+std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer,
+                                    std::optional<std::uint64_t> committed_size = std::nullopt);
+
+// Reads consecutive batches without reading the whole segment.
+class BatchReader {
+ public:
+  BatchReader(const LogFile& file, const SegmentHeader& header, std::uint64_t offset)
+      : file_(file), header_(header), offset_(offset) {}
+
+  // Empty at the first sector that starts no valid batch. The result is valid until the next call.
+  std::optional<Batch> read_batch();
+
+ private:
+  bool fill_window(std::uint64_t size);
+
+  const LogFile& file_;
+  SegmentHeader header_;
+  std::uint64_t offset_;
+  Bytes buffer_;
+  ByteView window_;  // The part of `buffer_` from `offset_` on.
+};
 
 }  // namespace hst::storage

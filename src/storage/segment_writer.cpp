@@ -1,5 +1,7 @@
 #include "storage/segment_writer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -8,95 +10,99 @@
 namespace hst::storage {
 namespace {
 
-// A new log uses little disk and starts quickly; a busy one reaches the full segment size in a few rotations.
-constexpr std::uint64_t kFirstSegmentSize = 64 << 10;
-constexpr std::uint64_t kGrowthFactor = 4;
-// Prewriting syncs after each chunk, so that a commit never queues behind more than this at the device.
-constexpr std::uint64_t kPrewriteChunkSize = 256 << 10;
-// The buffer must not keep the capacity of its largest batch forever.
-constexpr std::uint64_t kBatchesPerShrink = 256;
-// A segment gets its real name only when it is whole and durable.
-constexpr const char* kTemporaryName = "preparing";
+// The kSegmentEnd batch and the header copy must still fit after a batch.
+std::uint64_t get_required_size(const PendingBatch& batch) {
+  return batch.buffer.get_padded_size() + 2 * kSectorSize;
+}
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(LogFileSystem& file_system, Incarnation incarnation, std::uint64_t first_number,
-                             std::uint64_t max_segment_size)
-    : file_system_(file_system),
-      incarnation_(incarnation),
-      max_segment_size_(round_up_to_sector(max_segment_size)),
-      active_(create_segment(first_number, get_first_segment_size(max_segment_size))) {}
-
-std::uint64_t SegmentWriter::get_first_segment_size(std::uint64_t max_segment_size) {
-  return std::min(kFirstSegmentSize, round_up_to_sector(max_segment_size));
-}
-
-std::optional<SegmentSummary> SegmentWriter::commit_batch(BatchKind kind, BatchBuffer& batch) {
-  // The kSegmentEnd batch and the header copy must still fit after `batch`.
-  const std::uint64_t required_size = batch.get_padded_size() + 2 * kSectorSize;
-  std::optional<SegmentSummary> finished_segment;
-  if (write_offset_ + required_size > active_.header.size) {
-    finished_segment = rotate_segment(kSectorSize + required_size);
+SegmentWriter::StepResult SegmentWriter::advance_commit(PendingBatch& batch) {
+  switch (state_) {
+    case State::kIdle:
+      has_data_ = !batch.buffer.is_empty() && !is_incarnation_start(batch.kind);
+      if (write_offset_ + get_required_size(batch) <= active_.header.size &&
+          get_time_to_rotation() > Duration::zero())
+        return write_batch(batch, State::kBatchWritten);
+      if (has_items(batch.kind)) add_checkpoint(batch);
+      [[fallthrough]];
+    case State::kAwaitingSpare:
+      return start_rotation(batch);
+    case State::kMarkerWritten:
+      sync_batch();
+      return start_segment(batch);
+    case State::kBatchWritten:
+      sync_batch();
+      publish_batch(batch);
+      break;
   }
-  write_batch(kind, batch);
-  if (++position_ % kBatchesPerShrink == 0) batch.shrink_to_fit();
-  return finished_segment;
+  state_ = State::kIdle;
+  return StepResult::kCommitted;
 }
 
-void SegmentWriter::write_batch(BatchKind kind, BatchBuffer& batch) {
-  const ByteView sectors =
-      batch.encode_batch({.position = position_, .time = file_system_.get_time(), .kind = kind},
-                         active_.header.salt, write_offset_);
-  active_.file->write_at(write_offset_, sectors);
-  active_.file->sync_data();
-  write_offset_ += sectors.size();
-  batch.clear();
+Duration SegmentWriter::get_time_to_rotation() const {
+  if (!first_data_time_ || max_segment_age_ == Duration::max()) return Duration::max();
+  return max_segment_age_ - std::max(file_system_.get_time() - *first_data_time_, Duration::zero());
 }
 
-SegmentSummary SegmentWriter::rotate_segment(std::uint64_t min_size) {
-  spare_task_.get();
-  if (spare_.header.size < min_size) spare_ = create_segment(active_.header.number + 1, min_size);
+// The checkpoint shares the batch's sync. It precedes the batch's items, which change the state that it
+// records.
+void SegmentWriter::add_checkpoint(PendingBatch& batch) const {
+  if (batch.kind == BatchKind::kReplicatedStart) return catalog_.encode_checkpoint(batch.buffer);
+  const BatchBuffer items = std::exchange(batch.buffer, {});
+  catalog_.encode_checkpoint(batch.buffer);
+  batch.buffer.append_bytes(items.get_body());
+}
 
-  BatchBuffer marker;
-  write_batch(BatchKind::kSegmentEnd, marker);
-  const SegmentSummary finished_segment{active_.header.number, active_.header.size, incarnation_, position_,
-                                        file_system_.get_time()};
-  active_ = std::exchange(spare_, {});
+SegmentWriter::StepResult SegmentWriter::start_rotation(PendingBatch& batch) {
+  state_ = State::kAwaitingSpare;
+  std::optional<SegmentFile> spare = preparer_.take_spare(kSectorSize + get_required_size(batch));
+  if (!spare) return StepResult::kSpareNeeded;
+  next_ = std::move(*spare);
+  if (!active_.file) return start_segment(batch);
+  const SegmentHeader& header = active_.header;
+  finished_segment_ = {header.number, header.size, header.incarnation, position_, written_header_.time};
+  PendingBatch marker{BatchKind::kSegmentEnd};
+  return write_batch(marker, State::kMarkerWritten);
+}
+
+SegmentWriter::StepResult SegmentWriter::start_segment(PendingBatch& batch) {
+  active_ = std::exchange(next_, {});
   write_offset_ = kSectorSize;
-  return finished_segment;
+  first_data_time_.reset();
+  return write_batch(batch, State::kBatchWritten);
 }
 
-void SegmentWriter::start_preparing_spare(std::shared_future<void> removal_task) {
-  const std::uint64_t number = active_.header.number + 1;
-  const std::uint64_t size = std::min(active_.header.size * kGrowthFactor, max_segment_size_);
-  spare_task_ = file_system_.start_task([this, number, size, removal_task = std::move(removal_task)] {
-    if (removal_task.valid()) removal_task.wait();
-    try {
-      spare_ = create_segment(number, size);
-    } catch (const Error&) {
-      // A full disk may have space again at rotation, which retries and then reports the error.
-      file_system_.remove_file(kTemporaryName);
-    }
-  });
+SegmentWriter::StepResult SegmentWriter::write_batch(PendingBatch& batch, State next_state) {
+  written_header_ = {.position = position_,
+                     .time = file_system_.get_time(),
+                     .body_size = static_cast<std::uint32_t>(batch.buffer.get_body().size()),
+                     .kind = batch.kind};
+  active_.file->write_at(write_offset_,
+                         batch.buffer.encode_batch(written_header_, active_.header.salt, write_offset_));
+  state_ = next_state;
+  return StepResult::kSyncNeeded;
 }
 
-SegmentWriter::SegmentFile SegmentWriter::create_segment(std::uint64_t number, std::uint64_t size) const {
-  auto file = file_system_.create_file(kTemporaryName);
-  const SegmentHeader header{.number = number,
-                             .size = size,
-                             .incarnation = incarnation_,
-                             .salt = file_system_.generate_random(),
-                             .identity = file->get_status().identity};
-  Bytes chunk;
-  for (std::uint64_t offset = 0; offset < size; offset += chunk.size()) {
-    chunk.resize(std::min(kPrewriteChunkSize, size - offset));
-    encode_new_segment(header, offset, chunk);
-    file->write_at(offset, chunk);
-    file->sync_data();
+// A write to a file that has lost its name succeeds, and no later process finds it.
+void SegmentWriter::sync_batch() {
+  active_.file->sync_data();
+  if (file_system_.find_inode(active_.name) != active_.header.identity.inode) {
+    throw Error(ErrorKind::kStorage,
+                fmt::format("delivery log: {}/{} was removed, moved or replaced while in use",
+                            file_system_.get_path(), active_.name));
   }
-  file_system_.rename_file(kTemporaryName, get_segment_name(number));
-  file_system_.sync_directory();
-  return {header, std::move(file)};
+}
+
+void SegmentWriter::publish_batch(const PendingBatch& batch) {
+  catalog_.apply_batch(active_.header, {written_header_, write_offset_,
+                                        batch.buffer.get_body().first(written_header_.body_size)});
+  ++position_;
+  write_offset_ += get_batch_size(written_header_);
+  active_.file->lock_suffix(write_offset_);
+  preparer_.set_used_fraction(static_cast<double>(write_offset_) / static_cast<double>(active_.header.size));
+  if (has_data_ && !first_data_time_) first_data_time_ = written_header_.time;
+  if (batch.kind == BatchKind::kIncarnationEnd) first_data_time_.reset();  // No batch may follow.
 }
 
 }  // namespace hst::storage

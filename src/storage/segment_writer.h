@@ -1,44 +1,60 @@
 #pragma once
 
+#include "storage/catalog.h"
 #include "storage/log_scanner.h"
+#include "storage/segment_preparer.h"
 
 namespace hst::storage {
 
-// Writes one incarnation's batches into prewritten segments, so that a sync has no file metadata to commit.
+struct PendingBatch {
+  BatchKind kind = BatchKind::kRecords;
+  BatchBuffer buffer;
+};
+
+// Commits one incarnation's batches, one at a time, and applies them to the catalog. One worker calls it.
 class SegmentWriter {
  public:
-  SegmentWriter(LogFileSystem& file_system, Incarnation incarnation, std::uint64_t first_number,
-                std::uint64_t max_segment_size);
+  // A segment is finished when it is full, or its first data is `max_segment_age` old.
+  SegmentWriter(LogFileSystem& file_system, SegmentPreparer& preparer, Catalog& catalog,
+                Duration max_segment_age)
+      : file_system_(file_system),
+        preparer_(preparer),
+        catalog_(catalog),
+        max_segment_age_(max_segment_age) {}
 
-  static std::uint64_t get_first_segment_size(std::uint64_t max_segment_size);
+  enum class StepResult : std::uint8_t { kSyncNeeded, kSpareNeeded, kCommitted };
+  // Call it with the same batch until that is committed.
+  StepResult advance_commit(PendingBatch& batch);
 
-  // Must follow the construction and each finished segment. The spare is written on another thread, after
-  // `removal_task`, if valid, has freed the space for it.
-  void start_preparing_spare(std::shared_future<void> removal_task);
-  // Makes `batch` durable and clears it. Returns the segment that was finished to make space, if any.
-  std::optional<SegmentSummary> commit_batch(BatchKind kind, BatchBuffer& batch);
-  // The number of durable batches.
-  std::uint64_t get_position() const { return position_; }
+  // The segment that the last commit finished, if any.
+  std::optional<SegmentSummary> take_finished_segment() { return std::exchange(finished_segment_, {}); }
   std::uint64_t get_segment_size() const { return active_.header.size; }
+  // The time until the next batch, even an empty one, finishes the active segment.
+  Duration get_time_to_rotation() const;
 
  private:
-  struct SegmentFile {
-    SegmentHeader header;
-    std::unique_ptr<LogFile> file;
-  };
+  enum class State : std::uint8_t { kIdle, kAwaitingSpare, kMarkerWritten, kBatchWritten };
 
-  void write_batch(BatchKind kind, BatchBuffer& batch);
-  SegmentSummary rotate_segment(std::uint64_t min_size);
-  SegmentFile create_segment(std::uint64_t number, std::uint64_t size) const;
+  void add_checkpoint(PendingBatch& batch) const;
+  StepResult start_rotation(PendingBatch& batch);
+  StepResult start_segment(PendingBatch& batch);
+  StepResult write_batch(PendingBatch& batch, State next_state);
+  void sync_batch();
+  void publish_batch(const PendingBatch& batch);
 
   LogFileSystem& file_system_;
-  const Incarnation incarnation_;
-  const std::uint64_t max_segment_size_;
+  SegmentPreparer& preparer_;
+  Catalog& catalog_;
+  const Duration max_segment_age_;
+  State state_ = State::kIdle;
   SegmentFile active_;
-  std::uint64_t write_offset_ = kSectorSize;
+  SegmentFile next_;  // During a rotation.
+  std::uint64_t write_offset_ = 0;
   std::uint64_t position_ = 0;
-  SegmentFile spare_;             // Owned by the task until `spare_task_` is ready.
-  std::future<void> spare_task_;  // Last, so that its destructor joins the task first.
+  BatchHeader written_header_;
+  bool has_data_ = false;  // Whether the batch in progress has content that should expire.
+  std::optional<SystemTime> first_data_time_;  // In the active segment.
+  std::optional<SegmentSummary> finished_segment_;
 };
 
 }  // namespace hst::storage

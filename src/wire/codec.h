@@ -71,6 +71,8 @@ class Writer {
     write(value.get_value());
   }
   void write(Duration value) { write(static_cast<std::uint64_t>(value.count() / 1000)); }
+  void write(std::chrono::sys_time<Duration> value) { write_fixed<8>(std::bit_cast<std::uint64_t>(value)); }
+  void write(const Bytes& value) { write(ByteView(value)); }
   template <std::size_t Size>
   void write(const std::array<std::uint8_t, Size>& value) {
     write_raw(value);
@@ -92,7 +94,7 @@ class Writer {
     write(value.has_value());
     if (value) write(*value);
   }
-  template <WireMessage Element>
+  template <typename Element>
   void write(const std::vector<Element>& elements) {
     write(elements.size());
     for (const Element& element : elements) write(element);
@@ -154,6 +156,13 @@ class Reader {
   }
   void read(StreamOffset& value) { value = StreamOffset{read_varint(kMaxStreamOffset)}; }
   void read(Duration& value) { value = std::chrono::microseconds{read_varint(kMaxMicroseconds)}; }
+  void read(std::chrono::sys_time<Duration>& value) {
+    value = std::bit_cast<std::chrono::sys_time<Duration>>(read_fixed<8>());
+  }
+  void read(Bytes& value) {
+    const ByteView bytes = read_raw(read_varint(input_.size()));
+    value.assign(bytes.begin(), bytes.end());
+  }
   template <std::size_t Size>
   void read(std::array<std::uint8_t, Size>& value) {
     const ByteView bytes = read_raw(Size);
@@ -174,7 +183,7 @@ class Reader {
     value.reset();
     if (read_varint(1) != 0) read(value.emplace());
   }
-  template <WireMessage Element>
+  template <typename Element>
   void read(std::vector<Element>& elements) {
     elements.resize(read_varint(input_.size()));
     for (Element& element : elements) read(element);

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "apps/venue/log_payload.h"
 #include "hst/delivery_log.h"
+#include "hst/log_payload.h"
 #include "loadtest/history/history_file.h"
 #include "loadtest/history/log_reader.h"
 #include "tests/support/temporary_directory.h"
@@ -43,7 +43,7 @@ Record make_record(ConnectionId id, std::uint64_t epoch, std::uint64_t order_ind
   for (const std::uint64_t sequence : sequences) {
     venue::append_message(orders, venue::hash_account(account), make_order(sequence));
   }
-  venue::append_log_payload(record.bytes, {account, orders});
+  append_log_payload(record.bytes, {account, orders});
   return record;
 }
 

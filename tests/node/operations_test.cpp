@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/node/timer.h"
-#include "apps/venue/log_payload.h"
 #include "hst/delivery_log.h"
+#include "hst/log_payload.h"
 #include "tests/node/node_fixture.h"
 
 namespace hst::node {
@@ -16,7 +16,7 @@ class OperationsTest : public NodeFixture {
     std::multimap<std::pair<ConnectionId, StreamOffset>, std::string> ranges;
     for (const ClusterNode& node : cluster_.nodes) {
       replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
-        if (const auto payload = venue::parse_log_payload(record.payload)) {
+        if (const auto payload = parse_log_payload(record.payload)) {
           ranges.emplace(std::pair{record.connection, record.begin_offset}, to_text(payload->stream_bytes));
         }
       });

@@ -90,7 +90,7 @@ TEST_F(DeliveryLogTest, RetentionByAgeAppliesWithoutAppends) {
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(3));
   EXPECT_FALSE(replay_text(disk).is_prefix_removed);
   now += 2min;
-  log->flush_records();
+  disk.run_due_workers();
   EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
   EXPECT_EQ(replay_text(disk).text, "");
   EXPECT_TRUE(replay_text(disk).is_prefix_removed);

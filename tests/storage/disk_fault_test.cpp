@@ -112,9 +112,9 @@ TEST_F(DiskFaultTest, SecondHeaderCopyReplacesFirst) {
 
 TEST_F(DiskFaultTest, NewerFormatVersionIsRefused) {
   edit_device(*this, [](Snapshot& files) {
-    storage::encode_new_segment({.version = 2, .number = 1, .size = 4096}, 0, get_sector(files, 1, 0));
+    storage::encode_new_segment({.version = 3, .number = 1, .size = 4096}, 0, get_sector(files, 1, 0));
   });
-  EXPECT_THAT([&] { restart_log(); }, match_error("format version 2"));
+  EXPECT_THAT([&] { restart_log(); }, match_error("format version 3"));
 }
 
 TEST_F(DiskFaultTest, EmptyDiskIsUnknown) {

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "tests/storage/log_harness.h"

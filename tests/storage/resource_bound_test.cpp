@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "storage/posix_file_system.h"
+#include "storage/forwarding_file_system.h"
 #include "tests/storage/log_harness.h"
 #include "tests/support/temporary_directory.h"
 
@@ -134,15 +134,16 @@ TEST_F(ResourceBoundTest, DamagedIndexFileNeverTurnsDeliveryIntoNothing) {
 }
 
 // Delays each expiry, and records the directory's size whenever a segment is complete.
-class SlowExpiryFileSystem final : public LogFileSystem {
+class SlowExpiryFileSystem final : public storage::ForwardingFileSystem {
  public:
-  explicit SlowExpiryFileSystem(const std::string& path) : base_(make_posix_file_system(path, {})) {}
+  explicit SlowExpiryFileSystem(const std::string& path)
+      : ForwardingFileSystem(make_posix_file_system(path, {})) {}
 
   std::uint64_t get_max_size() const { return max_size_; }
 
   void expire_file(const std::string& name) override {
     std::this_thread::sleep_for(20ms);
-    base_->expire_file(name);
+    ForwardingFileSystem::expire_file(name);
   }
   void rename_file(const std::string& old_name, const std::string& new_name) override {
     std::uint64_t size = 0;
@@ -150,23 +151,10 @@ class SlowExpiryFileSystem final : public LogFileSystem {
       if (const auto file = open_file(name)) size += file->get_status().size;
     }
     max_size_ = std::max(max_size_, size);
-    base_->rename_file(old_name, new_name);
+    ForwardingFileSystem::rename_file(old_name, new_name);
   }
 
-  std::unique_ptr<LogFile> lock_directory() override { return base_->lock_directory(); }
-  bool is_locked() const override { return base_->is_locked(); }
-  std::string get_path() const override { return base_->get_path(); }
-  std::vector<std::string> list_files() const override { return base_->list_files(); }
-  std::unique_ptr<LogFile> open_file(const std::string& name) override { return base_->open_file(name); }
-  std::unique_ptr<LogFile> create_file(const std::string& name) override { return base_->create_file(name); }
-  void remove_file(const std::string& name) override { base_->remove_file(name); }
-  void sync_directory() override { base_->sync_directory(); }
-  std::future<void> start_task(std::function<void()> task) override { return base_->start_task(task); }
-  SystemTime get_time() const override { return base_->get_time(); }
-  std::uint64_t generate_random() override { return base_->generate_random(); }
-
  private:
-  std::unique_ptr<LogFileSystem> base_;
   std::uint64_t max_size_ = 0;
 };
 

@@ -6,7 +6,7 @@
 
 #include "hst/types.h"
 
-namespace hst::venue {
+namespace hst {
 
 struct LogPayload {
   std::string_view account;
@@ -25,4 +25,4 @@ inline std::optional<LogPayload> parse_log_payload(ByteView input) {
   return LogPayload{to_text(input.subspan(1, input[0])), input.subspan(1 + input[0])};
 }
 
-}  // namespace hst::venue
+}  // namespace hst

@@ -1,0 +1,64 @@
+#include "apps/log/record_printer.h"
+
+#include <fmt/chrono.h>
+
+#include <cstdio>
+
+#include "apps/venue/messages.h"
+#include "hst/delivery_store.h"
+#include "support/errors.h"
+
+namespace hst {
+namespace {
+
+void write_output(std::string_view text) {
+  if (!text.empty() && std::fwrite(text.data(), 1, text.size(), stdout) != text.size())
+    throw_from_errno("cannot write to stdout");
+}
+
+}  // namespace
+
+void RecordPrinter::print_record(const FeedRecord& record) {
+  if (is_raw_) return write_output(to_text(record.data));
+  const Duration time = record.commit_time.time_since_epoch();
+  // Formatting a date costs more than the rest of the line.
+  if (const std::time_t second = time / std::chrono::seconds{1}; std::exchange(second_, second) != second)
+    second_text_ = fmt::format("{:%FT%T}", fmt::gmtime(second));
+  line_.clear();
+  append_text(FMT_COMPILE("{}.{:06}Z connection={:016x} epoch={} begin={} end={}"), second_text_,
+              time % std::chrono::seconds{1} / std::chrono::microseconds{1}, record.connection.get_value(),
+              record.epoch.get_value(), record.begin_offset.get_value(), record.end_offset.get_value());
+  if (record.account.empty()) {
+    line_.append(std::string_view{record.begin_offset == StreamOffset{} ? " logon" : " empty"});
+  } else {
+    fmt::format_to(fmt::appender(line_), " account={:?}", record.account);
+    if (application_ == ApplicationKind::kOrders) append_orders(record.data);
+  }
+  line_.push_back('\n');
+  write_output({line_.data(), line_.size()});
+}
+
+void RecordPrinter::flush_output() {
+  if (std::fflush(stdout) != 0) throw_from_errno("cannot write to stdout");
+}
+
+// Appends ` orders=1-3,7` for the sequence numbers of the orders in `stream_bytes`.
+void RecordPrinter::append_orders(ByteView stream_bytes) {
+  ranges_.clear();
+  while (true) {
+    const venue::ParsedMessage parsed = venue::parse_message(stream_bytes, DeliveryRecord::kMaxPayloadSize);
+    const auto* order = std::get_if<venue::Order>(&parsed.message);
+    if (order == nullptr) break;
+    if (ranges_.empty() || ranges_.back().second + 1 != order->sequence)
+      ranges_.emplace_back(order->sequence, 0);
+    ranges_.back().second = order->sequence;
+    stream_bytes = stream_bytes.subspan(parsed.size);
+  }
+  std::string_view separator = " orders=";
+  for (const auto& [first, last] : ranges_) {
+    append_text(FMT_COMPILE("{}{}"), std::exchange(separator, ","), first);
+    if (last != first) append_text(FMT_COMPILE("-{}"), last);
+  }
+}
+
+}  // namespace hst

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <fmt/compile.h>
+
+#include <ctime>
+#include <optional>
+
+#include "hst/feed_types.h"
+#include "hst/node_settings.h"
+
+namespace hst {
+
+// Writes records to stdout: one line each, or only their data. A failed write throws Error.
+class RecordPrinter {
+ public:
+  RecordPrinter(ApplicationKind application, bool is_raw) : application_(application), is_raw_(is_raw) {}
+
+  void print_record(const FeedRecord& record);
+  static void flush_output();
+
+ private:
+  void append_text(const auto& format, const auto&... values) {
+    fmt::format_to(fmt::appender(line_), format, values...);
+  }
+  void append_orders(ByteView stream_bytes);
+
+  ApplicationKind application_;
+  bool is_raw_;
+  std::optional<std::time_t> second_;
+  std::string second_text_;
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges_;  // Inclusive.
+  fmt::memory_buffer line_;
+};
+
+}  // namespace hst

@@ -1,0 +1,36 @@
+// A consumer's side of the feed, without I/O. Most programs use hst/feed.h instead.
+#pragma once
+
+#include <memory>
+
+#include "hst/endpoint.h"
+#include "hst/feed_types.h"
+
+namespace hst {
+
+class FeedClient {
+ public:
+  // `endpoint` has an operator's credentials, and must outlive the client. `replica_count` is the cluster's.
+  // Throws Error if `options` are invalid.
+  FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
+             FeedCallback callback);
+  ~FeedClient();
+
+  // All nodes of the cluster, by name.
+  void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now);
+  // Ignores the events of other connections.
+  void handle_event(const Event& event, TimePoint now);
+  // Runs the callback for each record that is ready. Returns whether the cursor has moved.
+  bool advance_time(TimePoint now);
+  // handle_event() can change it.
+  TimePoint get_next_deadline() const;
+
+  const FeedCursor& get_cursor() const;
+  FeedStatus get_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hst

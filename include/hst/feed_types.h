@@ -1,0 +1,67 @@
+// What a consumer of the feed receives and stores. See docs/feed.md.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "hst/types.h"
+
+namespace hst {
+
+// A server delivered the stream bytes [begin_offset, end_offset). The views are valid during the callback.
+struct FeedRecord {
+  std::string_view account;  // Empty for a record without data, such as a logon's.
+  ByteView data;  // What the application recorded: by default those bytes, which are whole messages.
+  ConnectionId connection;
+  Epoch epoch;
+  StreamOffset begin_offset;
+  StreamOffset end_offset;
+  Incarnation log;
+  std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;  // By a server's clock.
+};
+using FeedCallback = std::function<void(const FeedRecord&)>;
+
+// How far a consumer has read each log. The default value is the start of the feed.
+struct FeedCursor {
+  struct Position {
+    std::uint64_t entry_index = 0;
+    std::uint64_t record_index = 0;        // Within that entry.
+    std::uint64_t committed_position = 0;  // Of the previous entry.
+    bool is_complete = false;              // The log has ended, and the other fields are zero.
+
+    bool operator==(const Position&) const = default;
+  };
+  std::map<Incarnation, Position> positions;
+
+  bool operator==(const FeedCursor&) const = default;
+};
+
+// One line of ASCII text, without a line end. An ended log takes 17 bytes.
+std::string format_feed_cursor(const FeedCursor& cursor);
+// Throws Error unless `text` is a whole result of format_feed_cursor().
+FeedCursor parse_feed_cursor(std::string_view text);
+
+struct FeedOptions {
+  FeedCursor cursor;
+  // Each account belongs to one of `share_count` shares, by a hash that never changes. With more than one
+  // share, or with `account`, records without an account are omitted.
+  std::uint32_t share_index = 0;
+  std::uint32_t share_count = 1;
+  std::string account;  // If set, only the records of this account.
+  // Continues behind records that no node holds any more, instead of blocking. That loses them.
+  bool skip_missing_records = false;
+};
+
+struct FeedStatus {
+  // Every record that was saved before the consumer started has been delivered. It stays set.
+  bool is_caught_up = false;
+  // Records were skipped: by `skip_missing_records`, or because a consumer without a cursor started after
+  // retention had removed them.
+  bool has_skipped_records = false;
+  std::uint64_t entry_count = 0;  // Grows with all progress, also if no record is selected.
+  std::vector<std::string> unreachable_nodes;
+  std::vector<std::string>
+      blockers;  // For the operator: what the feed is waiting for, other than new records.
+};
+
+}  // namespace hst

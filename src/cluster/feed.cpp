@@ -1,0 +1,90 @@
+#include "hst/feed.h"
+
+#include "cluster/control_client.h"
+#include "cluster/directory_watcher.h"
+#include "hst/cluster_credentials.h"
+#include "hst/feed_client.h"
+#include "support/logging.h"
+
+namespace hst {
+namespace {
+
+// A consumer runs for longer than its certificate is valid, and needs the renewed one only to reconnect.
+constexpr Duration kCredentialsReloadInterval = std::chrono::seconds{10};
+
+}  // namespace
+
+class Feed::Implementation {
+ public:
+  Implementation(EventLoop& loop, const std::filesystem::path& cluster_file, const FeedOptions& options,
+                 FeedCallback callback, std::function<void()> batch_callback)
+      : loop_(loop),
+        cluster_(load_cluster_file(cluster_file)),
+        batch_callback_(std::move(batch_callback)),
+        endpoint_(make_operator_endpoint_config(cluster_), read_clock()),
+        driver_(loop, endpoint_, make_operator_socket_config(cluster_),
+                [this](const Event& event) { handle_event(event); }),
+        client_(endpoint_, options, /*replica_count=*/1, std::move(callback)),
+        directory_(loop, cluster_, {}, [this] { update_nodes(); }) {
+    update_nodes();
+  }
+  ~Implementation() { loop_.cancel_timer(timer_); }
+
+  const FeedClient& get_client() const { return client_; }
+
+ private:
+  void update_nodes() {
+    std::map<std::string, SocketAddress> addresses;
+    for (const ClusterNode& node : directory_.get_directory().get_state().members)
+      addresses[node.name] = node.control_address;
+    client_.set_nodes(addresses, read_clock());
+    schedule_client();
+  }
+
+  void handle_event(const Event& event) {
+    client_.handle_event(event, loop_.get_time());
+    schedule_client();
+    if (std::holds_alternative<Closed>(event.details)) reload_credentials();
+  }
+
+  void schedule_client() {
+    loop_.cancel_timer(timer_);
+    timer_ = loop_.add_timer(client_.get_next_deadline(), [this] {
+      endpoint_.advance_time(loop_.get_time());
+      const bool has_progressed = client_.advance_time(loop_.get_time());
+      schedule_client();
+      if (has_progressed && batch_callback_) batch_callback_();
+    });
+  }
+
+  void reload_credentials() {
+    if (loop_.get_time() - credentials_time_ < kCredentialsReloadInterval) return;
+    credentials_time_ = loop_.get_time();
+    try {
+      endpoint_.set_credentials(load_operator_credentials(cluster_));
+    } catch (const Error& error) {
+      log_warning("cannot reload the operator's credentials", {{"error", error.what()}});
+    }
+  }
+
+  EventLoop& loop_;
+  const ClusterConfig cluster_;
+  const std::function<void()> batch_callback_;
+  Endpoint endpoint_;
+  UdpDriver driver_;
+  FeedClient client_;
+  DirectoryWatcher directory_;
+  TimerId timer_;
+  TimePoint credentials_time_ = read_clock();
+};
+
+Feed::Feed(EventLoop& loop, const std::filesystem::path& cluster_file, const FeedOptions& options,
+           FeedCallback callback, std::function<void()> batch_callback)
+    : implementation_(std::make_unique<Implementation>(loop, cluster_file, options, std::move(callback),
+                                                       std::move(batch_callback))) {}
+Feed::~Feed() = default;
+
+const FeedCursor& Feed::get_cursor() const { return implementation_->get_client().get_cursor(); }
+FeedStatus Feed::get_status() const { return implementation_->get_client().get_status(); }
+
+}  // namespace hst

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "feed/feed_protocol.h"
+#include "feed/frame_channel.h"
+
+namespace hst::feed {
+
+// What the connected nodes hold of one log.
+struct LogView {
+  std::map<std::string, storage::LogDescription> holders;
+
+  // The largest value that any holder reports.
+  std::uint64_t find_maximum(const auto& projection) const {
+    std::uint64_t maximum = 0;
+    for (const auto& [name, log] : holders)
+      maximum = std::max<std::uint64_t>(maximum, std::invoke(projection, log));
+    return maximum;
+  }
+  std::uint64_t get_end_index() const { return find_maximum(&storage::LogDescription::end_index); }
+  std::uint64_t get_expired_index() const { return find_maximum(&storage::LogDescription::expired_index); }
+  // The entries before it are known to be committed, whether or not they are held.
+  std::uint64_t get_committed_index() const;
+  std::vector<std::string> list_holders(std::uint64_t index) const;
+  // The end of the committed entries from `index` on that no node holds: `index` if there are none.
+  std::uint64_t find_gap_end(std::uint64_t index) const;
+};
+
+// A consumer's connections to the nodes, and their inventories.
+class ClusterView {
+ public:
+  explicit ClusterView(Subscription subscription) : subscription_(std::move(subscription)) {}
+
+  void set_nodes(const std::vector<std::string>& names, TimePoint now);
+  // Starts a new connection's stream, and forgets what the node has reported.
+  void open_channel(const std::string& name);
+  FrameChannel& get_channel(const std::string& name) { return nodes_.at(name).channel; }
+  void handle_inventory(const std::string& name, const Inventory& inventory);
+  void record_reply(const std::string& name, TimePoint now) { nodes_.at(name).last_reply_time = now; }
+  void advance_time(TimePoint now);
+
+  // A round asks every node for its inventory, which then covers all that was committed before the round.
+  std::uint64_t get_next_round() const { return round_ + 1; }
+  // Has no effect if `round` has started.
+  void start_round(std::uint64_t round);
+  bool is_round_complete(std::uint64_t round, bool ignores_unreachable_nodes) const;
+
+  const LogView& get_log(Incarnation log) const;
+  // The connected node that writes `log`, or null.
+  const std::string* find_writer(Incarnation log) const;
+  bool has_expired_entries() const { return has_expired_entries_; }
+
+  // Whether every node has sent an inventory or is unreachable.
+  bool is_settled() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
+  std::vector<std::string> list_unreachable_nodes() const;
+  // Whether the reachable nodes know of every committed entry.
+  bool covers_all_logs(std::size_t replica_count) const;
+
+ private:
+  struct Node {
+    FrameChannel channel;
+    std::uint64_t answered_round = 0;
+    TimePoint last_reply_time;  // Or when the node was added.
+    std::set<Incarnation> logs;
+  };
+
+  bool is_unreachable(const Node& node) const;
+  void forget_inventory(const std::string& name);
+  void forget_log(const std::string& name, Incarnation log);
+
+  const Subscription subscription_;
+  std::map<std::string, Node> nodes_;
+  std::map<Incarnation, LogView> logs_;
+  std::map<Incarnation, std::string> writer_names_;
+  bool has_expired_entries_ = false;
+  std::uint64_t round_ = 1;
+  TimePoint now_;
+  TimePoint round_start_;
+};
+
+}  // namespace hst::feed

@@ -1,0 +1,108 @@
+#include "hst/feed_client.h"
+
+#include "feed/feed_reader.h"
+
+namespace hst {
+namespace {
+
+constexpr Duration kReconnectDelay = std::chrono::milliseconds{250};
+// A new attempt replaces a silent one, whose exponential backoff would delay contact with a restarted node.
+constexpr Duration kAttemptTimeout = std::chrono::seconds{2};
+
+}  // namespace
+
+class FeedClient::Implementation {
+ public:
+  Implementation(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
+                 FeedCallback callback)
+      : endpoint_(endpoint), reader_(options, replica_count, std::move(callback)) {}
+  ~Implementation() {
+    for (const auto& [handle, name] : node_names_) (void)endpoint_.abort(handle);
+  }
+
+  void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
+    for (auto& [name, node] : nodes_) {
+      const auto address = addresses.find(name);
+      if (address == addresses.end() || address->second != node.address) disconnect_node(name, now);
+    }
+    std::erase_if(nodes_, [&](const auto& entry) { return !addresses.contains(entry.first); });
+    std::vector<std::string> names;
+    for (const auto& [name, address] : addresses) {
+      nodes_[name].address = address;
+      names.push_back(name);
+    }
+    reader_.set_nodes(names, now);
+    deadline_ = now;
+  }
+
+  void handle_event(const Event& event, TimePoint now) {
+    const auto entry = node_names_.find(event.handle);
+    if (entry == node_names_.end()) return;
+    const std::string name = entry->second;
+    deadline_ = now;
+    if (std::holds_alternative<Closed>(event.details)) return disconnect_node(name, now + kReconnectDelay);
+    if (!std::holds_alternative<Readable>(event.details)) return;
+    reader_.get_channel(name).receive_bytes(endpoint_, event.handle);
+    if (!reader_.read_replies(name, now)) disconnect_node(name, now + kReconnectDelay);
+  }
+
+  bool advance_time(TimePoint now) {
+    deadline_ = now + feed::FeedReader::kPollInterval;
+    const bool has_progressed = reader_.advance_time(now);
+    for (const std::string& name : reader_.list_unreachable_nodes()) {
+      if (now - nodes_.at(name).connect_time >= kAttemptTimeout) disconnect_node(name, now);
+    }
+    for (auto& [name, node] : nodes_) {
+      if (!node.handle && now >= node.connect_time) {
+        node = {node.address, endpoint_.connect(node.address, name), now};
+        node_names_.emplace(*node.handle, name);
+      }
+      if (node.handle) reader_.get_channel(name).send_bytes(endpoint_, *node.handle);
+    }
+    return has_progressed;
+  }
+
+  TimePoint get_next_deadline() const { return deadline_; }
+  const feed::FeedReader& get_reader() const { return reader_; }
+
+ private:
+  struct Node {
+    SocketAddress address;
+    std::optional<ConnectionHandle> handle;
+    TimePoint connect_time;  // Of the current connection, or of the next.
+  };
+
+  void disconnect_node(const std::string& name, TimePoint connect_time) {
+    Node& node = nodes_.at(name);
+    if (!node.handle) return;
+    (void)endpoint_.abort(*node.handle);
+    node_names_.erase(*node.handle);
+    node = {node.address, std::nullopt, connect_time};
+    reader_.open_channel(name);
+  }
+
+  Endpoint& endpoint_;
+  feed::FeedReader reader_;
+  std::map<std::string, Node> nodes_;
+  std::map<ConnectionHandle, std::string> node_names_;
+  TimePoint deadline_ = kNever;
+};
+
+FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
+                       FeedCallback callback)
+    : implementation_(
+          std::make_unique<Implementation>(endpoint, options, replica_count, std::move(callback))) {}
+FeedClient::~FeedClient() = default;
+
+void FeedClient::set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
+  implementation_->set_nodes(addresses, now);
+}
+void FeedClient::handle_event(const Event& event, TimePoint now) {
+  implementation_->handle_event(event, now);
+}
+bool FeedClient::advance_time(TimePoint now) { return implementation_->advance_time(now); }
+TimePoint FeedClient::get_next_deadline() const { return implementation_->get_next_deadline(); }
+const FeedCursor& FeedClient::get_cursor() const { return implementation_->get_reader().get_cursor(); }
+FeedStatus FeedClient::get_status() const { return implementation_->get_reader().get_status(); }
+
+}  // namespace hst

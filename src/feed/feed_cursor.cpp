@@ -1,0 +1,67 @@
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "hst/error.h"
+#include "hst/feed_types.h"
+#include "storage/format.h"
+
+namespace hst {
+namespace {
+
+constexpr std::string_view kCursorPrefix = "hst-feed-1";
+
+// Removes `separator` and a number from `text`.
+std::optional<std::uint64_t> parse_cursor_field(std::string_view& text, char separator, int base) {
+  if (!text.starts_with(separator)) return std::nullopt;
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data() + 1, text.data() + text.size(), value, base);
+  if (error != std::errc{}) return std::nullopt;
+  text.remove_prefix(static_cast<std::size_t>(end - text.data()));
+  return value;
+}
+
+std::string_view trim_cursor(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  constexpr std::string_view kWhitespace = " \t\r\n";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text.remove_prefix(std::min(text.find_first_not_of(kWhitespace), text.size()));
+  return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
+}
+
+}  // namespace
+
+// The checksum rejects a truncated cursor, which would repeat the records of the logs that it lacks.
+std::string format_feed_cursor(const FeedCursor& cursor) {
+  std::string text(kCursorPrefix);
+  for (const auto& [log, position] : cursor.positions) {
+    text += fmt::format(",{:016x}", log.get_value());
+    if (!position.is_complete)
+      text +=
+          fmt::format(":{}:{}:{}", position.entry_index, position.record_index, position.committed_position);
+  }
+  return text + fmt::format("/{:016x}", storage::compute_checksum(to_bytes(text)));
+}
+
+FeedCursor parse_feed_cursor(std::string_view text) {
+  text = trim_cursor(text);
+  FeedCursor cursor;
+  std::string_view rest = text.substr(std::min(kCursorPrefix.size(), text.size()));
+  while (const std::optional<std::uint64_t> log = parse_cursor_field(rest, ',', 16)) {
+    FeedCursor::Position& position = cursor.positions[Incarnation{*log}];
+    position.is_complete = !rest.starts_with(':');
+    for (std::uint64_t* field :
+         {&position.entry_index, &position.record_index, &position.committed_position}) {
+      *field = parse_cursor_field(rest, ':', 10).value_or(0);
+    }
+  }
+  if (format_feed_cursor(cursor) != text) {
+    throw Error(ErrorKind::kInvalidArgument,
+                text.starts_with(kCursorPrefix)
+                    ? "the feed cursor is truncated or was changed"
+                    : fmt::format("a feed cursor must start with {}", kCursorPrefix));
+  }
+  return cursor;
+}
+
+}  // namespace hst

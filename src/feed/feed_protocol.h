@@ -1,0 +1,93 @@
+// The messages between a consumer and one node: docs/feed.md, "Protocol".
+#pragma once
+
+#include "storage/catalog.h"
+
+namespace hst::feed {
+
+// A consumer's first byte. No control request starts with it.
+inline constexpr std::uint8_t kPreface = 0;
+
+// Selects the records. It is the first message.
+struct Subscription {
+  static constexpr std::uint8_t kType = 1;
+  std::uint32_t share_index = 0;
+  std::uint32_t share_count = 1;
+  std::string account;
+
+  // Requires share_index < share_count.
+  bool includes_account(std::string_view name) const {
+    if (!account.empty() && name != account) return false;
+    return share_count == 1 ||
+           (!name.empty() && storage::compute_checksum(to_bytes(name)) % share_count == share_index);
+  }
+  HST_WIRE_FIELDS(share_index, share_count, account)
+};
+
+struct InventoryRequest {
+  static constexpr std::uint8_t kType = 2;
+  std::uint64_t round = 0;
+  HST_WIRE_FIELDS(round)
+};
+
+// Answered when the node holds that committed entry. It replaces an unanswered request for `log`.
+struct ReadRequest {
+  static constexpr std::uint8_t kType = 3;
+  Incarnation log;
+  std::uint64_t index = 0;
+  HST_WIRE_FIELDS(log, index)
+};
+
+using Request = std::variant<Subscription, InventoryRequest, ReadRequest>;
+
+// The changes since the previous one. It answers an InventoryRequest, and is also sent unasked.
+struct Inventory {
+  static constexpr std::uint8_t kType = 4;
+  std::uint64_t round = 0;  // Of the last request.
+  Incarnation live_log;     // The log that the node writes.
+  std::vector<storage::LogDescription> changed_logs;
+  std::vector<Incarnation> removed_logs;
+  HST_WIRE_FIELDS(round, live_log, changed_logs, removed_logs)
+};
+
+// The records of `log` up to `position` come first.
+struct Dependency {
+  Incarnation log;
+  std::uint64_t position = 0;
+  HST_WIRE_FIELDS(log, position)
+};
+
+struct SelectedRecord {
+  std::uint64_t record_index = 0;  // Among all records of its entry.
+  ConnectionId connection;
+  Epoch epoch;
+  StreamOffset begin_offset;
+  StreamOffset end_offset;
+  Bytes payload;
+  HST_WIRE_FIELDS(record_index, connection, epoch, begin_offset, end_offset, payload)
+};
+
+// An entry's activations, and its delivery records that the subscription includes or that have no account.
+struct SelectedEntry {
+  std::uint64_t index = 0;
+  std::uint64_t position = 0;
+  SystemTime time;
+  std::vector<Dependency> dependencies;
+  std::vector<SelectedRecord> records;
+
+  bool is_empty() const { return dependencies.empty() && records.empty(); }
+  HST_WIRE_FIELDS(index, position, time, dependencies, records)
+};
+
+// Of consecutive empty entries it has only the last. It has none if the node could not read the first.
+struct ReadReply {
+  static constexpr std::uint8_t kType = 5;
+  Incarnation log;
+  std::uint64_t begin_index = 0;
+  std::vector<SelectedEntry> entries;
+  HST_WIRE_FIELDS(log, begin_index, entries)
+};
+
+using Reply = std::variant<Inventory, ReadReply>;
+
+}  // namespace hst::feed

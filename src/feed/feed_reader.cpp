@@ -1,0 +1,280 @@
+#include "feed/feed_reader.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "hst/log_payload.h"
+
+namespace hst::feed {
+
+FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback)
+    : subscription_{options.share_index, options.share_count, options.account},
+      skips_missing_records_(options.skip_missing_records),
+      has_initial_cursor_(!options.cursor.positions.empty()),
+      replica_count_(replica_count),
+      callback_(std::move(callback)),
+      cluster_(subscription_),
+      cursor_(options.cursor) {
+  if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {
+    throw Error(
+        ErrorKind::kInvalidArgument,
+        fmt::format(
+            "feed: share_index={} must be less than share_count={}, and the account's {} bytes at most 255",
+            options.share_index, options.share_count, options.account.size()));
+  }
+  for (const auto& [id, position] : options.cursor.positions) {
+    if (!position.is_complete) activate_log(id);
+  }
+}
+
+void FeedReader::open_channel(const std::string& node_name) {
+  cluster_.open_channel(node_name);
+  for (auto& [id, log] : logs_) log.fetcher.handle_reconnection(node_name);
+}
+
+bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
+  cluster_.record_reply(node_name, now);
+  FrameChannel& channel = cluster_.get_channel(node_name);
+  while (std::optional<Reply> reply = channel.read_message<Reply>()) {
+    std::visit(Overloaded{[&](Inventory& inventory) { handle_inventory(node_name, inventory); },
+                          [&](ReadReply& entries) { handle_read_reply(node_name, std::move(entries)); }},
+               *reply);
+  }
+  return channel.is_valid();
+}
+
+bool FeedReader::advance_time(TimePoint now) {
+  cluster_.advance_time(now);
+  bool has_progressed = false;
+  while (deliver_ready_entries() || resolve_unknown_predecessor()) has_progressed = true;
+  if (std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; }))
+    streams_.reset();
+  for (auto& [id, log] : logs_) log.fetcher.request_entries(cluster_, now);
+  if (!status_.is_caught_up) update_catch_up();
+  return has_progressed;
+}
+
+FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
+  if (const auto entry = logs_.find(id); entry != logs_.end()) return entry->second;
+  return logs_.emplace(id, ActiveLog{{id, cursor_.positions[id].entry_index}}).first->second;
+}
+
+void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
+  cluster_.handle_inventory(node_name, inventory);
+  for (const storage::LogDescription& log : inventory.changed_logs) {
+    if (cursor_.positions[log.log].is_complete) continue;
+    activate_log(log.log).is_replicated = log.is_replicated();
+    if (!log.is_replicated() && !streams_) streams_.emplace();
+  }
+}
+
+void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply) {
+  const auto log = logs_.find(reply.log);
+  if (log == logs_.end() || !log->second.fetcher.is_expected(reply)) return;
+  // The initial cursor can point into an entry.
+  if (const FeedCursor::Position& position = cursor_.positions.at(reply.log);
+      position.entry_index == reply.entries.front().index) {
+    std::erase_if(reply.entries.front().records,
+                  [&](const SelectedRecord& record) { return record.record_index < position.record_index; });
+  }
+  if (streams_) {
+    for (const SelectedEntry& entry : reply.entries) streams_->add_buffered_entry(entry);
+  }
+  log->second.fetcher.add_reply(node_name, std::move(reply), cluster_.get_next_round());
+}
+
+bool FeedReader::deliver_ready_entries() {
+  const std::uint64_t previous_entry_count = status_.entry_count;
+  for (auto& [id, log] : logs_) {
+    while (const FetchedEntry* entry = log.fetcher.get_first_entry()) {
+      if (const Dependency* dependency = find_unmet_dependency(*entry)) {
+        if (skip_unknown_log(dependency->log, *entry)) continue;
+        break;
+      }
+      if (get_continuity(log) != Continuity::kContiguous) break;
+      deliver_entry(id, log);
+    }
+    if (!log.fetcher.get_first_entry()) skip_missing_range(id, log);
+  }
+  std::erase_if(logs_, [&](const auto& entry) {
+    FeedCursor::Position& position = cursor_.positions.at(entry.first);
+    const std::uint64_t end_index = cluster_.get_log(entry.first).get_end_index();
+    if (end_index == 0 || position.entry_index < end_index) return false;
+    position = {.is_complete = true};
+    ++status_.entry_count;
+    return true;
+  });
+  return status_.entry_count != previous_entry_count;
+}
+
+void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
+  const FetchedEntry& entry = *log.fetcher.get_first_entry();
+  FeedCursor::Position& position = cursor_.positions.at(id);
+  for (const SelectedRecord& record : entry.records) {
+    if (record.record_index < position.record_index) continue;  // The callback has thrown before.
+    position.record_index = record.record_index + 1;
+    if (streams_) streams_->add_delivered_record(record);
+    if (!is_selected(record)) continue;
+    const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
+    callback_({payload.account, payload.stream_bytes, record.connection, record.epoch, record.begin_offset,
+               record.end_offset, id, entry.time});
+  }
+  position = {entry.index + 1, 0, std::max(position.committed_position, entry.position)};
+  log.fetcher.pop_entry();
+  ++status_.entry_count;
+}
+
+void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log) {
+  const LogView& view = cluster_.get_log(id);
+  FeedCursor::Position& position = cursor_.positions.at(id);
+  std::uint64_t end_index = view.find_gap_end(position.entry_index);
+  if (end_index == position.entry_index || !may_skip(position.entry_index < view.get_expired_index()) ||
+      !cluster_.is_settled())
+    return;
+  if (!skips_missing_records_) end_index = std::min(end_index, view.get_expired_index());
+  position = {end_index, 0, position.committed_position};
+  log.fetcher.skip_to(end_index);
+  status_.has_skipped_records = true;
+  ++status_.entry_count;
+}
+
+bool FeedReader::skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry) {
+  if (!cluster_.get_log(id).holders.empty() || !may_skip(cluster_.has_expired_entries())) return false;
+  cluster_.start_round(dependent_entry.next_round);
+  if (!cluster_.is_round_complete(dependent_entry.next_round, /*ignores_unreachable_nodes=*/true))
+    return false;
+  skipped_logs_.insert(id);
+  status_.has_skipped_records = true;
+  return true;
+}
+
+// A record's predecessor was committed before it. So if no log has one after a later round, it was delivered
+// before the initial cursor or no longer exists. Only where a full buffer hides the rest of a log does the
+// choice of the oldest entry rely on the nodes' clocks.
+bool FeedReader::resolve_unknown_predecessor() {
+  if (!streams_) return false;
+  std::optional<std::pair<SystemTime, Incarnation>> oldest;
+  const Continuity limit = may_skip(cluster_.has_expired_entries()) ? Continuity::kGap : Continuity::kUnknown;
+  for (const auto& [id, log] : logs_) {
+    const FetchedEntry* entry = log.fetcher.get_first_entry();
+    if (!entry || log.is_replicated || get_continuity(log) > limit) continue;
+    if (!oldest || entry->time < oldest->first) oldest = {entry->time, id};
+  }
+  if (!oldest) return false;
+  ActiveLog& log = logs_.at(oldest->second);
+  if (!has_fetched_round(log.fetcher.get_first_entry()->next_round)) return false;
+  if (get_continuity(log) == Continuity::kGap) status_.has_skipped_records = true;
+  deliver_entry(oldest->second, log);
+  return true;
+}
+
+bool FeedReader::has_fetched_round(std::uint64_t round) {
+  if (resolution_round_ < round) {
+    cluster_.start_round(round);
+    if (!cluster_.is_round_complete(round, /*ignores_unreachable_nodes=*/skips_missing_records_))
+      return false;
+    resolution_round_ = round;
+    for (auto& [id, log] : logs_) log.resolution_index = cluster_.get_log(id).get_committed_index();
+  }
+  return std::ranges::all_of(logs_, [&](const auto& entry) {
+    const ActiveLog& log = entry.second;
+    if (cluster_.get_log(entry.first).holders.empty()) return skips_missing_records_;
+    return log.fetcher.is_full() || log.fetcher.get_end_index() >= log.resolution_index;
+  });
+}
+
+const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) const {
+  const auto dependency = std::ranges::find_if(entry.dependencies, [&](const Dependency& required) {
+    if (skipped_logs_.contains(required.log)) return false;
+    const auto position = cursor_.positions.find(required.log);
+    if (position == cursor_.positions.end()) return true;
+    if (position->second.is_complete || position->second.committed_position >= required.position)
+      return false;
+    // After a skipped range, only the next entry shows that the position has been passed.
+    const FetchedEntry* next_entry = logs_.at(required.log).fetcher.get_first_entry();
+    return !next_entry || next_entry->position <= required.position;
+  });
+  return dependency == entry.dependencies.end() ? nullptr : &*dependency;
+}
+
+// Of the first entry of `log`: the worst of its records.
+FeedReader::Continuity FeedReader::get_continuity(const ActiveLog& log) const {
+  Continuity worst = Continuity::kContiguous;
+  if (log.is_replicated) return worst;
+  absl::flat_hash_set<std::pair<ConnectionId, Epoch>> ownerships;
+  for (const SelectedRecord& record : log.fetcher.get_first_entry()->records) {
+    if (!ownerships.emplace(record.connection, record.epoch).second) continue;
+    const Continuity continuity = streams_->get_continuity(record);
+    // The gaps in a stream of another account are the records that the subscription omits.
+    worst = std::max(
+        worst, continuity == Continuity::kGap && !is_selected(record) ? Continuity::kUnknown : continuity);
+  }
+  return worst;
+}
+
+bool FeedReader::is_selected(const SelectedRecord& record) const {
+  return subscription_.includes_account(parse_log_payload(record.payload).value_or(LogPayload{}).account);
+}
+
+bool FeedReader::may_skip(bool is_expired) const {
+  return skips_missing_records_ || (is_expired && !has_initial_cursor_ && !status_.is_caught_up);
+}
+
+void FeedReader::update_catch_up() {
+  if (!cluster_.is_settled() || !cluster_.covers_all_logs(replica_count_)) return;
+  status_.is_caught_up = true;
+  for (auto& [id, log] : logs_) {
+    const LogView& view = cluster_.get_log(id);
+    if (view.holders.empty()) {
+      status_.is_caught_up = status_.is_caught_up && skips_missing_records_;
+      continue;
+    }
+    // A lost writer may have acknowledged entries that the other members do not know to be committed.
+    std::uint64_t saved_index = view.get_committed_index();
+    if (view.get_end_index() == 0 && !cluster_.find_writer(id))
+      saved_index = std::max(saved_index, view.find_maximum(&storage::LogDescription::appended_index));
+    log.catch_up_index = std::min(log.catch_up_index, saved_index);
+    if (cursor_.positions.at(id).entry_index < log.catch_up_index) status_.is_caught_up = false;
+  }
+}
+
+FeedStatus FeedReader::get_status() const {
+  FeedStatus status = status_;
+  status.unreachable_nodes = cluster_.list_unreachable_nodes();
+  if (!cluster_.is_settled()) return status;
+  if (!cluster_.covers_all_logs(replica_count_)) {
+    status.blockers.push_back(fmt::format("records may exist only on the unreachable nodes {}",
+                                          fmt::join(status.unreachable_nodes, ", ")));
+  }
+  for (const auto& [id, log] : logs_) {
+    if (const auto blocker = describe_blocker(id, log))
+      status.blockers.push_back(fmt::format("log {:016x}: {}", id.get_value(), *blocker));
+  }
+  return status;
+}
+
+std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const ActiveLog& log) const {
+  if (const FetchedEntry* entry = log.fetcher.get_first_entry()) {
+    const Dependency* dependency = find_unmet_dependency(*entry);
+    if (!dependency)
+      return fmt::format("entry {} continues a stream whose earlier records have not been found",
+                         entry->index);
+    return fmt::format("entry {} follows position {} of log {:016x}", entry->index, dependency->position,
+                       dependency->log.get_value());
+  }
+  const LogView& view = cluster_.get_log(id);
+  const std::uint64_t index = cursor_.positions.at(id).entry_index;
+  if (view.holders.empty()) return "no reachable node holds it";
+  if (const std::uint64_t end_index = view.find_gap_end(index); end_index > index) {
+    return fmt::format("{} entries [{}, {})",
+                       index < view.get_expired_index() ? "retention has removed" : "no reachable node holds",
+                       index, end_index);
+  }
+  if (!cluster_.find_writer(id) && index < view.find_maximum(&storage::LogDescription::appended_index))
+    return fmt::format("its group has not decided whether entry {} is committed", index);
+  return std::nullopt;
+}
+
+}  // namespace hst::feed

@@ -1,0 +1,57 @@
+#include "hst/feed_service.h"
+
+#include "feed/feed_session.h"
+
+namespace hst {
+namespace {
+
+bool consume_preface(Endpoint& endpoint, ConnectionHandle handle) {
+  const ByteView input = endpoint.peek(handle);
+  return !input.empty() && input.front() == feed::kPreface &&
+         endpoint.get_info(handle)->consumed_offset == StreamOffset{} &&
+         endpoint.consume(handle, 1) == Status::kOk;
+}
+
+}  // namespace
+
+struct FeedService::Sessions : std::map<ConnectionHandle, feed::FeedSession> {};
+
+FeedService::FeedService(Endpoint& endpoint, LogSource& source)
+    : endpoint_(endpoint), source_(source), sessions_(std::make_unique<Sessions>()) {}
+FeedService::~FeedService() = default;
+
+bool FeedService::handle_event(const Event& event) {
+  const bool is_readable = std::holds_alternative<Readable>(event.details);
+  auto session = sessions_->find(event.handle);
+  if (session == sessions_->end()) {
+    if (!is_readable || !consume_preface(endpoint_, event.handle)) return false;
+    session = sessions_->try_emplace(event.handle, source_).first;
+  }
+  if (is_readable) session->second.get_channel().receive_bytes(endpoint_, event.handle);
+  if (std::holds_alternative<Closed>(event.details)) sessions_->erase(session);
+  return !std::holds_alternative<Closed>(event.details);
+}
+
+void FeedService::serve_consumers(TimePoint now) {
+  for (auto& [handle, session] : *sessions_) {
+    feed::FrameChannel& channel = session.get_channel();
+    // Sending makes capacity for more replies. If it leaves a remainder, Writable follows.
+    for (bool has_sent_all = true; has_sent_all;) {
+      if (!session.serve_requests(now)) {
+        (void)endpoint_.abort(handle, {ReasonCode::kProtocolViolation, "invalid feed request"});
+        break;
+      }
+      has_sent_all = !channel.get_output().empty();
+      channel.send_bytes(endpoint_, handle);
+      has_sent_all = has_sent_all && channel.get_output().empty();
+    }
+  }
+}
+
+TimePoint FeedService::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const auto& [handle, session] : *sessions_) deadline = std::min(deadline, session.get_next_deadline());
+  return deadline;
+}
+
+}  // namespace hst

@@ -1,0 +1,123 @@
+#include "feed/feed_session.h"
+
+#include "hst/log_payload.h"
+#include "storage/records.h"
+
+namespace hst::feed {
+namespace {
+
+// It bounds how late a consumer learns of a new log, or that another holder has what a dead owner did not
+// send.
+constexpr Duration kInventoryInterval = std::chrono::milliseconds{50};
+// Together they bound a session's memory at a few MiB.
+constexpr std::size_t kMaxOutputSize = 1 << 20;
+constexpr std::size_t kMaxRunningReadCount = 4;
+constexpr std::size_t kMaxRequestSize = 1024;
+
+}  // namespace
+
+bool FeedSession::serve_requests(TimePoint now) {
+  if (!read_requests(now)) return false;
+  if (now >= get_next_deadline()) {
+    send_inventory();
+    inventory_deadline_ = now + kInventoryInterval;
+  }
+  serve_reads();
+  return true;
+}
+
+bool FeedSession::has_output_capacity() const { return channel_.get_output().size() < kMaxOutputSize; }
+
+bool FeedSession::read_requests(TimePoint now) {
+  while (std::optional<Request> request = channel_.read_message<Request>()) {
+    std::visit(Overloaded{[&](const Subscription& subscription) { subscription_ = subscription; },
+                          [&](const InventoryRequest& inventory) {
+                            round_ = inventory.round;
+                            inventory_deadline_ = now;
+                          },
+                          [&](const ReadRequest& read) {
+                            if (!reported_logs_.contains(read.log)) return;
+                            if (Read& current = reads_[read.log]; current.index != read.index)
+                              current = {read.index};
+                          }},
+               *request);
+  }
+  return channel_.is_valid() && channel_.get_input_size() <= kMaxRequestSize &&
+         subscription_.share_index < subscription_.share_count;
+}
+
+void FeedSession::send_inventory() {
+  Inventory inventory{round_, source_.get_incarnation()};
+  auto previous_logs = std::exchange(reported_logs_, {});
+  for (storage::LogDescription& log : source_.list_logs()) {
+    const auto previous = previous_logs.extract(log.log);
+    if (!previous || previous.mapped() != log) inventory.changed_logs.push_back(log);
+    reported_logs_.emplace(log.log, std::move(log));
+  }
+  for (const auto& [log, description] : previous_logs) {
+    inventory.removed_logs.push_back(log);
+    reads_.erase(log);
+  }
+  const bool is_answer = std::exchange(answered_round_, round_) != round_;
+  if (is_answer || !inventory.changed_logs.empty() || !inventory.removed_logs.empty())
+    channel_.write_message(inventory);
+}
+
+void FeedSession::serve_reads() {
+  std::size_t running_count = 0;
+  std::vector<Incarnation> waiting_logs;
+  for (auto entry = reads_.begin(); entry != reads_.end();) {
+    const auto& [log, read] = *entry++;
+    if (!read.entries) {
+      waiting_logs.push_back(log);
+    } else if (!finish_read(log)) {
+      ++running_count;
+    }
+  }
+  std::ranges::rotate(waiting_logs, std::ranges::upper_bound(waiting_logs, last_started_log_));
+  for (const Incarnation log : waiting_logs) {
+    if (running_count == kMaxRunningReadCount || !has_output_capacity()) break;
+    Read& read = reads_.at(log);
+    read.entries = source_.start_read(log, read.index);
+    if (!read.entries) continue;
+    last_started_log_ = log;
+    if (!finish_read(log)) ++running_count;
+  }
+}
+
+bool FeedSession::finish_read(Incarnation log) {
+  Read& read = reads_.at(log);
+  if (!storage::is_read_finished(*read.entries)) return false;
+  ReadReply reply{log, read.index};
+  for (const storage::Entry& entry : read.entries->get()) {
+    SelectedEntry selected = select_records(read.index++, entry);
+    if (selected.is_empty() && !reply.entries.empty() && reply.entries.back().is_empty())
+      reply.entries.pop_back();
+    reply.entries.push_back(std::move(selected));
+  }
+  channel_.write_message(reply);
+  reads_.erase(log);
+  return true;
+}
+
+SelectedEntry FeedSession::select_records(std::uint64_t index, const storage::Entry& entry) const {
+  SelectedEntry selected{index, entry.position, entry.time};
+  ByteView data = entry.kind == storage::kRecordsEntryKind ? ByteView(entry.data) : ByteView();
+  for (std::uint64_t record_index = 0; const auto record = storage::decode_record(data); ++record_index) {
+    if (const auto* delivery = std::get_if<DeliveryRecord>(&*record)) {
+      const std::optional<LogPayload> payload = parse_log_payload(delivery->payload);
+      if (payload && !subscription_.includes_account(payload->account)) continue;
+      selected.records.push_back({record_index, delivery->connection, delivery->epoch, delivery->begin_offset,
+                                  delivery->end_offset,
+                                  Bytes(delivery->payload.begin(), delivery->payload.end())});
+    } else if (const auto* activation =
+                   std::get_if<ActivationRecord>(&std::get<OwnershipRecord>(*record).details)) {
+      const LogPosition& predecessor = activation->predecessor;
+      if (predecessor.incarnation != Incarnation{})
+        selected.dependencies.push_back({predecessor.incarnation, predecessor.position});
+    }
+  }
+  return selected;
+}
+
+}  // namespace hst::feed

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "feed/feed_protocol.h"
+#include "feed/frame_channel.h"
+#include "storage/log_source.h"
+
+namespace hst::feed {
+
+// A node's side of one consumer's connection.
+class FeedSession {
+ public:
+  explicit FeedSession(LogSource& source) : source_(source) {}
+
+  // Its input starts after the preface.
+  FrameChannel& get_channel() { return channel_; }
+  // Handles the input, and writes the replies that are ready. Returns false if the input is invalid.
+  bool serve_requests(TimePoint now);
+  TimePoint get_next_deadline() const { return has_output_capacity() ? inventory_deadline_ : kNever; }
+
+ private:
+  struct Read {
+    std::uint64_t index = 0;
+    std::optional<storage::EntryRead> entries;
+  };
+
+  bool has_output_capacity() const;
+  bool read_requests(TimePoint now);
+  void send_inventory();
+  void serve_reads();
+  // Sends the reply if the entries have been read.
+  bool finish_read(Incarnation log);
+  SelectedEntry select_records(std::uint64_t index, const storage::Entry& entry) const;
+
+  LogSource& source_;
+  FrameChannel channel_;
+  Subscription subscription_;
+  std::uint64_t round_ = 0;
+  std::uint64_t answered_round_ = 0;
+  std::map<Incarnation, storage::LogDescription> reported_logs_;
+  TimePoint inventory_deadline_ = kNever;
+  std::map<Incarnation, Read> reads_;
+  Incarnation last_started_log_;  // The next turn starts behind it.
+};
+
+}  // namespace hst::feed

@@ -1,0 +1,65 @@
+#include "feed/log_fetcher.h"
+
+#include <algorithm>
+
+namespace hst::feed {
+namespace {
+
+// Over a second of a gateway's orders at the design load.
+constexpr std::size_t kMaxBufferedSize = 1 << 20;
+// How long a node may withhold an entry before another is asked as well. An early retry costs one duplicate
+// reply.
+constexpr Duration kReadTimeout = std::chrono::milliseconds{100};
+
+}  // namespace
+
+void LogFetcher::request_entries(ClusterView& cluster, TimePoint now) {
+  if (is_full()) return;
+  const std::vector<std::string> names = cluster.get_log(log_).list_holders(index_);
+  if (names.empty()) {
+    // The writer is the first to know that the entry is committed.
+    const std::string* writer_name = cluster.find_writer(log_);
+    if (!has_request_ && writer_name) send_request(cluster, *writer_name);
+    return;
+  }
+  if (!has_request_ || now >= retry_time_.value_or(kNever)) {
+    const auto name = has_request_ ? std::ranges::upper_bound(names, node_name_)
+                                   : std::ranges::lower_bound(names, node_name_);
+    send_request(cluster, name == names.end() ? names.front() : *name);
+  }
+  if (!retry_time_) retry_time_ = now + kReadTimeout;
+}
+
+void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round) {
+  node_name_ = node_name;
+  skip_to(reply.entries.back().index + 1);
+  for (SelectedEntry& entry : reply.entries) {
+    buffered_size_ += core::get_max_encoded_size(entry);
+    entries_.push_back({std::move(entry), next_round});
+  }
+}
+
+void LogFetcher::handle_reconnection(const std::string& node_name) {
+  if (node_name == node_name_) has_request_ = false;
+}
+
+void LogFetcher::skip_to(std::uint64_t index) {
+  index_ = index;
+  has_request_ = false;
+}
+
+void LogFetcher::pop_entry() {
+  buffered_size_ -= core::get_max_encoded_size(entries_.front());
+  entries_.pop_front();
+}
+
+bool LogFetcher::is_full() const { return buffered_size_ >= kMaxBufferedSize; }
+
+void LogFetcher::send_request(ClusterView& cluster, const std::string& node_name) {
+  cluster.get_channel(node_name).write_message(ReadRequest{log_, index_});
+  node_name_ = node_name;
+  has_request_ = true;
+  retry_time_.reset();
+}
+
+}  // namespace hst::feed

@@ -1,0 +1,272 @@
+#include "storage/catalog.h"
+
+#include <algorithm>
+
+namespace hst::storage {
+namespace {
+
+// A log without entries is remembered so that the feed can tell expired records from lost ones. Each
+// checkpoint repeats it, in about 60 bytes.
+constexpr std::size_t kMaxEmptyLogCount = 256;
+
+}  // namespace
+
+void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
+  const BatchHeader& header = batch.header;
+  if (header.kind == BatchKind::kSegmentEnd) return;
+  const std::lock_guard lock(mutex_);
+  if (!has_items(header.kind)) return add_unreplicated_batches(segment, batch, header.position + 1);
+
+  // A missing batch may have replaced entries, which a later CommitItem must not declare committed.
+  if (next_batch_ != std::pair{segment.incarnation, header.position}) {
+    for (auto& [id, generation] : generations_)
+      generation.extents.erase_range({generation.commit_index, UINT64_MAX});
+  }
+  next_batch_ = {segment.incarnation, header.position + 1};
+  visit_items(batch, [&](const Item& item, std::uint64_t item_offset) {
+    std::visit([&](const auto& details) { apply_item(details, {segment.number, batch.offset, item_offset}); },
+               item);
+  });
+}
+
+void Catalog::add_unread_batches(const SegmentHeader& segment, const Batch& first_batch,
+                                 std::uint64_t end_position) {
+  const std::lock_guard lock(mutex_);
+  add_unreplicated_batches(segment, first_batch, end_position);
+}
+
+void Catalog::add_log_facts(const LogItem& item) {
+  const std::lock_guard lock(mutex_);
+  apply_item(item, {});
+}
+
+void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers) {
+  const std::lock_guard lock(mutex_);
+  if (segment_numbers.empty()) return;
+  remove_segments([&](std::uint64_t number) { return number < segment_numbers.front(); }, /*is_expiry=*/true);
+  remove_segments([&](std::uint64_t number) { return !std::ranges::binary_search(segment_numbers, number); },
+                  /*is_expiry=*/false);
+}
+
+void Catalog::end_unreplicated_logs() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, log] : logs_) {
+    if (log.facts.holder_names.empty())
+      log.facts.end_index = std::max(log.facts.end_index, log.closed_extents.get_end_index());
+  }
+}
+
+void Catalog::encode_checkpoint(BatchBuffer& batch) const {
+  const std::lock_guard lock(mutex_);
+  for (const Log* log : sort_logs()) {
+    if (!log->facts.holder_names.empty()) batch.append_item(log->facts);
+  }
+  CheckpointItem checkpoint;
+  for (const auto& [log, extents] : recently_closed_extents_) {
+    std::ranges::copy(extents.list_extents(), std::back_inserter(checkpoint.closed_extents));
+  }
+  batch.append_item(checkpoint);
+  for (const auto& [id, generation] : generations_) {
+    batch.append_item(OpenItem{id, generation.begin_index});
+    batch.append_item(StateItem{id, generation.state});
+    for (const Extent& extent : generation.extents.list_extents()) batch.append_item(ExtentItem{extent});
+    batch.append_item(CommitItem{id, generation.commit_index});
+  }
+}
+
+void Catalog::truncate_generation(GenerationId id, std::uint64_t end_index) {
+  const std::lock_guard lock(mutex_);
+  Generation& generation = generations_.at(id);
+  generation.extents.erase_range({end_index, UINT64_MAX});
+  generation.commit_index = std::min(generation.commit_index, end_index);
+}
+
+void Catalog::discard_closed_range(Incarnation log, IndexRange range) {
+  const std::lock_guard lock(mutex_);
+  get_log(log).closed_extents.erase_range(range);
+}
+
+Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  Expiry expiry;
+  if (!generations_.empty() && number >= checkpoint_segment_number_) return expiry;
+  for (const auto& [id, generation] : generations_) {
+    const std::optional<Extent> oldest = generation.extents.find_extent(generation.begin_index);
+    if (oldest && oldest->location.segment_number <= number) expiry.blocking_generations.push_back(id);
+  }
+  expiry.is_expired = expiry.blocking_generations.empty();
+  if (expiry.is_expired)
+    remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
+  return expiry;
+}
+
+std::vector<LogDescription> Catalog::list_logs() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<LogDescription> descriptions;
+  for (const Log* log : sort_logs()) descriptions.push_back(describe_log(*log));
+  return descriptions;
+}
+
+std::optional<Extent> Catalog::find_extent(Incarnation log, std::uint64_t index) const {
+  const std::lock_guard lock(mutex_);
+  for (auto [entry, end] = find_generations(log); entry != end; ++entry) {
+    const Generation& generation = entry->second;
+    if (index >= generation.commit_index) continue;
+    if (std::optional<Extent> extent = generation.extents.find_extent(index)) {
+      extent->range.end = std::min(extent->range.end, generation.commit_index);
+      return extent;
+    }
+  }
+  const auto entry = logs_.find(log);
+  return entry == logs_.end() ? std::nullopt : entry->second.closed_extents.find_extent(index);
+}
+
+std::map<GenerationId, Catalog::Generation> Catalog::get_open_generations() const {
+  const std::lock_guard lock(mutex_);
+  return generations_;
+}
+
+void Catalog::apply_item(const EntryItem& item, Location location) {
+  const Extent extent{item.generation, item.is_copy, {item.index, item.index + 1}, location};
+  if (item.is_copy) {
+    get_log(item.generation.log).closed_extents.append_extent(extent);
+    recently_closed_extents_[item.generation.log].append_extent(extent);
+  } else if (Generation* generation = find_generation(item.generation)) {
+    if (item.index < generation->extents.get_end_index())
+      generation->extents.erase_range({item.index, UINT64_MAX});
+    generation->extents.append_extent(extent);
+  }
+}
+
+void Catalog::apply_item(const CommitItem& item, Location) {
+  if (Generation* generation = find_generation(item.generation)) {
+    generation->commit_index =
+        std::max(generation->commit_index, std::min(item.end_index, generation->extents.get_end_index()));
+  }
+}
+
+void Catalog::apply_item(const OpenItem& item, Location) {
+  get_log(item.generation.log);
+  generations_.try_emplace(item.generation, Generation{item.begin_index, item.begin_index});
+}
+
+void Catalog::apply_item(const StateItem& item, Location) {
+  if (Generation* generation = find_generation(item.generation))
+    generation->state.assign(item.state.begin(), item.state.end());
+}
+
+void Catalog::apply_item(const ReleaseItem& item, Location) {
+  auto node = generations_.extract(item.generation);
+  if (!node) return;
+  Generation& generation = node.mapped();
+  generation.extents.erase_range({generation.commit_index, UINT64_MAX});
+  for (const Extent& extent : generation.extents.list_extents()) {
+    get_log(item.generation.log).closed_extents.insert_extent(extent);
+    recently_closed_extents_[item.generation.log].insert_extent(extent);
+  }
+}
+
+void Catalog::apply_item(const LogItem& item, Location) {
+  LogItem& facts = get_log(item.log).facts;
+  facts.is_own = facts.is_own || item.is_own;
+  facts.expired_index = std::max(facts.expired_index, item.expired_index);
+  facts.end_index = std::max(facts.end_index, item.end_index);
+  for (const std::string& name : item.holder_names) {
+    if (std::ranges::count(facts.holder_names, name) == 0) facts.holder_names.push_back(name);
+  }
+}
+
+void Catalog::apply_item(const CheckpointItem& item, Location location) {
+  checkpoint_segment_number_ = location.segment_number;
+  generations_.clear();
+  recently_closed_extents_.clear();
+  for (const Extent& extent : item.closed_extents)
+    get_log(extent.generation.log).closed_extents.insert_extent(extent);
+}
+
+void Catalog::apply_item(const ExtentItem& item, Location) {
+  if (Generation* generation = find_generation(item.extent.generation))
+    generation->extents.insert_extent(item.extent);
+}
+
+void Catalog::add_unreplicated_batches(const SegmentHeader& segment, const Batch& first_batch,
+                                       std::uint64_t end_position) {
+  // A node that starts without replication has left its groups.
+  while (!generations_.empty()) apply_item(ReleaseItem{generations_.begin()->first}, {});
+  const bool is_start_of_directory = logs_.empty() && first_batch.offset == kSectorSize;
+  Log& log = get_log(segment.incarnation);
+  log.facts.is_own = true;
+  if (is_start_of_directory) log.facts.expired_index = first_batch.header.position;
+  // The predecessor's end also tells a consumer that it is complete after retention has removed it.
+  if (first_batch.header.kind == BatchKind::kIncarnationStart && is_start_of_directory) {
+    const auto predecessor = load_value<Predecessor>(first_batch.body);
+    if (const std::uint64_t end = predecessor.end_position; end > 0)
+      apply_item(LogItem{.log = predecessor.incarnation, .expired_index = end, .end_index = end}, {});
+  }
+  log.closed_extents.append_extent({.generation = {segment.incarnation},
+                                    .range = {first_batch.header.position, end_position},
+                                    .location = {segment.number, first_batch.offset}});
+}
+
+void Catalog::remove_segments(const std::function<bool(std::uint64_t)>& predicate, bool is_expiry) {
+  for (auto& [id, log] : logs_) {
+    const std::uint64_t end_index = log.closed_extents.erase_segments(predicate);
+    if (is_expiry) log.facts.expired_index = std::max(log.facts.expired_index, end_index);
+  }
+  forget_empty_logs();
+}
+
+void Catalog::forget_empty_logs() {
+  std::vector<const Log*> empty_logs = sort_logs();
+  std::erase_if(empty_logs, [&](const Log* log) {
+    const auto [begin, end] = find_generations(log->facts.log);
+    return begin != end || !log->closed_extents.get_indexes().empty();
+  });
+  empty_logs.resize(empty_logs.size() - std::min(empty_logs.size(), kMaxEmptyLogCount));
+  for (const Log* log : empty_logs) logs_.erase(Incarnation{log->facts.log});
+}
+
+Catalog::Log& Catalog::get_log(Incarnation log) {
+  const auto [entry, is_new] = logs_.try_emplace(log);
+  if (is_new) entry->second = {.facts = {.log = log}, .sequence_number = log_count_++};
+  return entry->second;
+}
+
+std::vector<const Catalog::Log*> Catalog::sort_logs() const {
+  std::vector<const Log*> logs;
+  for (const auto& [id, log] : logs_) logs.push_back(&log);
+  std::ranges::sort(logs, {}, &Log::sequence_number);
+  return logs;
+}
+
+Catalog::Generation* Catalog::find_generation(GenerationId id) {
+  const auto entry = generations_.find(id);
+  return entry == generations_.end() ? nullptr : &entry->second;
+}
+
+std::pair<Catalog::GenerationIterator, Catalog::GenerationIterator> Catalog::find_generations(
+    Incarnation log) const {
+  return {generations_.lower_bound({log, 0}), generations_.upper_bound({log, UINT64_MAX})};
+}
+
+LogDescription Catalog::describe_log(const Log& log) const {
+  const LogItem& facts = log.facts;
+  IndexSet committed = log.closed_extents.get_indexes();
+  std::uint64_t appended_index = 0;
+  for (auto [entry, end] = find_generations(facts.log); entry != end; ++entry) {
+    const ExtentMap& extents = entry->second.extents;
+    extents.get_indexes().visit_intersection({0, entry->second.commit_index},
+                                             [&](const auto& range) { committed.insert(range); });
+    appended_index = std::max(appended_index, extents.get_end_index());
+  }
+  return {.log = facts.log,
+          .holder_names = facts.holder_names,
+          .ranges = list_ranges(committed),
+          .closed_ranges = list_ranges(facts.end_index > 0 ? committed : log.closed_extents.get_indexes()),
+          .appended_index = appended_index,
+          .expired_index = facts.expired_index,
+          .end_index = facts.end_index,
+          .is_own = facts.is_own};
+}
+
+}  // namespace hst::storage

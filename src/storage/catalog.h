@@ -1,0 +1,106 @@
+// Which entries a physical log holds, and where. It is a function of the durable batches, so the writer,
+// recovery and replay build it alike.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "storage/extent_map.h"
+
+namespace hst::storage {
+
+// What one node holds of one log.
+struct LogDescription {
+  Incarnation log;
+  std::vector<std::string> holder_names;  // As in LogItem. Empty if the log is not replicated.
+  std::vector<IndexRange> ranges;         // The committed entries, in ascending order.
+  std::vector<IndexRange> closed_ranges;  // Those that no log group replicates any more.
+  std::uint64_t appended_index = 0;       // The end of the entries of open generations, committed or not.
+  std::uint64_t expired_index = 0;
+  std::uint64_t end_index = 0;
+  bool is_own = false;
+
+  std::uint64_t get_committed_index() const { return ranges.empty() ? 0 : ranges.back().end; }
+  bool is_replicated() const { return !holder_names.empty(); }
+  bool operator==(const LogDescription&) const = default;
+  HST_WIRE_FIELDS(log, holder_names, ranges, closed_ranges, appended_index, expired_index, end_index, is_own)
+};
+
+// Thread-safe. An incarnation without replication is a log whose entries are its batches.
+class Catalog {
+ public:
+  // Batches are applied in the order of the log. Some may be missing.
+  void apply_batch(const SegmentHeader& segment, const Batch& batch);
+  // In place of the unreplicated batches from `first_batch` to `end_position`.
+  void add_unread_batches(const SegmentHeader& segment, const Batch& first_batch, std::uint64_t end_position);
+  // Ahead of the batch that contains `item`.
+  void add_log_facts(const LogItem& item);
+  // Checkpoints also refer to segments that no longer exist. `segment_numbers` are those that do.
+  void remove_missing_segments(std::span<const std::uint64_t> segment_numbers);
+  // Records that the logs without replication end with their last batch so far.
+  void end_unreplicated_logs();
+  // Appends the items from which a reader of only each segment's first batch builds this catalog.
+  void encode_checkpoint(BatchBuffer& batch) const;
+
+  // Forget entries that cannot be read.
+  void truncate_generation(GenerationId id, std::uint64_t end_index);
+  void discard_closed_range(Incarnation log, IndexRange range);
+
+  struct Expiry {
+    bool is_expired = false;
+    std::vector<GenerationId> blocking_generations;
+  };
+  // Forgets the oldest segment, unless an open generation needs it.
+  Expiry expire_segment(std::uint64_t number);
+
+  // In the order of their first appearance.
+  std::vector<LogDescription> list_logs() const;
+  // The committed entries from `index` on that share its extent.
+  std::optional<Extent> find_extent(Incarnation log, std::uint64_t index) const;
+
+  struct Generation {
+    std::uint64_t begin_index = 0;
+    std::uint64_t commit_index = 0;
+    Bytes state;
+    ExtentMap extents;
+  };
+  std::map<GenerationId, Generation> get_open_generations() const;
+
+ private:
+  struct Log {
+    LogItem facts;
+    std::uint64_t sequence_number = 0;
+    ExtentMap closed_extents;
+  };
+  using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
+
+  void apply_item(const EntryItem& item, Location location);
+  void apply_item(const CommitItem& item, Location);
+  void apply_item(const OpenItem& item, Location);
+  void apply_item(const StateItem& item, Location);
+  void apply_item(const ReleaseItem& item, Location);
+  void apply_item(const LogItem& item, Location);
+  void apply_item(const CheckpointItem& item, Location location);
+  void apply_item(const ExtentItem& item, Location);
+  void add_unreplicated_batches(const SegmentHeader& segment, const Batch& first_batch,
+                                std::uint64_t end_position);
+
+  void remove_segments(const std::function<bool(std::uint64_t number)>& predicate, bool is_expiry);
+  void forget_empty_logs();
+
+  Log& get_log(Incarnation log);
+  std::vector<const Log*> sort_logs() const;
+  Generation* find_generation(GenerationId id);
+  std::pair<GenerationIterator, GenerationIterator> find_generations(Incarnation log) const;
+  LogDescription describe_log(const Log& log) const;
+
+  mutable std::mutex mutex_;
+  std::map<Incarnation, Log> logs_;
+  std::uint64_t log_count_ = 0;
+  std::map<GenerationId, Generation> generations_;            // The open ones.
+  std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
+  std::uint64_t checkpoint_segment_number_ = 0;
+  std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.
+};
+
+}  // namespace hst::storage

@@ -1,0 +1,107 @@
+#include "storage/entry_replayer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "storage/records.h"
+
+namespace hst::storage {
+namespace {
+
+void visit_deliveries(const Entry& entry, const auto& visitor) {
+  if (entry.kind != kRecordsEntryKind) return;
+  ByteView data = entry.data;
+  while (const std::optional<Record> record = decode_record(data)) {
+    if (const auto* delivery = std::get_if<DeliveryRecord>(&*record)) visitor(*delivery);
+  }
+}
+
+void merge_description(LogDescription& merged, const LogDescription& other) {
+  std::ranges::copy(other.ranges, std::back_inserter(merged.ranges));
+  merged.ranges = list_ranges(make_index_set(merged.ranges));
+  merged.expired_index = std::max(merged.expired_index, other.expired_index);
+  merged.end_index = std::max(merged.end_index, other.end_index);
+}
+
+}  // namespace
+
+std::vector<LogDescription> EntryReplayer::list_logs() const {
+  std::vector<LogDescription> logs;
+  std::map<Incarnation, std::size_t> log_indexes;
+  for (const Holder& holder : holders_) {
+    for (const LogDescription& log : holder.catalog.list_logs()) {
+      const auto [entry, is_new] = log_indexes.try_emplace(log.log, logs.size());
+      if (is_new) logs.push_back(log);
+      merge_description(logs[entry->second], log);
+    }
+  }
+  return logs;
+}
+
+bool EntryReplayer::replay_prefix(const LogDescription& log) {
+  std::uint64_t& index = next_indexes_[log.log];
+  while (true) {
+    if (replay_entries(log, index)) continue;
+    if (index >= log.expired_index) return log.end_index > 0 && index >= log.end_index;
+    summary_.is_prefix_removed = true;
+    const std::uint64_t next_index = find_next_index(log, index);
+    index = next_index > index ? std::min(next_index, log.expired_index) : log.expired_index;
+  }
+}
+
+bool EntryReplayer::replay_remainder(const LogDescription& log) {
+  while (!replay_prefix(log)) {
+    std::uint64_t& index = next_indexes_[log.log];
+    std::uint64_t next_index = find_next_index(log, index);
+    if (next_index == index) next_index = log.end_index;
+    if (next_index <= index) return false;
+    summary_.damage.push_back(fmt::format("log {:016x}: entries [{}, {}) are corrupt or missing",
+                                          log.log.get_value(), index, next_index));
+    index = next_index;
+  }
+  return true;
+}
+
+bool EntryReplayer::has_undecided_records(const LogDescription& log) {
+  bool has_record = false;
+  for (Holder& holder : holders_) {
+    for (const auto& [id, generation] : holder.catalog.get_open_generations()) {
+      if (id.log != log.log) continue;
+      std::uint64_t index = std::max(next_indexes_[log.log], generation.begin_index);
+      while (const auto extent = generation.extents.find_extent(index)) {
+        const std::vector<Entry> entries = holder.reader.read_entries(*extent);
+        for (const Entry& entry : entries) visit_deliveries(entry, [&](const auto&) { has_record = true; });
+        index = entries.empty() ? extent->range.end : index + entries.size();
+      }
+    }
+  }
+  return has_record;
+}
+
+bool EntryReplayer::replay_entries(const LogDescription& log, std::uint64_t& index) {
+  const std::string_view node_name = log.is_replicated() ? log.holder_names.front() : std::string_view{};
+  for (Holder& holder : holders_) {
+    const std::optional<Extent> extent = holder.catalog.find_extent(log.log, index);
+    if (!extent) continue;
+    for (const Entry& entry : holder.reader.read_entries(*extent)) {
+      visit_deliveries(entry, [&](const DeliveryRecord& record) {
+        ++summary_.record_count;
+        callback_({record, log.log, entry.time, node_name, extent->generation.number, index});
+      });
+      ++index;
+    }
+    if (index > extent->range.begin) return true;
+  }
+  return false;
+}
+
+std::uint64_t EntryReplayer::find_next_index(const LogDescription& log, std::uint64_t index) const {
+  for (const Holder& holder : holders_) {
+    if (const auto unreadable = holder.catalog.find_extent(log.log, index)) return unreadable->range.end;
+  }
+  const auto range = std::ranges::upper_bound(log.ranges, index, {}, &IndexRange::begin);
+  return range == log.ranges.end() ? index : range->begin;
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,114 @@
+#include "storage/group_storage.h"
+
+#include <fmt/core.h>
+
+#include "hst/error.h"
+
+namespace hst::storage {
+namespace {
+
+// Replication stops feeding a slow disk much earlier. This bounds what it appends regardless, such as
+// commits.
+constexpr std::uint64_t kMaxQueuedSize = std::uint64_t{1} << 30;
+
+}  // namespace
+
+GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& config, std::string node_name,
+                           const EntryCache& cache)
+    : file_system_(file_system),
+      node_name_(std::move(node_name)),
+      log_(file_system, config, &cache),
+      submitted_position_(log_.get_durable_position()) {}
+
+DeliveryAnswer GroupStorage::find_unreplicated_delivery(const OwnershipId& ownership,
+                                                        DeliveryStore::ObservedPositions positions) {
+  return log_.find_delivery(ownership, positions);
+}
+
+// Behind unsubmitted changes the item waits for their submission, which must stay whole.
+void GroupStorage::append_lazy_item(const auto& item) {
+  const bool is_only_change = open_batch_.is_empty();
+  open_batch_.append_item(item);
+  if (is_only_change) submit_open_batch(Urgency::kLazy);
+}
+
+void GroupStorage::open_generation(GenerationId id, std::uint64_t begin_index,
+                                   const std::vector<std::string>& member_names) {
+  open_batch_.append_item(publish_log_facts(id.log, member_names, 0));
+  open_batch_.append_item(OpenItem{id, begin_index});
+}
+
+void GroupStorage::save_state(GenerationId id, ByteView state) {
+  open_batch_.append_item(StateItem{id, state});
+}
+
+void GroupStorage::append_entry(GenerationId id, std::uint64_t index, const EntryView& entry) {
+  open_batch_.append_item(EntryItem{.generation = id, .index = index, .entry = entry});
+}
+
+std::uint64_t GroupStorage::submit_changes() {
+  if (!open_batch_.is_empty()) submitted_position_ = submit_open_batch(Urgency::kNormal);
+  return submitted_position_;
+}
+
+void GroupStorage::mark_committed(GenerationId id, std::uint64_t end_index) {
+  append_lazy_item(CommitItem{id, end_index});
+}
+
+void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
+  add_log_facts(log, {}, end_index);
+}
+
+void GroupStorage::release_generation(GenerationId id) { append_lazy_item(ReleaseItem{id}); }
+
+void GroupStorage::add_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
+                                 std::uint64_t end_index) {
+  append_lazy_item(publish_log_facts(log, holder_names, end_index));
+}
+
+void GroupStorage::append_copy(GenerationId id, std::uint64_t index, const EntryView& entry) {
+  open_batch_.append_item(EntryItem{.generation = id, .is_copy = true, .index = index, .entry = entry});
+}
+
+std::optional<std::string> GroupStorage::get_failure() const { return log_.get_failure(); }
+
+std::optional<GenerationId> GroupStorage::poll_rewrite_request() {
+  log_.update_indexes();
+  if (rewrite_requests_.empty()) rewrite_requests_ = log_.take_rewrite_requests();
+  if (rewrite_requests_.empty()) return std::nullopt;
+  const GenerationId id = rewrite_requests_.back();
+  rewrite_requests_.pop_back();
+  return id;
+}
+
+void GroupStorage::set_progress_callback(std::function<void()> callback) {
+  log_.set_progress_callback(std::move(callback));
+}
+
+void GroupStorage::flush_changes() {
+  submit_changes();
+  log_.flush_batches();
+}
+
+// The facts are true whether or not this disk stores them, so the feed learns them at once.
+LogItem GroupStorage::publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
+                                        std::uint64_t end_index) {
+  LogItem item{.log = log,
+               .is_own = !holder_names.empty() && holder_names.front() == node_name_,
+               .holder_names = holder_names,
+               .end_index = end_index};
+  log_.get_catalog().add_log_facts(item);
+  return item;
+}
+
+std::uint64_t GroupStorage::submit_open_batch(Urgency urgency) {
+  if (log_.get_queued_size() > kMaxQueuedSize) {
+    log_.record_failure(fmt::format("delivery log: more than {} bytes are waiting for a sync in {}",
+                                    kMaxQueuedSize, file_system_.get_path()));
+  }
+  if (!log_.has_failed()) return log_.submit_batch(BatchKind::kItems, open_batch_, urgency);
+  open_batch_.clear();
+  return UINT64_MAX;
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,91 @@
+// The physical log of a node with replication: the entries and votes of all its groups share each sync.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "hst/delivery_log.h"
+#include "storage/physical_log.h"
+
+namespace hst::storage {
+
+// Not thread-safe. Only the constructor, flush_changes() and the destructor wait for the disk, and only the
+// constructor throws. A crash, and the destructor too, keeps a prefix of the submissions, each whole.
+class GroupStorage {
+ public:
+  // Locks and recovers the directory, and makes a new incarnation durable. `file_system` and `cache` must
+  // outlive this object. Only calls of get_source()'s result use `cache`.
+  GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& config, std::string node_name,
+               const EntryCache& cache);
+
+  Incarnation get_incarnation() const { return log_.get_incarnation(); }
+  // For BasicEntry::time.
+  SystemTime get_time() const { return file_system_.get_time(); }
+  // In ascending order of `id`. They remain open.
+  std::vector<RecoveredGeneration> take_recovered_generations() { return log_.take_recovered_generations(); }
+  const std::vector<std::string>& get_recovery_warnings() const { return log_.get_recovery_warnings(); }
+  // For an earlier incarnation that wrote this directory without replication. kUnknown for any other.
+  DeliveryAnswer find_unreplicated_delivery(const OwnershipId& ownership,
+                                            DeliveryStore::ObservedPositions positions);
+
+  // Precedes the other calls for `id`. The owner's node is the first of `member_names`.
+  void open_generation(GenerationId id, std::uint64_t begin_index,
+                       const std::vector<std::string>& member_names);
+  // Replaces the generation's opaque state: members, term, vote. Each segment repeats it, so it is small.
+  void save_state(GenerationId id, ByteView state);
+  // Discards the generation's entries from `index` on, and appends a copy of `entry`. It leaves no gap.
+  void append_entry(GenerationId id, std::uint64_t index, const EntryView& entry);
+  // Starts to sync the changes so far, and returns the durable position from which on they are durable.
+  std::uint64_t submit_changes();
+
+  // The next three need no submit_changes(). They share the next sync, or get their own after a short delay.
+  // The entries of `id` before `end_index` are committed, and the generation is known to be part of its log.
+  void mark_committed(GenerationId id, std::uint64_t end_index);
+  // The log's last entry, before `end_index`, is committed.
+  void mark_sealed(Incarnation log, std::uint64_t end_index);
+  // Recovery no longer returns `id`. Its committed entries stay, for the feed and for repair.
+  void release_generation(GenerationId id);
+
+  // For repair. What another holder knows of a log; like mark_committed(), it needs no submit_changes().
+  void add_log_facts(Incarnation log, const std::vector<std::string>& holder_names, std::uint64_t end_index);
+  // For repair. A committed entry, after add_log_facts() for its log.
+  void append_copy(GenerationId id, std::uint64_t index, const EntryView& entry);
+  const Catalog& get_catalog() { return log_.get_catalog(); }
+  const std::string& get_node_name() const { return node_name_; }
+
+  // Never decreases, and stops at a failure.
+  std::uint64_t get_durable_position() const { return log_.get_durable_position(); }
+  // Set for good once a write or a sync has failed, or the unsynced changes have exceeded their bound. Later
+  // changes are discarded. It is cheap while there is no failure.
+  std::optional<std::string> get_failure() const;
+  // An open generation that keeps retention from removing a segment. The caller appends all its entries
+  // again, from its `begin_index` on and in one submission, or releases it. It is cheap while there is none.
+  std::optional<GenerationId> poll_rewrite_request();
+  // Called on any thread when one of the three functions above, or a read, has a new result. An empty
+  // `callback` ends the calls: none is running when this returns.
+  void set_progress_callback(std::function<void()> callback);
+
+  // For a clean stop: waits until all changes are durable, or have failed.
+  void flush_changes();
+
+  LogStatistics get_statistics() const { return log_.get_statistics(); }
+  // The durations of the syncs since the previous call.
+  std::vector<Duration> take_sync_durations() { return log_.take_sync_durations(); }
+  // The catalog of the committed ranges that this node holds, and asynchronous reads of them.
+  LogSource& get_source() { return log_.get_source(); }
+
+ private:
+  LogItem publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
+                            std::uint64_t end_index);
+  void append_lazy_item(const auto& item);
+  std::uint64_t submit_open_batch(Urgency urgency);
+
+  LogFileSystem& file_system_;
+  const std::string node_name_;
+  PhysicalLog log_;
+  BatchBuffer open_batch_;
+  std::uint64_t submitted_position_;
+  std::vector<GenerationId> rewrite_requests_;
+};
+
+}  // namespace hst::storage

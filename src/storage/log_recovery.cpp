@@ -1,0 +1,144 @@
+#include "storage/log_recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "storage/entry_reader.h"
+
+namespace hst::storage {
+namespace {
+
+using SegmentNumbers = std::span<const std::uint64_t>;
+
+std::uint64_t get_next_number(const std::vector<std::uint64_t>& numbers) {
+  return numbers.empty() ? 1 : numbers.back() + 1;
+}
+
+SegmentSummary summarize_unread_segment(LogFileSystem& file_system, std::uint64_t number) {
+  const auto file = file_system.open_file(get_segment_name(number));
+  const FileStatus status = file ? file->get_status() : FileStatus{};
+  return {.number = number, .size = status.size, .last_write_time = status.change_time};
+}
+
+// The segments that precede those within recovery_size.
+std::vector<SegmentSummary> list_old_segments(LogFileSystem& file_system, const DeliveryLogConfig& config,
+                                              SegmentNumbers numbers) {
+  std::vector<SegmentSummary> segments;
+  for (const std::uint64_t number : numbers)
+    segments.push_back(summarize_unread_segment(file_system, number));
+  const std::uint64_t unwritten_size = kWritableSegmentCount * config.segment_size;  // At most.
+  for (std::uint64_t size = 0; !segments.empty(); segments.pop_back()) {
+    if (size - std::min(size, unwritten_size) >= config.recovery_size &&
+        numbers.size() - segments.size() >= kWritableSegmentCount)
+      break;
+    size += segments.back().size;
+  }
+  return segments;
+}
+
+// Does nothing if the batch is unreadable.
+void visit_first_batch(LogFileSystem& file_system, std::uint64_t number, const BatchCallback& callback) {
+  const auto file = file_system.open_file(get_segment_name(number));
+  const auto header = file ? read_segment_header(*file, number) : std::nullopt;
+  if (!header) return;
+  BatchReader reader(*file, *header, kSectorSize);
+  if (const auto batch = reader.read_batch()) callback(*header, *batch);
+}
+
+// The first batch of the next segment tells what an old segment holds: by its checkpoint or by its position.
+// Returns false if it does not.
+bool catalog_unread_segment(LogFileSystem& file_system, std::uint64_t number, Catalog& catalog) {
+  bool is_cataloged = false;
+  visit_first_batch(file_system, number + 1, [&](const SegmentHeader& next_segment, const Batch& next_batch) {
+    visit_first_batch(file_system, number, [&](const SegmentHeader& segment, const Batch& batch) {
+      is_cataloged = segment.incarnation == next_segment.incarnation;
+      if (!is_cataloged) return;
+      if (has_items(batch.header.kind)) return catalog.apply_batch(segment, batch);
+      catalog.add_unread_batches(segment, batch, next_batch.header.position);
+    });
+  });
+  return is_cataloged;
+}
+
+void catalog_old_segment(LogFileSystem& file_system, std::uint64_t number, Catalog& catalog) {
+  if (catalog_unread_segment(file_system, number, catalog)) return;
+  scan_log(file_system, {&number, 1}, /*is_live=*/false,
+           [&](const SegmentHeader& segment, const Batch& batch) { catalog.apply_batch(segment, batch); });
+}
+
+LogSummary scan_recent_segments(LogFileSystem& file_system, SegmentNumbers numbers, Catalog& catalog,
+                                std::map<Incarnation, DeliveryIndex>& indexes) {
+  sync_last_segments(file_system, numbers);
+  LogSummary log = scan_log(
+      file_system, numbers, /*is_live=*/false, [&](const SegmentHeader& segment, const Batch& batch) {
+        catalog.apply_batch(segment, batch);
+        if (has_items(batch.header.kind) || batch.header.kind == BatchKind::kSegmentEnd) return;
+        DeliveryIndex& index = indexes[segment.incarnation];
+        visit_records(batch,
+                      [&](const DeliveryRecord& record) { index.add_record(record, batch.header.position); });
+      });
+  for (const IncarnationSummary& summary : log.incarnations) {
+    const auto entry = indexes.find(summary.incarnation);
+    if (entry == indexes.end()) continue;
+    entry->second.set_end_position(summary.end_position);
+    entry->second.remove_prefix(summary.first_position);
+    if (!summary.is_complete) indexes.erase(entry);
+  }
+  return log;
+}
+
+void read_open_generations(LogFileSystem& file_system, Catalog& catalog, RecoveredLog& recovered) {
+  EntryReader reader(file_system);
+  for (auto& [id, generation] : catalog.get_open_generations()) {
+    std::vector<Entry> entries;
+    while (const auto extent = generation.extents.find_extent(generation.begin_index + entries.size())) {
+      std::vector<Entry> next_entries = reader.read_entries(*extent);
+      if (next_entries.empty()) break;
+      std::ranges::move(next_entries, std::back_inserter(entries));
+    }
+    const std::uint64_t end_index = generation.begin_index + entries.size();
+    if (end_index < generation.extents.get_end_index()) {
+      recovered.warnings.push_back(
+          fmt::format("log {:016x}: entry {} is unreadable, so the later ones are discarded",
+                      id.log.get_value(), end_index));
+    }
+    catalog.truncate_generation(id, end_index);
+    recovered.generations.push_back({id, std::move(generation.state), generation.begin_index,
+                                     std::min(generation.commit_index, end_index), std::move(entries)});
+  }
+}
+
+}  // namespace
+
+RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& config, Catalog& catalog) {
+  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+  RecoveredLog recovered{.segments = list_old_segments(file_system, config, numbers)};
+  for (const SegmentSummary& segment : recovered.segments)
+    catalog_old_segment(file_system, segment.number, catalog);
+
+  const SegmentNumbers recent_numbers = SegmentNumbers(numbers).subspan(recovered.segments.size());
+  LogSummary log = scan_recent_segments(file_system, recent_numbers, catalog, recovered.indexes);
+  // A first segment without batches is not a spare if its unread predecessor has an end marker.
+  if (!recovered.segments.empty() && std::erase(log.unused_segment_numbers, recent_numbers.front()) > 0) {
+    recovered.segments.push_back(summarize_unread_segment(file_system, recent_numbers.front()));
+  }
+  std::ranges::copy(log.segments, std::back_inserter(recovered.segments));
+  recovered.unused_segment_numbers = std::move(log.unused_segment_numbers);
+  recovered.next_segment_number = std::max(
+      get_next_number(numbers), get_next_number(parse_segment_numbers(file_system.list_archived_files())));
+  if (!log.incarnations.empty()) {
+    const IncarnationSummary& newest = log.incarnations.back();
+    recovered.predecessor = {newest.incarnation, newest.is_complete ? newest.end_position : 0};
+  }
+  recovered.warnings = std::move(log.damage);
+  for (auto& [incarnation, warning] : log.staleness_warnings)
+    recovered.warnings.push_back(std::move(warning));
+
+  catalog.remove_missing_segments(numbers);
+  catalog.end_unreplicated_logs();
+  read_open_generations(file_system, catalog, recovered);
+  return recovered;
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,34 @@
+// Reads what earlier incarnations left in a locked directory: docs/delivery-log.md, "Recovery".
+#pragma once
+
+#include <map>
+
+#include "storage/catalog.h"
+#include "storage/delivery_index.h"
+#include "storage/log_scanner.h"
+
+namespace hst::storage {
+
+// What an earlier process synced of a generation that it had not released.
+struct RecoveredGeneration {
+  GenerationId id;
+  Bytes state;  // Of the last save_state().
+  std::uint64_t begin_index = 0;
+  std::uint64_t commit_index = 0;  // A lower bound: the entries before it are committed.
+  std::vector<Entry> entries;      // From `begin_index` on. After damage a prefix, as on an old disk.
+};
+
+struct RecoveredLog {
+  std::vector<SegmentSummary> segments;  // Oldest first.
+  std::vector<std::uint64_t> unused_segment_numbers;
+  std::uint64_t next_segment_number = 0;
+  Predecessor predecessor;
+  std::map<Incarnation, DeliveryIndex> indexes;  // Of the complete incarnations without replication.
+  std::vector<RecoveredGeneration> generations;
+  std::vector<std::string> warnings;
+};
+
+// Fills `catalog`, which is empty. It changes no file.
+RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& config, Catalog& catalog);
+
+}  // namespace hst::storage

@@ -1,0 +1,72 @@
+#include "storage/log_source.h"
+
+#include "hst/error.h"
+
+namespace hst {
+
+LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storage::Catalog& catalog,
+                     const storage::EntryCache* cache, std::function<void()> read_callback)
+    : incarnation_(incarnation),
+      catalog_(catalog),
+      cache_(cache),
+      read_callback_(std::move(read_callback)),
+      reader_(file_system),
+      worker_(file_system.create_worker([this] { return serve_requests(); })) {}
+
+std::vector<storage::LogDescription> LogSource::list_logs() const {
+  std::vector<storage::LogDescription> logs = catalog_.list_logs();
+  if (!cache_) return logs;
+  for (storage::LogDescription& log : logs) {
+    log.ranges.push_back(cache_->get_committed_range(log.log));
+    log.ranges = storage::list_ranges(storage::make_index_set(log.ranges));
+  }
+  return logs;
+}
+
+std::optional<storage::EntryRead> LogSource::start_read(Incarnation log, std::uint64_t index) {
+  const storage::IndexRange cached_range = cache_ ? cache_->get_committed_range(log) : storage::IndexRange{};
+  if (cached_range.contains(index)) {
+    std::promise<std::vector<storage::Entry>> result;
+    result.set_value(copy_cached_entries(log, {index, cached_range.end}));
+    return result.get_future();
+  }
+  const std::optional<storage::Extent> extent = catalog_.find_extent(log, index);
+  if (!extent) return std::nullopt;
+  return start_read(*extent);
+}
+
+storage::EntryRead LogSource::start_read(const storage::Extent& extent) {
+  Request request{extent};
+  storage::EntryRead read = request.result.get_future();
+  requests_.add_value(std::move(request));
+  worker_->wake();
+  return read;
+}
+
+std::vector<storage::Entry> LogSource::copy_cached_entries(Incarnation log, storage::IndexRange range) const {
+  std::vector<storage::Entry> entries;
+  for (std::size_t size = 0; range.begin < range.end && size < storage::EntryReader::kMaxResultSize;
+       ++range.begin) {
+    entries.push_back(storage::copy_entry(cache_->get_entry(log, range.begin)));
+    size += sizeof(storage::Entry) + entries.back().data.size();
+  }
+  return entries;
+}
+
+Duration LogSource::serve_requests() {
+  for (Request& request : requests_.take_values()) {
+    std::vector<storage::Entry> entries;
+    try {
+      entries = reader_.read_entries(request.extent);
+      // Once this node no longer claims the damaged range, repair copies it again.
+      if (entries.empty()) catalog_.discard_closed_range(request.extent.generation.log, request.extent.range);
+    } catch (const Error&) {
+      // The failure may be temporary, like a lack of descriptors, so the range stays in the catalog.
+    }
+    request.result.set_value(std::move(entries));
+    read_callback_();
+  }
+  return Duration::max();
+}
+
+}  // namespace hst

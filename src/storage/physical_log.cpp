@@ -1,0 +1,224 @@
+#include "storage/physical_log.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "hst/error.h"
+
+namespace hst::storage {
+namespace {
+
+constexpr std::uint64_t kMinSegmentSize = 4 << 10;
+constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
+constexpr Duration kMaintenanceInterval = std::chrono::seconds{1};
+// Lazy submissions cause at most 500 syncs per second, and only on a node that is almost idle.
+constexpr Duration kLazyDelay = std::chrono::milliseconds{2};
+// About a second of back-to-back syncs on a fast disk.
+constexpr std::size_t kMaxSyncDurationCount = 8192;
+
+// Retention removes whole segments, so one segment must be a small part of `retention_size`.
+std::uint64_t select_max_segment_size(const DeliveryLogConfig& config) {
+  if (config.segment_size < kMinSegmentSize || config.segment_size > kMaxSegmentSize) {
+    throw Error(
+        ErrorKind::kInvalidArgument,
+        fmt::format("delivery log: segment_size={} must be between 4 KiB and 1 GiB", config.segment_size));
+  }
+  if (config.retention_size == 0 || config.retention_age <= Duration::zero()) {
+    throw Error(ErrorKind::kInvalidArgument,
+                fmt::format("delivery log: retention_size={} and retention_age={}ns must be positive",
+                            config.retention_size, config.retention_age.count()));
+  }
+  return std::clamp(config.retention_size / 4, kMinSegmentSize, config.segment_size);
+}
+
+}  // namespace
+
+PhysicalLog::Workers::~Workers() {
+  sync->stop_steps();
+  maintenance->stop_steps();
+}
+
+PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& config, const EntryCache* cache)
+    : file_system_(file_system),
+      max_segment_size_(select_max_segment_size(config)),
+      data_kind_(cache ? BatchKind::kItems : BatchKind::kRecords),
+      directory_lock_(file_system.lock_directory()),
+      incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
+      recovered_(recover_log(file_system, config, catalog_)),
+      retention_(file_system, catalog_, config),
+      preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
+      queue_(data_kind_, config.commit_interval, cache ? kLazyDelay : Duration::zero()),
+      writer_(file_system, preparer_, catalog_, config.retention_age),
+      sync_durations_(kMaxSyncDurationCount),
+      source_(file_system, incarnation_, catalog_, cache, [this] { report_progress(); }),
+      workers_{create_worker(&PhysicalLog::run_sync_step),
+               create_worker(&PhysicalLog::run_maintenance_step)} {
+  start_incarnation();
+}
+
+std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*step)()) {
+  return file_system_.create_worker([this, step] {
+    try {
+      if (!has_failed_) return (this->*step)();
+    } catch (const Error& error) {
+      record_failure(error.what());
+    }
+    return Duration::max();
+  });
+}
+
+// Retention runs before the first segment is written, so lowering its settings lets a node start on a full
+// disk.
+void PhysicalLog::start_incarnation() {
+  for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
+    retention_.add_finished_segment(segment);
+  retention_.set_active_size(SegmentPreparer::get_first_segment_size(max_segment_size_));
+  BatchBuffer buffer;
+  buffer.append_bytes(view_value(recovered_.predecessor));
+  submit_batch(data_kind_ == BatchKind::kItems ? BatchKind::kReplicatedStart : BatchKind::kIncarnationStart,
+               buffer, Urgency::kImmediate);
+  flush_batches();
+  throw_if_failed();
+
+  // Only now: until the verdict on the predecessor is durable, a spare is evidence of the segments before it.
+  for (const std::uint64_t number : recovered_.unused_segment_numbers)
+    file_system_.remove_file(get_segment_name(number));
+  preparer_.request_spare();
+  workers_.maintenance->wake();
+  workers_.maintenance->wait_until_idle();
+  throw_if_failed();
+}
+
+std::uint64_t PhysicalLog::submit_batch(BatchKind kind, BatchBuffer& buffer, Urgency urgency) {
+  const BatchQueue::Submission submission = queue_.push_batch(kind, buffer, urgency);
+  if (submission.requires_wake) workers_.sync->wake();
+  return submission.end_position;
+}
+
+void PhysicalLog::flush_batches() {
+  const BatchQueue::Submission submission = queue_.expedite_batches();
+  if (submission.requires_wake) workers_.sync->wake();
+  while (true) {
+    workers_.sync->wait_until_idle();
+    if (durable_position_ >= submission.end_position || has_failed_) return;
+    workers_.maintenance->wait_until_idle();  // The sync worker awaits a spare.
+  }
+}
+
+void PhysicalLog::set_progress_callback(std::function<void()> callback) {
+  const std::lock_guard lock(progress_mutex_);
+  progress_callback_ = std::move(callback);
+}
+
+void PhysicalLog::report_progress() {
+  const std::lock_guard lock(progress_mutex_);
+  if (progress_callback_) progress_callback_();
+}
+
+void PhysicalLog::record_failure(std::string message) {
+  {
+    const std::lock_guard lock(progress_mutex_);
+    if (has_failed_) return;
+    failure_ = std::move(message);
+    has_failed_ = true;
+  }
+  report_progress();
+}
+
+void PhysicalLog::throw_if_failed() const {
+  if (has_failed_) throw Error(ErrorKind::kStorage, failure_);
+}
+
+std::map<Incarnation, DeliveryIndex>& PhysicalLog::update_indexes() {
+  for (const SegmentSummary& segment : expired_segments_.take_values()) {
+    const auto entry = recovered_.indexes.find(segment.incarnation);
+    if (entry == recovered_.indexes.end()) continue;
+    entry->second.remove_prefix(segment.end_position);
+    if (entry->second.is_empty() && segment.incarnation != incarnation_) recovered_.indexes.erase(entry);
+  }
+  return recovered_.indexes;
+}
+
+DeliveryAnswer PhysicalLog::find_delivery(const OwnershipId& ownership,
+                                          DeliveryStore::ObservedPositions positions) {
+  auto& indexes = update_indexes();
+  const auto entry = indexes.find(ownership.incarnation);
+  if (entry == indexes.end()) return {DeliveryState::kUnknown};
+  return entry->second.find_delivery(ownership, positions);
+}
+
+bool PhysicalLog::reserve_index_space(std::uint64_t size) {
+  retention_.set_index_size(size);
+  if (retention_.has_excess_segments()) workers_.maintenance->wake();
+  return !retention_.has_excess_segments();
+}
+
+LogStatistics PhysicalLog::get_statistics() const {
+  const SystemTime now = file_system_.get_time();
+  return {.sync_count = durable_position_,
+          .current_sync_duration =
+              has_failed_ ? Duration::zero() : now - std::min(now, commit_start_time_.load()),
+          .retained_size = retention_.get_retained_size(),
+          .available_size = available_size_};
+}
+
+Duration PhysicalLog::run_sync_step() {
+  while (true) {
+    if (current_batch_) {
+      const SegmentWriter::StepResult result = writer_.advance_commit(*current_batch_);
+      if (result == SegmentWriter::StepResult::kSyncNeeded) return Duration::zero();
+      if (result == SegmentWriter::StepResult::kSpareNeeded) {
+        workers_.maintenance->wake();
+        return Duration::max();
+      }
+      finish_commit();
+    }
+    const SystemTime now = file_system_.get_time();
+    auto next = queue_.pop_batch(now, std::exchange(current_batch_, std::nullopt));
+    if (auto* batch = std::get_if<PendingBatch>(&next)) {
+      current_batch_ = std::move(*batch);
+      commit_start_time_ = now;
+      continue;
+    }
+    const Duration time_to_rotation = writer_.get_time_to_rotation();
+    if (time_to_rotation > Duration::zero()) return std::min(std::get<Duration>(next), time_to_rotation);
+    // Retention removes only finished segments, so an idle log finishes its own with an empty batch.
+    BatchBuffer empty_buffer;
+    queue_.push_batch(data_kind_, empty_buffer, Urgency::kImmediate);
+  }
+}
+
+void PhysicalLog::finish_commit() {
+  const Duration duration = file_system_.get_time() - commit_start_time_.exchange(SystemTime::max());
+  sync_durations_.add_value(std::max(duration, Duration::zero()));
+  ++durable_position_;
+  report_progress();
+  if (const std::optional<SegmentSummary> segment = writer_.take_finished_segment()) {
+    retention_.set_active_size(writer_.get_segment_size());
+    retention_.add_finished_segment(*segment);
+    preparer_.request_spare();
+    workers_.maintenance->wake();
+  }
+}
+
+Duration PhysicalLog::run_maintenance_step() {
+  preparer_.accept_request();
+  apply_retention();
+  const SegmentPreparer::StepResult result = preparer_.run_step();
+  if (result == SegmentPreparer::StepResult::kWaitEnded) workers_.sync->wake();
+  available_size_ = file_system_.get_available_size();
+  return result == SegmentPreparer::StepResult::kSyncNeeded ? Duration::zero() : kMaintenanceInterval;
+}
+
+void PhysicalLog::apply_retention() {
+  const Retention::Result result = retention_.expire_segments();
+  for (const SegmentSummary& segment : result.expired_segments) expired_segments_.add_value(segment);
+  if (result.blocking_generations.empty() ||
+      std::exchange(blocked_segment_number_, result.blocked_segment_number) == result.blocked_segment_number)
+    return;
+  for (const GenerationId id : result.blocking_generations) rewrite_requests_.add_value(id);
+  report_progress();
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,75 @@
+// The two ends of a copy of committed entries between nodes.
+#pragma once
+
+#include <deque>
+
+#include "storage/group_storage.h"
+#include "storage/repair_protocol.h"
+
+namespace hst::storage {
+
+struct CopyTask {
+  std::string target_name;
+  RangeCopy copy;  // Without entries and generation number.
+  std::uint64_t end_index = 0;
+};
+
+// Sends one part of one task at a time. After each it pauses for as long as that took, so it uses at most
+// half of the target's disk and of the link.
+class CopySender {
+ public:
+  CopySender(GroupStorage& storage, RepairHost& host)
+      : storage_(storage), host_(host), copy_id_(storage.get_incarnation().get_value()) {}
+
+  // The part in progress is finished first.
+  void replace_tasks(std::deque<CopyTask> tasks) { tasks_ = std::move(tasks); }
+  // Returns whether it has completed the last task.
+  bool handle_confirmation(const CopyConfirmation& confirmation, TimePoint now);
+  void advance_time(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct Part {
+    CopyTask task;
+    TimePoint start_time;
+    storage::EntryRead read;  // Invalid once the entries are sent.
+    std::uint64_t entry_count = 0;
+  };
+
+  void start_part(TimePoint now);
+  void send_part(Part& part);
+  bool is_first_task(const Part& part) const;
+
+  GroupStorage& storage_;
+  RepairHost& host_;
+  std::deque<CopyTask> tasks_;
+  std::optional<Part> part_;
+  std::uint64_t copy_id_;
+  TimePoint pause_end_;
+};
+
+class CopyReceiver {
+ public:
+  CopyReceiver(GroupStorage& storage, RepairHost& host) : storage_(storage), host_(host) {}
+
+  void handle_fragment(const std::string& sender_name, const CopyFragment& fragment);
+  void confirm_durable_copies();
+
+ private:
+  struct Assembly {
+    std::uint64_t copy_id = 0;
+    Bytes bytes;
+  };
+  struct StoredCopy {
+    std::uint64_t copy_id = 0;
+    std::uint64_t durable_position = 0;
+  };
+
+  GroupStorage& storage_;
+  RepairHost& host_;
+  // Both by sender, which has at most one copy here.
+  std::map<std::string, Assembly> assemblies_;
+  std::map<std::string, StoredCopy> stored_copies_;
+};
+
+}  // namespace hst::storage

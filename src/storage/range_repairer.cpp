@@ -1,0 +1,250 @@
+#include "storage/range_repairer.h"
+
+#include <algorithm>
+
+#include "hst/events.h"
+
+namespace hst::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A restart or a membership change starts a round by itself, so the idle interval only finds damaged files.
+constexpr Duration kIdleRoundInterval = 10s;
+constexpr Duration kRepairRoundInterval = 1s;
+constexpr Duration kMinRoundInterval = 100ms;
+// A link's handshake and a round trip, at 30% loss.
+constexpr Duration kInventoryTimeout = 2s;
+// At about 100 bytes each, far below the size of a message.
+constexpr std::size_t kMaxLogsPerRequest = 256;
+
+}  // namespace
+
+RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const RepairConfig& config,
+                             TimePoint now)
+    : storage_(storage),
+      host_(host),
+      config_(config),
+      sender_(storage, host),
+      receiver_(storage, host),
+      round_(storage.get_incarnation().get_value()),
+      round_start_(now),
+      deadline_(now + kMinRoundInterval) {}
+
+// A node whose disk has failed is silent, so the others replace its copies after repair_delay.
+void RangeRepairer::handle_message(const std::string& node_name, ByteView message, TimePoint now) {
+  const auto decoded = core::decode_tagged_message<RepairMessage>(message);
+  if (!decoded || storage_.get_failure()) return;
+  std::visit(Overloaded{[&](const InventoryRequest& request) { answer_request(node_name, request); },
+                        [&](const InventoryReply& reply) { handle_reply(node_name, reply); },
+                        [&](const CopyFragment& fragment) { receiver_.handle_fragment(node_name, fragment); },
+                        [&](const CopyConfirmation& confirmation) {
+                          if (sender_.handle_confirmation(confirmation, now)) handle_cluster_change(now);
+                        }},
+             *decoded);
+  advance_time(now);
+}
+
+void RangeRepairer::advance_time(TimePoint now) {
+  if (!round_logs_ && now >= deadline_) start_round(now);
+  if (round_logs_ && (pending_reply_count_ == 0 || now >= deadline_)) finish_round(now);
+  sender_.advance_time(now);
+  receiver_.confirm_durable_copies();
+}
+
+TimePoint RangeRepairer::get_next_deadline() const {
+  return std::min(deadline_, sender_.get_next_deadline());
+}
+
+void RangeRepairer::handle_cluster_change(TimePoint now) {
+  has_cluster_changed_ = true;
+  if (!round_logs_) deadline_ = std::min(deadline_, std::max(now, round_start_ + kMinRoundInterval));
+}
+
+std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
+  std::vector<Incarnation> logs;
+  if (storage_.get_failure()) return logs;
+  if (!is_leaving()) {
+    for (const auto& [log, state] : log_states_) {
+      if (state.is_under_replicated) logs.push_back(log);
+    }
+    return logs;
+  }
+  // A drain must also wait for the ranges that no round has examined yet.
+  for (const LogDescription& log : list_closed_logs()) {
+    IndexSet remaining = make_index_set(log.closed_ranges);
+    if (const auto state = log_states_.find(log.log); state != log_states_.end()) {
+      for (const auto& range : state->second.drained_indexes) remaining.erase(range);
+    }
+    if (!remaining.empty()) logs.push_back(log.log);
+  }
+  return logs;
+}
+
+void RangeRepairer::answer_request(const std::string& node_name, const InventoryRequest& request) {
+  InventoryReply reply{request.round};
+  for (LogDescription& own : storage_.get_catalog().list_logs()) {
+    const auto other = std::ranges::find(request.logs, own.log, &LogDescription::log);
+    if (other == request.logs.end()) continue;
+    learn_facts(own, *other);
+    reply.logs.push_back(std::move(own));
+  }
+  send_message(host_, node_name, reply);
+}
+
+void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply) {
+  const auto entry = peers_.find(node_name);
+  if (!round_logs_ || reply.round != round_ || entry == peers_.end() ||
+      entry->second.pending_reply_count == 0)
+    return;
+  Peer& peer = entry->second;
+  for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
+  --pending_reply_count_;
+  if (--peer.pending_reply_count > 0) return;
+  peer.silence_start.reset();
+  peer.logs = std::exchange(peer.reply, {});
+  peer.examined_indexes.clear();
+  for (const LogDescription& own : *round_logs_) {
+    const auto other = peer.logs.find(own.log);
+    if (other == peer.logs.end()) continue;
+    learn_facts(own, other->second);
+    peer.examined_indexes[own.log] = own.closed_ranges.back().end;
+  }
+}
+
+void RangeRepairer::learn_facts(const LogDescription& own, const LogDescription& other) {
+  const bool has_new_holder = std::ranges::any_of(other.holder_names, [&](const std::string& name) {
+    return std::ranges::count(own.holder_names, name) == 0;
+  });
+  if (has_new_holder || other.end_index > own.end_index)
+    storage_.add_log_facts(own.log, other.holder_names, other.end_index);
+  if (has_new_holder) outdated_logs_.insert(own.log);
+}
+
+bool RangeRepairer::is_leaving() const {
+  return host_.get_membership(storage_.get_node_name()) != Membership::kServing;
+}
+
+std::vector<LogDescription> RangeRepairer::list_closed_logs() const {
+  if (storage_.get_failure()) return {};
+  std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
+  std::erase_if(logs,
+                [](const LogDescription& log) { return !log.is_replicated() || log.closed_ranges.empty(); });
+  return logs;
+}
+
+std::vector<std::string> RangeRepairer::list_peer_names(const LogDescription& log) {
+  std::vector<std::string> names = log.holder_names;
+  const std::vector<std::string>& candidates = log_states_[log.log].candidate_names;
+  if (!candidates.empty() && std::ranges::count(names, candidates.back()) == 0)
+    names.push_back(candidates.back());
+  std::erase_if(names, [&](const std::string& name) {
+    return name == storage_.get_node_name() || host_.get_membership(name) == Membership::kRemoved;
+  });
+  return names;
+}
+
+void RangeRepairer::start_round(TimePoint now) {
+  ++round_;
+  round_logs_ = list_closed_logs();
+  round_start_ = now;
+  deadline_ = now + kInventoryTimeout;
+  has_cluster_changed_ = false;
+  outdated_logs_.clear();
+  pending_reply_count_ = 0;
+
+  std::map<std::string, std::vector<InventoryRequest>> requests;
+  for (const LogDescription& log : *round_logs_) {
+    for (const std::string& name : list_peer_names(log)) {
+      std::vector<InventoryRequest>& messages = requests[name];
+      if (messages.empty() || messages.back().logs.size() == kMaxLogsPerRequest) messages.push_back({round_});
+      messages.back().logs.push_back(log);
+      peers_[name].reply[log.log] = {log.log};
+    }
+  }
+  std::erase_if(peers_, [&](const auto& entry) { return !requests.contains(entry.first); });
+  for (const auto& [name, messages] : requests) {
+    Peer& peer = peers_[name];
+    if (!peer.silence_start) peer.silence_start = now;
+    peer.pending_reply_count = messages.size();
+    pending_reply_count_ += messages.size();
+    for (const InventoryRequest& message : messages) send_message(host_, name, message);
+  }
+}
+
+void RangeRepairer::finish_round(TimePoint now) {
+  std::map<Incarnation, LogState> states;
+  std::deque<CopyTask> tasks;
+  bool is_under_replicated = false;
+  for (const LogDescription& log : *round_logs_) {
+    if (!outdated_logs_.contains(log.log)) plan_log(log, now, tasks);
+    is_under_replicated = (states[log.log] = log_states_[log.log]).is_under_replicated || is_under_replicated;
+  }
+  log_states_ = std::move(states);
+  round_logs_.reset();
+  sender_.replace_tasks(std::move(tasks));
+  deadline_ = now + (is_under_replicated || is_leaving() ? kRepairRoundInterval : kIdleRoundInterval);
+  if (has_cluster_changed_ || !outdated_logs_.empty()) handle_cluster_change(now);
+}
+
+void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::deque<CopyTask>& tasks) {
+  // What one holder's retention has removed is about to expire everywhere.
+  std::uint64_t begin_index = log.expired_index;
+  for (const auto& [name, peer] : peers_) {
+    if (const auto other = peer.logs.find(log.log); other != peer.logs.end())
+      begin_index = std::max(begin_index, other->second.expired_index);
+  }
+  const RepairPlan plan = plan_repair(list_holders(log, now), begin_index, config_.replica_count);
+
+  LogState& state = log_states_[log.log];
+  state.is_under_replicated = std::ranges::any_of(plan.incomplete_holder_sets, [&](const auto& names) {
+    return host_.select_holder(names, {}).has_value();
+  });
+  state.drained_indexes =
+      is_leaving() && !state.is_under_replicated ? make_index_set(log.closed_ranges) : IndexSet{};
+
+  std::vector<std::string> holder_names = log.holder_names;
+  for (const auto& [target_name, range] : plan.copies) {
+    if (std::ranges::count(holder_names, target_name) == 0) holder_names.push_back(target_name);
+    tasks.push_back({target_name, {{log.log}, holder_names, log.end_index, range.begin}, range.end});
+  }
+  if (holder_names != log.holder_names) storage_.add_log_facts(log.log, holder_names, log.end_index);
+  if (plan.holders_lacking_target) select_candidate(state, *plan.holders_lacking_target, holder_names);
+}
+
+std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimePoint now) {
+  const auto make_holder = [&](const std::string& name, const LogDescription& description) {
+    const bool is_serving = host_.get_membership(name) == Membership::kServing;
+    return Holder{name, is_serving ? Holder::State::kServing : Holder::State::kLeaving,
+                  make_index_set(description.ranges), make_index_set(description.closed_ranges)};
+  };
+  std::vector<Holder> holders{make_holder(storage_.get_node_name(), log)};
+  for (const std::string& name : list_peer_names(log)) {
+    const Peer& peer = peers_.try_emplace(name, Peer{.silence_start = now}).first->second;
+    const auto reply = peer.logs.find(log.log);
+    if (!peer.silence_start && reply != peer.logs.end()) {
+      holders.push_back(make_holder(name, reply->second));
+    } else if (host_.get_membership(name) == Membership::kServing &&
+               std::ranges::count(log.holder_names, name) > 0 &&
+               now - peer.silence_start.value_or(now) < config_.repair_delay) {
+      // It is presumed to have what it last reported, and what was closed since.
+      Holder& holder = holders.emplace_back(Holder{name, Holder::State::kAbsent});
+      if (reply != peer.logs.end()) holder.indexes = make_index_set(reply->second.ranges);
+      const auto examined = peer.examined_indexes.find(log.log);
+      holder.indexes.insert({examined == peer.examined_indexes.end() ? 0 : examined->second, UINT64_MAX});
+    }
+  }
+  return holders;
+}
+
+// The candidate becomes a target once it has answered in a round. Otherwise that round selects another.
+void RangeRepairer::select_candidate(LogState& state, const std::vector<std::string>& holder_names,
+                                     std::vector<std::string> excluded_names) {
+  std::ranges::copy(state.candidate_names, std::back_inserter(excluded_names));
+  const std::optional<std::string> name = host_.select_holder(holder_names, excluded_names);
+  if (!name) return state.candidate_names.clear();
+  state.candidate_names.push_back(*name);
+  has_cluster_changed_ = true;
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,75 @@
+// Keeps `replica_count` copies of the closed ranges that this node holds: docs/delivery-log.md, "Repair".
+#pragma once
+
+#include <set>
+
+#include "storage/range_copier.h"
+#include "storage/repair_planner.h"
+
+namespace hst::storage {
+
+// It works in rounds: it asks the other holders what they have, plans the copies that are this node's task,
+// and sends them until the next round replaces the plan.
+class RangeRepairer {
+ public:
+  RangeRepairer(GroupStorage& storage, RepairHost& host, const RepairConfig& config, TimePoint now);
+
+  void handle_message(const std::string& node_name, ByteView message, TimePoint now);
+  // Also call it after the storage's progress callback. It is cheap while nothing is due.
+  void advance_time(TimePoint now);
+  TimePoint get_next_deadline() const;
+  // Call it when RepairHost::get_membership() has a new result, or a link to a node has failed.
+  void handle_cluster_change(TimePoint now);
+
+  // The logs of which this node holds a closed range with fewer reachable, serving holders than the cluster
+  // allows. A drain of this node is complete when there is none.
+  std::vector<Incarnation> list_under_replicated_logs() const;
+
+ private:
+  struct Peer {
+    std::optional<TimePoint> silence_start;  // Of the first request since its last reply.
+    std::size_t pending_reply_count = 0;     // In the current round.
+    std::map<Incarnation, LogDescription> reply;
+    std::map<Incarnation, LogDescription> logs;  // Its last complete reply.
+    std::map<Incarnation, std::uint64_t>
+        examined_indexes;  // The end of this node's closed ranges at that time.
+  };
+  struct LogState {
+    std::vector<std::string>
+        candidate_names;  // The nodes that were selected as new holders; the last is current.
+    bool is_under_replicated = false;
+    IndexSet drained_indexes;  // Have enough copies without this node.
+  };
+
+  void answer_request(const std::string& node_name, const InventoryRequest& request);
+  void handle_reply(const std::string& node_name, const InventoryReply& reply);
+  void learn_facts(const LogDescription& own, const LogDescription& other);
+
+  bool is_leaving() const;
+  std::vector<LogDescription> list_closed_logs() const;
+  std::vector<std::string> list_peer_names(const LogDescription& log);
+  void start_round(TimePoint now);
+  void finish_round(TimePoint now);
+  std::vector<Holder> list_holders(const LogDescription& log, TimePoint now);
+  void plan_log(const LogDescription& log, TimePoint now, std::deque<CopyTask>& tasks);
+  void select_candidate(LogState& state, const std::vector<std::string>& holder_names,
+                        std::vector<std::string> excluded_names);
+
+  GroupStorage& storage_;
+  RepairHost& host_;
+  const RepairConfig config_;
+  CopySender sender_;
+  CopyReceiver receiver_;
+  std::map<std::string, Peer> peers_;
+  std::map<Incarnation, LogState> log_states_;
+
+  std::uint64_t round_;
+  std::optional<std::vector<LogDescription>> round_logs_;  // Set during a round: as they were at its start.
+  std::size_t pending_reply_count_ = 0;
+  bool has_cluster_changed_ = false;     // Since the start of the round.
+  std::set<Incarnation> outdated_logs_;  // Have a holder that the round has not asked.
+  TimePoint round_start_;
+  TimePoint deadline_;  // To finish the current round, or to start the next.
+};
+
+}  // namespace hst::storage

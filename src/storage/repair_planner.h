@@ -1,0 +1,32 @@
+// Decides which copies of one log this node sends. Every holder computes the same plan from the same
+// inventories.
+#pragma once
+
+#include "storage/repair_protocol.h"
+
+namespace hst::storage {
+
+struct Holder {
+  enum class State : std::uint8_t {
+    kServing,
+    kLeaving,  // It can send copies, and its own do not count.
+    kAbsent,   // For less than repair_delay, so its copies are not replaced yet.
+  };
+  std::string name;
+  State state = State::kServing;
+  IndexSet indexes;
+  IndexSet closed_indexes;
+};
+
+struct RepairPlan {
+  std::vector<std::pair<std::string, IndexRange>> copies;  // The target and the entries.
+  // For each range that has too few serving holders, their names.
+  std::vector<std::vector<std::string>> incomplete_holder_sets;
+  // Set if a copy has no target among the holders: the holders of that range.
+  std::optional<std::vector<std::string>> holders_lacking_target;
+};
+
+// Plans for the closed entries from `begin_index` on of the first of `holders`, which is this node.
+RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_index, std::size_t replica_count);
+
+}  // namespace hst::storage

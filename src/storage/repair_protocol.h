@@ -1,0 +1,80 @@
+// What the holders of closed ranges tell each other: docs/delivery-log.md, "Repair".
+#pragma once
+
+#include "storage/catalog.h"
+
+namespace hst::storage {
+
+enum class Membership : std::uint8_t { kServing, kDraining, kRemoved };
+
+// The cluster as a RangeRepairer sees it. No call here calls the repairer.
+class RepairHost {
+ public:
+  // To that node's RangeRepairer::handle_message(). The message may be lost, and has at most 512 KiB.
+  virtual void send_repair_message(const std::string& node_name, ByteView message) = 0;
+  // Also for this node. Whether a node is reachable does not matter.
+  virtual Membership get_membership(const std::string& node_name) const = 0;
+  // A serving node in neither list, if possible outside the failure domains of `holder_names`.
+  virtual std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
+                                                   const std::vector<std::string>& excluded_names) = 0;
+
+ protected:
+  ~RepairHost() = default;
+};
+
+struct RepairConfig {
+  std::size_t replica_count = 3;
+  Duration repair_delay = std::chrono::minutes{10};
+};
+
+// The sender's descriptions of the logs about which it asks.
+struct InventoryRequest {
+  static constexpr std::uint8_t kType = 1;
+  std::uint64_t round = 0;
+  std::vector<LogDescription> logs;
+  HST_WIRE_FIELDS(round, logs)
+};
+
+// It omits the logs that the sender does not know.
+struct InventoryReply {
+  static constexpr std::uint8_t kType = 2;
+  std::uint64_t round = 0;
+  std::vector<LogDescription> logs;
+  HST_WIRE_FIELDS(round, logs)
+};
+
+struct RangeCopy {
+  GenerationId generation;
+  std::vector<std::string> holder_names;
+  std::uint64_t end_index = 0;  // As in LogDescription.
+  std::uint64_t begin_index = 0;
+  std::vector<Entry> entries;
+  HST_WIRE_FIELDS(generation, holder_names, end_index, begin_index, entries)
+};
+
+// A part of an encoded RangeCopy, because one entry can exceed a message.
+struct CopyFragment {
+  static constexpr std::uint8_t kType = 3;
+  std::uint64_t copy_id = 0;
+  std::uint64_t offset = 0;
+  bool is_last = false;
+  ByteView bytes;
+  HST_WIRE_FIELDS(copy_id, offset, is_last, bytes)
+};
+
+// The copy is durable.
+struct CopyConfirmation {
+  static constexpr std::uint8_t kType = 4;
+  std::uint64_t copy_id = 0;
+  HST_WIRE_FIELDS(copy_id)
+};
+
+using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyFragment, CopyConfirmation>;
+
+void send_message(RepairHost& host, const std::string& node_name, const auto& message) {
+  Bytes bytes;
+  core::append_tagged_message(bytes, message);
+  host.send_repair_message(node_name, bytes);
+}
+
+}  // namespace hst::storage

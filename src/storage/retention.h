@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "storage/catalog.h"
+#include "storage/log_scanner.h"
+#include "storage/mailbox.h"
+
+namespace hst::storage {
+
+// Removes the oldest finished segments. Only one worker calls expire_segments(); the rest is thread-safe.
+class Retention {
+ public:
+  Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config)
+      : file_system_(file_system),
+        catalog_(catalog),
+        max_size_(config.retention_size),
+        max_age_(config.retention_age) {}
+
+  void add_finished_segment(const SegmentSummary& segment);
+  void set_active_size(std::uint64_t size) { active_size_ = size; }
+  void set_index_size(std::uint64_t size) { index_size_.store(size, std::memory_order_relaxed); }
+  std::uint64_t get_retained_size() const { return finished_size_ + active_size_ + index_size_; }
+  bool has_excess_segments() const { return finished_size_ > 0 && get_retained_size() > max_size_; }
+
+  struct Result {
+    std::vector<SegmentSummary> expired_segments;
+    std::vector<GenerationId> blocking_generations;
+    std::uint64_t blocked_segment_number = 0;
+  };
+  Result expire_segments();
+
+ private:
+  bool is_oldest_segment_due() const;
+
+  LogFileSystem& file_system_;
+  Catalog& catalog_;
+  const std::uint64_t max_size_;
+  const Duration max_age_;
+  Mailbox<SegmentSummary> new_segments_;
+  std::deque<SegmentSummary> segments_;  // The worker's own. Oldest first.
+  std::atomic<std::uint64_t> finished_size_ = 0;
+  std::atomic<std::uint64_t> active_size_ = 0;
+  std::atomic<std::uint64_t> index_size_ = 0;
+};
+
+}  // namespace hst::storage

@@ -1,0 +1,66 @@
+#include "storage/thread_worker.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
+
+#include <csignal>
+
+namespace hst::storage {
+
+void ThreadWorker::wake() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return;
+    is_woken_ = true;
+    if (!thread_.joinable()) start_thread();
+  }
+  wake_condition_.notify_one();
+}
+
+void ThreadWorker::wait_until_idle() {
+  std::unique_lock lock(mutex_);
+  idle_condition_.wait(lock, [&] { return is_stopped_ || (!is_woken_ && !is_running_); });
+}
+
+void ThreadWorker::stop_steps() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  wake_condition_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+// The thread inherits a full signal mask, so that it never takes a signal meant for the application.
+void ThreadWorker::start_thread() {
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
+  thread_ = std::thread([this] { run_steps(); });
+}
+
+void ThreadWorker::run_steps() {
+  constexpr Duration kMaxDelay = std::chrono::hours{24};  // A longer one could overflow the deadline.
+  ::pthread_setname_np(::pthread_self(), "hst-log");
+  const auto has_work = [&] { return is_woken_ || is_stopped_; };
+  std::unique_lock lock(mutex_);
+  while (!is_stopped_) {
+    is_woken_ = false;
+    is_running_ = true;
+    lock.unlock();
+    const Duration delay = step_();
+    lock.lock();
+    if (delay <= Duration::zero()) continue;
+    is_running_ = false;
+    idle_condition_.notify_all();
+    if (delay == Duration::max()) {
+      wake_condition_.wait(lock, has_work);
+    } else {
+      wake_condition_.wait_for(lock, std::min(delay, kMaxDelay), has_work);
+    }
+  }
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "hst/log_file_system.h"
+
+namespace hst::storage {
+
+// Its thread starts with the first wake().
+class ThreadWorker final : public LogWorker {
+ public:
+  explicit ThreadWorker(Step step) : step_(std::move(step)) {}
+  ~ThreadWorker() override { stop_steps(); }
+
+  void wake() override;
+  void wait_until_idle() override;
+  void stop_steps() override;
+
+ private:
+  void start_thread();
+  void run_steps();
+
+  const Step step_;
+  std::mutex mutex_;
+  std::condition_variable wake_condition_;
+  std::condition_variable idle_condition_;
+  bool is_woken_ = false;
+  bool is_running_ = false;
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace hst::storage
