@@ -112,6 +112,8 @@ end:
   :: STEP(
       attempt[epoch] >= Transferred && (sent[epoch].aborted || IS(MutantResumeOnTimeout)) ->
       WITNESS(WitnessAbortOverridesCommitVote, sent[epoch].commit_vote);
+      WITNESS(WitnessSourceResumesAfterRefusedState,
+              sent[epoch].is_state_invalid && phase[SOURCE] == Frozen && !is_fenced[SOURCE]);
       resume_source()
     )
   od
@@ -131,8 +133,13 @@ end:
       decide_abort(epoch);
       end_epoch(epoch)
     )
+  :: STEP(  /* The application rejects STATE, which leaves the target only the previous step. */
+      phase[epoch] == Reserved && sent[epoch].state && !sent[epoch].is_state_invalid ->
+      sent[epoch].is_state_invalid = true
+    )
   :: STEP(
-      phase[epoch] == Reserved && sent[epoch].state ->
+      phase[epoch] == Reserved && sent[epoch].state &&
+          (!sent[epoch].is_state_invalid || IS(MutantVoteBeforeValidation)) ->
       phase[epoch] = CommitVoted;
       read_offset[epoch] = sent[epoch].cutover_offset;
       sent[epoch].commit_vote = true

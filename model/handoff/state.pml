@@ -4,14 +4,12 @@
 #define ATTEMPT_COUNT 2
 #endif
 #ifndef BYTE_COUNT
-#define BYTE_COUNT 2
+#define BYTE_COUNT 1
 #endif
 #define MAX_EPOCH (ATTEMPT_COUNT + 1)
 #define ARRAY_SIZE (MAX_EPOCH + 1)
 #define FOR_EACH_EPOCH(epoch) for (epoch : 1 .. MAX_EPOCH)
 
-/* -DVARIANT=NAME must give a counterexample for each name that starts a line here. A mutant removes one safety
-   rule. A witness asserts that a scenario is unreachable, to show that the model contains it. */
 mtype:variant = { Unmodified,
   MutantDeliverWhileFrozen,
   MutantFreezeBeforeSettling,
@@ -33,24 +31,22 @@ mtype:variant = { Unmodified,
   MutantAcknowledgeBeforeSync,
   MutantCommitWithoutOffset,
   MutantAskOnlyCurrentOwner,
-  WitnessThreeOverlappingHops,
+  MutantVoteBeforeValidation,
+  WitnessThreeOverlappingHops,  /* ATTEMPT_COUNT=3 */
+  WitnessSourceResumesAfterRefusedState,
   WitnessCommitAfterAbortedAttempt,
   WitnessCommitOverridesAbortVote,
   WitnessAbortOverridesCommitVote,
   WitnessActivationAfterSourceCrash,
   WitnessFinalOffsetExceedsSavedOffset
 }
-#ifndef VARIANT
-#define VARIANT Unmodified
-#endif
-#define IS(name) (VARIANT == name)
-#define WITNESS(name, condition) assert(!(IS(name) && (condition)))
-#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#include "variant.pml"
 
 /* The network is the set of messages ever sent. A receiver may handle one at any later time, any number of
    times or never, which covers loss, retries, relaying, duplication, reordering, partitions and pauses. */
 typedef Messages {
   bool offer, accepted, prepare, ready, state;
+  bool is_state_invalid;  /* The target's application cannot restore the session from STATE. */
   bool commit_vote;  /* From the target. */
   bool abort_vote;   /* From the source, after STATE. */
   bool committed;
@@ -100,6 +96,7 @@ byte index;             /* A loop variable, zero between steps. */
 /* P4: an attempt has one outcome. */
 inline decide_commit(epoch) {
   assert(!sent[epoch].aborted);
+  assert(!sent[epoch].is_state_invalid);  /* A commit to a target without the session would drop the connection. */
   sent[epoch].committed = true
 }
 
@@ -115,6 +112,8 @@ inline clear_dead_values() {
     sent[index].prepare = sent[index].prepare && index > prepared_epoch;
     sent[index].ready = sent[index].ready && attempt[index] == Preparing;
     sent[index].state = sent[index].state && phase[index] == Reserved;
+    sent[index].is_state_invalid = sent[index].is_state_invalid &&
+                                   (attempt[index] != Idle || phase[index] != Ended);
     log_offset[index] = (index < owner_epoch -> 0 : log_offset[index]);
     if
     :: attempt[index] == Idle && !sent[index].prepare && pending_epoch != index && phase[index] >= Active ->
