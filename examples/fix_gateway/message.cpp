@@ -12,6 +12,21 @@ constexpr char kSeparator = '\001';
 constexpr std::string_view kPrefix = "8=FIX.4.4\0019=";
 constexpr std::size_t kMaxHeaderSize = 32;  // Allows a BodyLength with leading zeros.
 constexpr std::size_t kTrailerSize = 7;
+constexpr const char* kMalformedField =
+    "a field does not have the form TAG=VALUE<SOH>, or its length field is incorrect";
+
+// A field whose value may contain any byte, and the field that gives its size.
+struct DataField {
+  std::uint32_t length_tag;
+  std::uint32_t data_tag;
+};
+
+// Those from 1184 on were added after FIX 4.4, up to 5.0 SP2. Clients also use later tags in 4.4 messages.
+constexpr DataField kDataFields[] = {{90, 91},     {93, 89},     {95, 96},     {212, 213},   {348, 349},
+                                     {350, 351},   {352, 353},   {354, 355},   {356, 357},   {358, 359},
+                                     {360, 361},   {362, 363},   {364, 365},   {445, 446},   {618, 619},
+                                     {621, 622},   {1184, 1185}, {1277, 1278}, {1280, 1281}, {1282, 1283},
+                                     {1397, 1398}, {1401, 1402}, {1403, 1404}, {1468, 1469}};
 
 std::uint32_t parse_integer(std::string_view text) {
   std::uint32_t value = 0;
@@ -27,16 +42,38 @@ std::string encode_trailer(std::string_view preceding_bytes) {
   return fmt::format("10={:03}{}", checksum, kSeparator);
 }
 
+Tag take_tag(std::string_view& body) {
+  const std::size_t tag_size = body.substr(0, body.find(kSeparator)).find('=');
+  if (tag_size == std::string_view::npos) throw ProtocolError(kMalformedField);
+  const Tag tag{parse_integer(body.substr(0, tag_size))};
+  body.remove_prefix(tag_size + 1);
+  return tag;
+}
+
+std::string take_value(std::string_view& body, std::size_t size) {
+  if (size == 0 || size >= body.size() || body[size] != kSeparator) throw ProtocolError(kMalformedField);
+  std::string value{body.substr(0, size)};
+  body.remove_prefix(size + 1);
+  return value;
+}
+
+[[noreturn]] void throw_unpaired_field(const DataField& field) {
+  throw ProtocolError(
+      fmt::format("length tag {} must immediately precede data tag {}", field.length_tag, field.data_tag));
+}
+
 Message parse_body(std::string_view body) {
   Message message;
   while (!body.empty()) {
-    const std::string_view field = body.substr(0, body.find(kSeparator));
-    const std::size_t tag_size = field.find('=');
-    if (field.size() == body.size() || tag_size == std::string_view::npos || tag_size + 1 == field.size())
-      throw ProtocolError("a field does not have the form TAG=VALUE<SOH>");
-    message.fields.push_back(
-        {Tag{parse_integer(field.substr(0, tag_size))}, std::string{field.substr(tag_size + 1)}});
-    body.remove_prefix(field.size() + 1);
+    const Tag tag = take_tag(body);
+    message.fields.push_back({tag, take_value(body, body.find(kSeparator))});
+    for (const DataField& field : kDataFields) {
+      if (tag == Tag{field.data_tag}) throw_unpaired_field(field);
+      if (tag != Tag{field.length_tag}) continue;
+      if (body.empty() || take_tag(body) != Tag{field.data_tag}) throw_unpaired_field(field);
+      const std::size_t size = parse_integer(message.fields.back().value);
+      message.fields.push_back({Tag{field.data_tag}, take_value(body, size)});
+    }
   }
   return message;
 }
@@ -44,10 +81,9 @@ Message parse_body(std::string_view body) {
 }  // namespace
 
 const std::string& Message::get_text(Tag tag) const {
-  const auto field = std::ranges::find(fields, tag, &Field::tag);
-  if (field == fields.end())
-    throw ProtocolError(fmt::format("required tag {} is missing", fmt::underlying(tag)));
-  return field->value;
+  if (const auto count = std::ranges::count(fields, tag, &Field::tag); count != 1)
+    throw ProtocolError(fmt::format("expected tag {} once, found it {} times", fmt::underlying(tag), count));
+  return std::ranges::find(fields, tag, &Field::tag)->value;
 }
 
 std::uint32_t Message::get_integer(Tag tag) const { return parse_integer(get_text(tag)); }

@@ -1,4 +1,5 @@
-// The tag=value encoding of FIX 4.4, without data fields and repeating groups.
+// The tag=value encoding of FIX 4.4. The fields of repeating groups are kept in order, without their
+// structure.
 #pragma once
 
 #include <cstdint>
@@ -53,7 +54,7 @@ struct Field {
 struct Message {
   std::vector<Field> fields;  // Without BeginString, BodyLength and CheckSum.
 
-  // Both throw ProtocolError if the field is absent or invalid.
+  // Both throw ProtocolError if the field is absent, repeated or invalid.
   const std::string& get_text(Tag tag) const;
   std::uint32_t get_integer(Tag tag) const;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+
 namespace fix {
 namespace {
 
@@ -17,6 +19,22 @@ constexpr const char* kLogon = "A";
 constexpr const char* kNewOrderSingle = "D";
 
 constexpr const char* kStatusNew = "0";  // A value of ExecType and of OrdStatus.
+
+const std::string& get_side(const Message& order) {
+  constexpr std::string_view kSides = "123456789ABCDEFG";
+  const std::string& side = order.get_text(Tag::kSide);
+  if (side.size() != 1 || kSides.find(side) == std::string_view::npos)
+    throw ProtocolError(fmt::format("Side={} is not defined", side));
+  return side;
+}
+
+const std::string& get_quantity(const Message& order) {
+  const std::string& quantity = order.get_text(Tag::kOrderQty);
+  if (quantity.find_first_not_of("0123456789.") != std::string::npos ||
+      std::ranges::count(quantity, '.') > 1 || quantity.find_first_not_of("0.") == std::string::npos)
+    throw ProtocolError(fmt::format("OrderQty={} is not a positive decimal number", quantity));
+  return quantity;
+}
 
 }  // namespace
 
@@ -98,8 +116,8 @@ Session::Response Session::handle_order(const Message& order) {
                                     {Tag::kExecType, kStatusNew},
                                     {Tag::kOrdStatus, kStatusNew},
                                     {Tag::kSymbol, order.get_text(Tag::kSymbol)},
-                                    {Tag::kSide, order.get_text(Tag::kSide)},
-                                    {Tag::kLeavesQty, order.get_text(Tag::kOrderQty)},
+                                    {Tag::kSide, get_side(order)},
+                                    {Tag::kLeavesQty, get_quantity(order)},
                                     {Tag::kCumQty, "0"},
                                     {Tag::kAvgPx, "0"},
                                     {Tag::kText, gateway_name_}};

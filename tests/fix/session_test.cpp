@@ -6,6 +6,8 @@
 
 #include <numeric>
 
+#include "support/files.h"
+
 namespace fix {
 namespace {
 
@@ -42,6 +44,33 @@ TEST(SessionTest, DecodedStateContinuesTheSession) {
               ContainsRegex("35=8.34=2.49=VENUE.56=TRADER.*37=prefix-2.*11=x.1=alice.*58=gateway-1"));
 }
 
+TEST(SessionTest, LogonMayHaveSeparatorInRawData) {
+  Session session{"gateway-0", "alice", "prefix"};
+  EXPECT_THAT(session.handle_input(make_request("A", 1, "98=0|108=30|95=3|96=a|b|")).value().reply,
+              ContainsRegex("35=A"));
+}
+
+// The tags come from QuickFIX's headers, so that the test does not repeat the gateway's table.
+TEST(SessionTest, ContentOfEveryDataFieldIsOpaque) {
+  const std::string types = hst::read_file(QUICKFIX_INCLUDE_DIRECTORY "/quickfix/FixFields.h");
+  const std::string numbers = hst::read_file(QUICKFIX_INCLUDE_DIRECTORY "/quickfix/FixFieldNumbers.h");
+  const auto find_tag = [&](const std::string& name_prefix) {
+    return std::stoi(numbers.substr(numbers.find('=', numbers.find("int " + name_prefix))).substr(1));
+  };
+  std::vector<std::string> definitions =
+      absl::StrSplit(absl::StrReplaceAll(types, {{"XMLDATA", "DATA"}}), "DEFINE_DATA(");
+  definitions.erase(definitions.begin());
+  ASSERT_GE(definitions.size(), 24U);
+  for (const std::string& definition : definitions) {
+    const std::string name = definition.substr(0, definition.find(')'));
+    const std::string fields =
+        fmt::format("{}=6|{}=a|38=9|11=x|55=ACME|54=1|38=100|", find_tag(name + "Len"), find_tag(name + " "));
+    EXPECT_THAT(create_logged_on_session().handle_input(make_request("D", 2, fields)).value().reply,
+                ContainsRegex("35=8.*151=100"))
+        << name;
+  }
+}
+
 TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
   const struct {
     const char* name;
@@ -52,6 +81,15 @@ TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
       {"test request", make_request("1", 2, "112=probe|"), "35=0.*112=probe"},
       {"unsupported type", make_request("F", 2), "35=3.*45=2.*MsgType=F"},
       {"order without symbol", make_request("D", 2, "11=x|"), "35=3.*tag 55"},
+      {"two quantities", make_request("D", 2, "11=x|55=ACME|54=1|38=9|38=100|"), "35=3.*tag 38"},
+      {"negative quantity", make_request("D", 2, "11=x|55=ACME|54=1|38=-1|"), "35=3.*OrderQty=-1"},
+      {"zero quantity", make_request("D", 2, "11=x|55=ACME|54=1|38=0.0|"), "35=3.*OrderQty=0.0"},
+      {"undefined side", make_request("D", 2, "11=x|55=ACME|54=12|38=1|"), "35=3.*Side=12"},
+      {"data without length", make_request("0", 2, "213=a|38=9|"), "35=5.*tag 212.*tag 213"},
+      {"length without data", make_request("0", 2, "95=1|"), "35=5.*tag 95.*tag 96"},
+      {"field between length and data", make_request("0", 2, "95=1|58=a|96=a|"), "35=5.*tag 95.*tag 96"},
+      {"length too small", make_request("0", 2, "95=1|96=ab|"), "35=5.*length field"},
+      {"length beyond the body", make_request("0", 2, "95=4294967295|96=a|"), "35=5.*length field"},
       {"sequence gap", make_order(3), "35=5.*expected MsgSeqNum=2, found 3"},
       {"repeated sequence number", make_order(1), "35=5.*expected MsgSeqNum=2, found 1"},
       {"incorrect checksum", absl::StrReplaceAll(make_order(2), {{"ACME", "ACMF"}}), "35=5.*CheckSum"},
