@@ -4,12 +4,29 @@
 #include <hst/delivery_log.h>
 #include <hst/event_loop.h>
 
+#include <charconv>
 #include <iostream>
 #include <unordered_map>
 
 namespace {
 
 constexpr std::size_t kMaxLineSize = 4096;
+constexpr std::uint32_t kStateVersion = 1;
+
+std::optional<std::uint64_t> decode_line_count(const hst::HandoffActivated& handoff) {
+  const std::string_view state = hst::to_text(handoff.application_state);
+  std::uint64_t line_count = 0;
+  const auto [end, error] = std::from_chars(state.begin(), state.end(), line_count);
+  if (handoff.state_version != kStateVersion || error != std::errc{} || end != state.end())
+    return std::nullopt;
+  return line_count;
+}
+
+// Runs before this server votes. After a refusal, the connection stays with its owner.
+std::optional<hst::Reason> validate_state(hst::ConnectionHandle, const hst::HandoffActivated& handoff) {
+  if (decode_line_count(handoff)) return std::nullopt;
+  return hst::Reason{hst::ReasonCode::kInvalidState, "the state is not a line count"};
+}
 
 struct LineCounter {
   hst::Endpoint& endpoint;
@@ -27,7 +44,7 @@ struct LineCounter {
         },
         [&](const hst::HandoffOffered&) { endpoint.accept_handoff(handle); },
         [&](const hst::HandoffActivated& activated) {
-          line_counts[handle] = std::stoull(std::string(hst::to_text(activated.application_state)));
+          line_counts[handle] = decode_line_count(activated).value();
         },
         [&](const hst::Closed&) { line_counts.erase(handle); },
         [](const auto&) {}};
@@ -75,7 +92,10 @@ int main(int argc, char** argv) try {
   hst::DeliveryLog log(argv[3]);
   hst::Endpoint endpoint({.credentials = credentials,
                           .delivery_store = &log,
-                          .status_secret = credentials->derive_status_secret()},
+                          .status_secret = credentials->derive_status_secret(),
+                          .application_protocol = "line-counter",
+                          .state_version = kStateVersion,
+                          .state_validator = validate_state},
                          hst::read_clock());
   const hst::SocketAddress next_address = hst::resolve_address(argv[5]);
   LineCounter counter{endpoint,
