@@ -1,6 +1,7 @@
 #include "examples/fix_gateway/session.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
