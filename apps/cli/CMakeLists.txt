@@ -2,7 +2,8 @@ add_executable(hst_program commands.cpp main.cpp)
 set_target_properties(hst_program PROPERTIES OUTPUT_NAME hst RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(hst_program PRIVATE
   hst_cluster_commands
-  hst_support
+  hst_runtime
+  hst_venue
   hst_log
   hst_node
   hst_connect

@@ -18,9 +18,16 @@ void check_options(const ClusterOptions& options) {
   if (options.directory.empty()) throw_invalid_input("--directory must not be empty");
   check_node_count("--admissions", options.admission_count);
   check_node_count("--gateways", options.gateway_count);
+  if (!options.application.empty() && !options.program.empty())
+    throw_invalid_input("--application and --program exclude each other");
   if (!options.application.empty() && options.application != "orders" && options.application != "echo") {
     throw_invalid_input("--application must be orders or echo, found {:?}", options.application);
   }
+}
+
+// A name without a slash stays, and is searched for in PATH.
+std::filesystem::path resolve_program(const std::filesystem::path& program) {
+  return program.has_parent_path() ? absolute(program).lexically_normal() : program;
 }
 
 void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster) {
@@ -33,6 +40,10 @@ void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster
   check_option("--admissions", options.admission_count, cluster.get_nodes(NodeRole::kAdmission).size());
   check_option("--gateways", options.gateway_count, cluster.get_nodes(NodeRole::kGateway).size());
   check_option("--liveness-timeout", options.liveness_timeout, cluster.settings.endpoint.liveness_timeout);
+  if (!options.program.empty()) {
+    check_option("--program", std::optional{resolve_program(options.program)},
+                 resolve_program(cluster.settings.program));
+  }
   if (!options.application.empty()) {
     const std::optional application{options.application == "echo" ? ApplicationKind::kEcho
                                                                   : ApplicationKind::kOrders};
@@ -49,6 +60,7 @@ std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<Comman
       {"--gateways", &gateway_count, "Number of gateways (default 3)"},
       {"--admissions", &admission_count, "Number of admission nodes (default 1)"},
       {"--application", &application, "Gateway application: orders (default) or echo"},
+      {"--program", &program, "Your own node program, which calls hst::run_server()"},
       {"--liveness-timeout", &liveness_timeout, "Silence after which a connection ends (default 30s)"}};
   options.insert(options.end(), other_options.begin(), other_options.end());
   return options;
@@ -66,9 +78,12 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
                                     std::pair{NodeRole::kGateway, gateway_count.value_or(3)}}) {
     for (std::size_t index = 0; index < count; ++index) nodes.push_back(make_node(role, index));
   }
-  const std::string settings = fmt::format(
-      "application = \"{}\"\nliveness_timeout = \"{}\"\n", application.empty() ? "orders" : application,
-      format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
+  const std::string program_line =
+      program.empty() ? "application = " + quote_toml(application.empty() ? "orders" : application)
+                      : "program = " + quote_toml(resolve_program(program).string());
+  const std::string settings =
+      fmt::format("{}\nliveness_timeout = \"{}\"\n", program_line,
+                  format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
   return write_cluster_file(get_cluster_path(), nodes, settings);
 }
 

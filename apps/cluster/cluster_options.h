@@ -15,6 +15,7 @@ struct ClusterOptions {
   std::optional<std::uint64_t> admission_count;
   std::optional<std::uint64_t> gateway_count;
   std::string application;
+  std::filesystem::path program;
   std::optional<Duration> liveness_timeout;
 
   // Options that are bound to these fields, followed by `other_options`.

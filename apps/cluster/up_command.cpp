@@ -46,7 +46,6 @@ class ClusterProcesses {
     const std::filesystem::path output_path = cluster_path_.parent_path() / "stdout" / name;
     std::filesystem::create_directories(output_path.parent_path());
     std::filesystem::remove(output_path);
-    arguments.insert(arguments.begin(), get_program_path());
     arguments.insert(arguments.end(), {"--cluster", cluster_path_});
     children_.emplace_back(name,
                            ProcessOptions{.arguments = std::move(arguments), .output_path = output_path});
@@ -127,11 +126,16 @@ int run_up(const UpOptions& options) {
       loop, {SIGINT, SIGTERM, SIGCHLD}, [&](int signal) { is_stopping |= signal != SIGCHLD; }};
   ClusterProcesses processes{cluster.path};
   if (has_proxy_addresses(cluster)) {
-    processes.start_process(
-        "proxy", {"proxy", "--loss", fmt::format("{}", options.loss), "--rtt", format_duration(options.rtt)});
+    processes.start_process("proxy", {get_program_path(), "proxy", "--loss", fmt::format("{}", options.loss),
+                                      "--rtt", format_duration(options.rtt)});
   }
-  for (const ClusterNode& node : cluster.nodes)
-    processes.start_process(node.name, {"node", "--name", node.name});
+  for (const ClusterNode& node : cluster.nodes) {
+    if (cluster.settings.program.empty()) {
+      processes.start_process(node.name, {get_program_path(), "node", "--name", node.name});
+    } else {
+      processes.start_process(node.name, {cluster.settings.program, "--name", node.name});
+    }
+  }
 
   while (!processes.poll_readiness()) {
     loop.run_once(read_clock() + kReadinessPollInterval);

@@ -37,18 +37,17 @@ struct Output {
 
 std::string format_id(ConnectionId id) { return fmt::format("{:016x}", id.get_value()); }
 
-void add_unmoved_connections(Output& output, const std::string& name, const MoveProgress& progress) {
-  for (const auto& [id, account, reason] : progress.unmoved) {
+void add_connections(Output& output, const char* list_name, std::string_view label, const std::string& name,
+                     const std::vector<UnmovedConnection>& connections, std::uint64_t count) {
+  for (const auto& [id, account, reason] : connections) {
     output.add_row(
-        "unmoved",
+        list_name,
         {{"node", name}, {"connection_id", format_id(id)}, {"account", account}, {"reason", reason}},
-        fmt::format("not moved: node={} connection={} account={:?} reason={:?}", name, format_id(id), account,
+        fmt::format("{}: node={} connection={} account={:?} reason={:?}", label, name, format_id(id), account,
                     reason));
   }
-  if (progress.unmoved_count > progress.unmoved.size()) {
-    output.text +=
-        fmt::format("not moved: {} more on {}\n", progress.unmoved_count - progress.unmoved.size(), name);
-  }
+  if (count > connections.size())
+    output.text += fmt::format("{}: {} more on {}\n", label, count - connections.size(), name);
 }
 
 }  // namespace
@@ -120,9 +119,11 @@ void print_moves(OutputFormat format, const OperationResult& result, bool is_dry
                          {"selected_count", total.selected_count},
                          {"moved_count", total.moved_count},
                          {"unmoved_count", total.unmoved_count},
+                         {"lost_count", total.lost_count},
                          {"duration_s", to_seconds(result.duration)},
                          {"overrides", Json::array()},
-                         {"unmoved", Json::array()}}};
+                         {"unmoved", Json::array()},
+                         {"lost", Json::array()}}};
   for (const auto& [load, source, target] : plan) {
     output.add_row(
         "overrides",
@@ -131,14 +132,26 @@ void print_moves(OutputFormat format, const OperationResult& result, bool is_dry
                     load.order_rate));
   }
   for (const auto& [name, reply] : result.replies) {
-    if (const auto* progress = std::get_if<MoveProgress>(&reply))
-      add_unmoved_connections(output, name, *progress);
+    const auto* progress = std::get_if<MoveProgress>(&reply);
+    if (progress == nullptr) continue;
+    add_connections(output, "unmoved", "not moved", name, progress->unmoved, progress->unmoved_count);
+    add_connections(output, "lost", "lost", name, progress->lost, progress->lost_count);
   }
   output.add_failures(result);
   output.text += is_dry_run ? fmt::format("would move {} misplaced connections and set {} overrides\n",
                                           total.selected_count, plan.size())
                             : fmt::format("moved {} of {} connections in {:.2f}s\n", total.moved_count,
                                           total.selected_count, to_seconds(result.duration));
+  output.print_as(format);
+}
+
+void print_application_replies(OutputFormat format, const OperationResult& result) {
+  Output output{.json = {{"replies", Json::array()}}};
+  for (const auto& [name, reply] : result.replies) {
+    const std::string& text = std::get<ApplicationReply>(reply).text;
+    output.add_row("replies", {{"node", name}, {"text", text}}, fmt::format("{}: {}", name, text));
+  }
+  output.add_failures(result);
   output.print_as(format);
 }
 

@@ -17,6 +17,7 @@ void print_location(OutputFormat format, const Directory& placement, const std::
 // `plan` lists the overrides that load leveling chose.
 void print_moves(OutputFormat format, const OperationResult& result, bool is_dry_run,
                  const std::vector<AccountMove>& plan);
+void print_application_replies(OutputFormat format, const OperationResult& result);
 void print_count(OutputFormat format, const std::string& name, std::size_t count);
 
 }  // namespace hst

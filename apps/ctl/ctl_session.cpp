@@ -129,6 +129,13 @@ int CtlSession::publish_members() {
   return finish_command();
 }
 
+int CtlSession::call_application() {
+  const OperationResult result =
+      query_nodes(expand_node_range(options_.gateway), ApplicationRequest{options_.request_text});
+  print_application_replies(format_, result);
+  return finish_command(result.failures.empty() ? "" : "the request failed on a node");
+}
+
 OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {
   std::optional<OperationResult> final_result;
   start_operation([&](const OperationResult& result) { final_result = result; });
@@ -162,8 +169,12 @@ int CtlSession::finish_moves(const OperationResult& result, const NodeNames& req
   for (const std::string& name : required_nodes) {
     if (result.failures.contains(name)) return finish_command(name + ": " + result.failures.at(name));
   }
-  const std::uint64_t unmoved_count = result.sum_progress().unmoved_count;
-  return finish_command(unmoved_count > 0 ? fmt::format("connections not moved: {}", unmoved_count) : "");
+  const MoveProgress total = result.sum_progress();
+  if (total.unmoved_count > 0)
+    return finish_command(fmt::format("connections not moved: {}", total.unmoved_count));
+  return finish_command(total.lost_count > 0
+                            ? fmt::format("connections that failed before they moved: {}", total.lost_count)
+                            : "");
 }
 
 int CtlSession::finish_command(std::string_view problem) {

@@ -13,6 +13,7 @@ struct CtlOptions {
   std::vector<std::string> node_ranges;
   std::string account;
   std::string gateway;
+  std::string request_text;
   MovePolicy policy;  // Its targets may be ranges.
   bool is_dry_run = false;
   bool is_by_load = false;
@@ -34,6 +35,7 @@ class CtlSession {
   int rebalance_connections();
   int clear_overrides();
   int publish_members();
+  int call_application();
 
  private:
   using Callback = ClusterController::Callback;
@@ -43,7 +45,7 @@ class CtlSession {
   OperationResult query_nodes(const NodeNames& nodes, const ControlRequest::Body& request);
   const std::string& get_account() const;
   void show_progress(const OperationResult& result);
-  // Succeeds if no connection is unmoved and none of `required_nodes` failed.
+  // Succeeds if no connection is unmoved or lost, and none of `required_nodes` failed.
   int finish_moves(const OperationResult& result, const NodeNames& required_nodes,
                    const std::vector<AccountMove>& plan = {});
   int finish_command(std::string_view problem = {});

@@ -13,7 +13,7 @@ Duration get_handoff_timeout(const EndpointConfig& config) {
 }  // namespace
 
 void Admission::start_session(Session& session) {
-  set_timer(session, context_.loop.get_time() + context_.settings.logon_timeout,
+  set_timer(session, context_.loop.get_time() + context_.settings.server.logon_timeout,
             &Admission::handle_logon_timeout);
   serve_session(session);
 }

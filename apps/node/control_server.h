@@ -53,6 +53,9 @@ class ControlServer {
   ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RefuseHandoffsRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const PauseReaderRequest& request);
+  static ControlReply::Body handle_request(const Requester&, const ApplicationRequest&) {
+    return RequestFailed{"the application has no commands"};
+  }
 
   Context context_;
   Role& role_;

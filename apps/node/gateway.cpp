@@ -16,7 +16,7 @@ constexpr double kMaxReportIntervalSeconds = 1e9;
 Gateway::Gateway(const Context& context, Recorder& recorder)
     : context_(context),
       recorder_(recorder),
-      limiter_(context.settings.read_rate_limit),
+      limiter_(context.settings.server.read_rate_limit),
       queue_timer_(context.loop, [this] { run_queued_turns(); }) {}
 
 void Gateway::start_session(Session& session) {

@@ -29,7 +29,7 @@ Command make_node_command() {
   const auto arguments = std::make_shared<NodeArguments>();
   node::NodeOptions& options = arguments->options;
   return {
-      .name = "node",
+      .name = "scenario-node",
       .summary = "Run one admission node or gateway",
       .details =
           "Prints \"ready\" when it serves. SIGTERM moves the connections to other gateways and then exits,\n"

@@ -5,10 +5,11 @@
 #include <set>
 #include <string>
 
-#include "apps/node/pending_output.h"
+#include "apps/venue/pending_output.h"
 
 namespace hst::node {
 
+using venue::PendingOutput;
 using NodeNames = std::set<std::string, std::less<>>;
 
 struct SessionState {

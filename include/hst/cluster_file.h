@@ -26,6 +26,7 @@ struct ClusterConfig {
   std::filesystem::path directory_file;  // Drain marks and overrides, unless `etcd` is set.
   std::optional<EtcdConfig> etcd;
   NodeSettings settings;
+  TomlValue application_settings = TomlValue::parse_text("", "");  // The [application] table.
   std::vector<ClusterNode> nodes;
 
   // Throws Error for an unknown `name`.

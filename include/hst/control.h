@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "hst/credentials.h"
-#include "hst/directory.h"
+#include "hst/server.h"
 
 namespace hst {
 
@@ -15,16 +15,6 @@ namespace hst {
 inline constexpr std::string_view kOperatorName = "operator";
 inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{250};
 inline constexpr std::size_t kMaxUnmovedConnections = 1000;
-
-// How a node moves the connections that a request selects.
-struct MovePolicy {
-  // The gateways to choose from, by the account's placement. Empty allows all.
-  std::vector<std::string> targets;
-  double rate = 0;      // Connections started per second. If zero, `duration` paces them.
-  Duration duration{};  // The starts are spread evenly over it. Zero is unpaced.
-  // Failed attempts are retried until this long after the last scheduled start.
-  Duration timeout = std::chrono::seconds{30};
-};
 
 // --- Requests that are answered with MoveProgress: at once, every kControlProgressInterval, and at the end.
 
@@ -65,6 +55,11 @@ struct UpdateDirectoryRequest {
 // Acknowledged waits for the handoffs in progress, which a following rebalance would otherwise miss.
 struct UndrainRequest {};
 
+// For Application::handle_command(). Answered with ApplicationReply instead of Acknowledged.
+struct ApplicationRequest {
+  std::string text;
+};
+
 // --- Requests that are answered once, with Acknowledged unless stated.
 
 struct RefuseHandoffsRequest {
@@ -89,7 +84,7 @@ struct LocateRequest {
 struct ControlRequest {
   using Body =
       std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
-                   UpdateDirectoryRequest, RefuseHandoffsRequest, PauseReaderRequest>;
+                   UpdateDirectoryRequest, ApplicationRequest, RefuseHandoffsRequest, PauseReaderRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -102,8 +97,9 @@ struct RequestFailed {
   std::string reason;
 };
 
-enum class NodeState : std::uint8_t { kServing, kDraining, kDrained, kUnreachable };
-std::string_view to_string(NodeState state);
+struct ApplicationReply {
+  std::string text;
+};
 
 struct AccountLoad {
   std::string account;
@@ -128,24 +124,9 @@ struct AccountLocation {
   std::vector<LocatedConnection> connections;
 };
 
-struct UnmovedConnection {
-  ConnectionId id;
-  std::string account;
-  std::string reason;
-};
-
-struct MoveProgress {
-  bool is_finished = false;
-  std::uint64_t selected_count = 0;
-  std::uint64_t moved_count = 0;
-  // Set when finished. A selected connection that closed is neither moved nor unmoved. A drain that times
-  // out with no connection left to list is answered with RequestFailed.
-  std::uint64_t unmoved_count = 0;
-  std::vector<UnmovedConnection> unmoved;  // The first kMaxUnmovedConnections.
-};
-
 struct ControlReply {
-  using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress>;
+  using Body =
+      std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress, ApplicationReply>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };

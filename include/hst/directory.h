@@ -32,7 +32,8 @@ struct ClusterNode {
   SocketAddress control_address;                 // Where operators reach the node.
   std::optional<SocketAddress> metrics_address;  // TCP.
   std::filesystem::path log_directory;
-  std::string failure_domain;  // The members of a log group differ in it where the cluster allows.
+  // The members of a log group differ in it where the cluster allows. Empty is the host of `control_address`.
+  std::string failure_domain;
 
   HandoffTarget to_handoff_target() const { return {name, peer_address, public_address}; }
   bool operator==(const ClusterNode&) const = default;
@@ -42,6 +43,8 @@ struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
   // Account to gateway name. An empty name removes the override.
   std::map<std::string, std::string> overrides;
+
+  bool operator==(const DirectoryChange&) const = default;
 };
 
 struct DirectoryState {

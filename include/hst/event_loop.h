@@ -56,6 +56,8 @@ class EventLoop {
   // Nothing that an event handler wrote or consumed is sent or acknowledged before it has run. Events that it
   // raises are handled in the next iteration, which does not wait.
   void set_batch_callback(std::function<void()> callback);
+  // Adds a callback that runs after the batch callback, and that nothing replaces or removes.
+  void add_batch_callback(std::function<void()> callback);
 
  private:
   friend class UdpDriver;

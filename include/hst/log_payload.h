@@ -10,7 +10,7 @@ namespace hst {
 
 struct LogPayload {
   std::string_view account;
-  ByteView stream_bytes;  // Whole orders with their headers, or the bytes that `echo` returned.
+  ByteView stream_bytes;  // Whole messages, or what Session::replace_record() put in their place.
 };
 
 inline void append_log_payload(Bytes& output, const LogPayload& payload) {

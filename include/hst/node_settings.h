@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "hst/endpoint_config.h"
+#include "hst/server.h"
 #include "hst/toml_value.h"
 
 namespace hst {
@@ -15,15 +15,15 @@ enum class ApplicationKind : std::uint8_t { kOrders, kEcho };
 struct NodeSettings {
   // Only the timeouts and limits are set, under the names of their fields.
   EndpointConfig endpoint;
+  ServerSettings server;
   std::string key_exchange_group = "X25519";
   std::size_t socket_buffer_size = std::size_t{4} << 20;
 
+  // What `hst up` and `hst run` start instead of `hst node`. A name without a slash is searched for in PATH.
+  std::filesystem::path program;
+  // The next three apply only to `hst node`.
   ApplicationKind application = ApplicationKind::kOrders;
   std::size_t max_message_size = std::size_t{1} << 20;
-  // How long an admission node waits for a logon request.
-  Duration logon_timeout = std::chrono::seconds{20};
-  // Orders per second that a gateway consumes. Empty is unlimited.
-  std::optional<double> read_rate_limit;
   // The key is "verify_order_bodies". It lets a load test without the log verify every byte. It is off
   // because real orders have no generated body.
   bool should_verify_order_bodies = false;
@@ -41,7 +41,8 @@ struct NodeSettings {
   bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
 };
 
-// Returns the defaults, overridden by the keys of `table`. The caller rejects unknown keys.
-NodeSettings read_node_settings(const TomlValue& table);
+// Returns the defaults, overridden by the keys of `table`. The caller rejects unknown keys. A relative
+// `program` is resolved against `base_directory`.
+NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::path& base_directory = {});
 
 }  // namespace hst

@@ -27,6 +27,8 @@ class TomlValue {
   std::vector<std::string> get_keys() const;  // In file order.
   // Fails on a key in or below this value that was never looked up. Call it last, on the root.
   void reject_unknown_keys() const;
+  // Returns this table, whose keys only its own reject_unknown_keys() checks from now on.
+  TomlValue delegate_keys() const;
 
   bool is_table() const;
   bool is_array() const;

@@ -21,8 +21,8 @@ void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
   std::filesystem::create_directories(data.get_log_archive_root(node.name));
   SupervisedProcess::Options options{
       .name = node.name,
-      .arguments = {"node", "--cluster", data.get_cluster().path, "--name", node.name, "--results-file",
-                    data.get_node_results_file(node.name), "--log-archive-directory",
+      .arguments = {"scenario-node", "--cluster", data.get_cluster().path, "--name", node.name,
+                    "--results-file", data.get_node_results_file(node.name), "--log-archive-directory",
                     data.get_log_archive_root(node.name) / "retention"},
       .log_path = data.get_process_log(node.name),
       .line_callback =

@@ -52,6 +52,8 @@ MoveProgress OperationResult::sum_progress() const {
     total.selected_count += progress->selected_count;
     total.moved_count += progress->moved_count;
     total.unmoved_count += progress->unmoved_count;
+    total.lost_count += progress->lost_count;
+    total.lost.insert(total.lost.end(), progress->lost.begin(), progress->lost.end());
     total.unmoved.insert(total.unmoved.end(), progress->unmoved.begin(), progress->unmoved.end());
   }
   return total;

@@ -66,6 +66,8 @@ ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
   if (const auto value = table.find("public_address")) node.public_address = read_destination_address(*value);
   if (const auto value = table.find("peer_address")) node.peer_address = read_destination_address(*value);
   if (const auto value = table.find("metrics_address")) node.metrics_address = read_bind_address(*value);
+  const auto failure_domain = table.find("failure_domain");
+  node.failure_domain = failure_domain ? failure_domain->as_string() : "";
   node.log_directory =
       read_path(table, "log_directory", base_directory, get_default_log_directory(node.name));
   return node;
@@ -100,7 +102,11 @@ ClusterConfig read_cluster(const TomlValue& root, const Path& path) {
   cluster.credentials_directory = read_path(root, "credentials_directory", base_directory, "credentials");
   cluster.directory_file = read_path(root, "directory_file", base_directory, "directory.toml");
   if (const auto table = root.find("etcd")) cluster.etcd = read_etcd_config(*table, base_directory);
-  if (const auto table = root.find("node")) cluster.settings = read_node_settings(*table);
+  if (const auto table = root.find("node")) cluster.settings = read_node_settings(*table, base_directory);
+  const auto application = root.find("application");
+  cluster.application_settings = application
+                                     ? application->delegate_keys()
+                                     : TomlValue::parse_text("[application]", path).get("application");
   cluster.nodes = read_cluster_nodes(root, base_directory);
   root.reject_unknown_keys();
   return cluster;
@@ -117,6 +123,8 @@ std::string format_node(const ClusterNode& node) {
   }
   if (node.metrics_address)
     text += fmt::format("metrics_address = \"{}\"\n", to_string(*node.metrics_address));
+  if (!node.failure_domain.empty())
+    text += fmt::format("failure_domain = {}\n", quote_toml(node.failure_domain));
   if (node.weight != 1) text += fmt::format("weight = {}\n", node.weight);
   if (node.log_directory != get_default_log_directory(node.name)) {
     text += fmt::format("log_directory = {}\n", quote_toml(node.log_directory.string()));

@@ -6,98 +6,108 @@
 namespace hst {
 namespace {
 
+// The store's watcher logs an invalid file.
+std::optional<DirectoryState> load_directory_file_if_valid(const std::filesystem::path& path) try {
+  return load_directory_file(path);
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 // Returns the error message, which is empty on success.
-std::string update_view_file(const std::filesystem::path& path, const std::optional<DirectoryState>& state) {
-  if (path.empty()) return {};
-  try {
-    if (state) {
-      write_directory_file(path, *state);
-    } else {
-      remove(path);
-    }
-    return {};
-  } catch (const std::exception& error) {
-    log_error("cannot save the drain marks and overrides for the next start", {{"error", error.what()}});
-    return error.what();
-  }
+std::string save_view_file(const std::filesystem::path& path, const LocalChanges& changes) try {
+  changes.save_file(path);
+  return {};
+} catch (const std::exception& error) {
+  log_error("cannot save the drain marks and overrides for the next start", {{"error", error.what()}});
+  return error.what();
 }
 
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster,
-                                   const std::filesystem::path& view_file,
-                                   std::function<void()> change_callback)
+                                   std::filesystem::path view_file, std::function<void()> change_callback)
     : loop_(loop),
-      directory_file_(cluster.directory_file),
-      view_file_(cluster.etcd ? "" : view_file),
-      change_callback_(std::move(change_callback)),
+      directory_file_(cluster.etcd ? "" : cluster.directory_file),
+      view_file_(std::move(view_file)),
       stored_state_{.members = cluster.nodes},
-      placement_(stored_state_),
-      store_(open_directory_store(cluster)),
-      watcher_([this, &loop](const std::stop_token& stop) {
-        store_->watch_state(stop, [&](DirectoryState state) {
-          loop.post([this, stop, state = std::move(state)] {
-            // The callback may outlive this object, whose destructor requests the stop.
-            if (!stop.stop_requested()) handle_stored_state(state);
-          });
-        });
-      }) {
-  if (is_view_file_newer()) restore_view();
+      store_(open_directory_store(cluster)) {
+  if (!directory_file_.empty()) {
+    std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
+    try {
+      local_changes_ = saved_changes_ =
+          LocalChanges::load_file(view_file_, directory_file_, state.value_or(DirectoryState{}));
+    } catch (const std::exception& error) {
+      log_warning("ignoring the saved drain marks and overrides", {{"error", error.what()}});
+    }
+    merge_directory_file(std::move(state));
+  }
+  change_callback_ = std::move(change_callback);
+  watcher_ = std::jthread([this](const std::stop_token& stop) {
+    store_->watch_state(stop, [this](DirectoryState state) {
+      post_to_loop([this, state = std::move(state)] { handle_stored_state(state); });
+    });
+  });
 }
 
 void DirectoryWatcher::apply_change(const DirectoryChange& change, SaveCallback callback) {
-  DirectoryState state = placement_.get_state();
-  state.apply_change(change);
-  set_state(state);
-  save_view(std::move(state), std::move(callback));
-}
-
-bool DirectoryWatcher::is_view_file_newer() const {
-  std::error_code error;  // An absent file has the earliest time.
-  return last_write_time(view_file_, error) > last_write_time(directory_file_, error);
-}
-
-void DirectoryWatcher::restore_view() {
-  try {
-    DirectoryState state = load_directory_file(view_file_);
-    state.members = stored_state_.members;
-    placement_ = Directory{std::move(state)};
-    is_restored_ = true;
-  } catch (const std::exception& error) {
-    log_warning("ignoring the saved drain marks and overrides", {{"error", error.what()}});
+  local_changes_.add_change(change);
+  update_view();
+  if (!directory_file_.empty()) {
+    if (callback) save_callbacks_.push_back(std::move(callback));
+    reload_directory_file();
+  } else if (callback) {
+    post_to_loop([callback = std::move(callback)] { callback({}); });
   }
 }
 
-// Without a shared store, marks and overrides arrive only through apply_change. A new cluster file must not
-// discard them, or it would put a drained node back into service.
-void DirectoryWatcher::handle_stored_state(const DirectoryState& state) {
-  const bool is_membership_change = state.members != stored_state_.members &&
-                                    state.drain_marks == stored_state_.drain_marks &&
-                                    state.overrides == stored_state_.overrides;
-  stored_state_ = state;
-  const bool keeps_view = std::exchange(is_restored_, false) ? is_view_file_newer() : is_membership_change;
-  if (!keeps_view) save_view(std::nullopt);
-  const DirectoryState& source = keeps_view ? placement_.get_state() : state;
-  set_state({state.members, source.drain_marks, source.overrides});
+void DirectoryWatcher::post_to_loop(std::function<void()> task) {
+  loop_.post([lifetime = std::weak_ptr{lifetime_}, task = std::move(task)] {
+    if (!lifetime.expired()) task();
+  });
 }
 
-void DirectoryWatcher::set_state(DirectoryState state) {
-  if (state == placement_.get_state()) return;
-  placement_ = Directory{std::move(state)};
-  if (change_callback_) change_callback_();
+void DirectoryWatcher::handle_stored_state(DirectoryState state) {
+  stored_state_.members = state.members;
+  if (!directory_file_.empty()) return reload_directory_file();
+  if (state != stored_state_) local_changes_ = {};
+  stored_state_ = std::move(state);
+  update_view();
 }
 
-void DirectoryWatcher::save_view(std::optional<DirectoryState> state, SaveCallback callback) {
-  auto save = [&loop = loop_, path = view_file_, state = std::move(state), callback = std::move(callback),
-               stop = watcher_.get_stop_token(), previous_save = std::move(last_save_)]() mutable {
-    if (previous_save.valid()) previous_save.get();
-    const std::string error = update_view_file(path, state);
-    loop.post([stop, callback, error] {
-      if (callback && !stop.stop_requested()) callback(error);
+// Only the worker's latest read counts, so no older content follows a newer one or a local change.
+void DirectoryWatcher::reload_directory_file() {
+  worker_.post_task([this, reload_number = ++reload_count_] {
+    post_to_loop([this, reload_number, state = load_directory_file_if_valid(directory_file_)] {
+      if (reload_number == reload_count_) merge_directory_file(state);
     });
-  };
-  // Another thread waits for the disk, so that orders do not.
-  last_save_ = std::async(std::launch::async, std::move(save));
+  });
+}
+
+void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state) {
+  if (state) {
+    state->members = std::move(stored_state_.members);
+    stored_state_ = *std::move(state);
+    local_changes_.remove_superseded(stored_state_);
+  }
+  update_view();
+  if (local_changes_ != saved_changes_ || !save_callbacks_.empty()) save_local_changes();
+}
+
+void DirectoryWatcher::save_local_changes() {
+  saved_changes_ = local_changes_;
+  worker_.post_task([this, changes = local_changes_, callbacks = std::exchange(save_callbacks_, {})] {
+    post_to_loop([callbacks, error = save_view_file(view_file_, changes)] {
+      for (const SaveCallback& callback : callbacks) callback(error);
+    });
+  });
+}
+
+void DirectoryWatcher::update_view() {
+  DirectoryState state = stored_state_;
+  state.apply_change(local_changes_.get_change());
+  if (state == directory_.get_state()) return;
+  directory_ = Directory{std::move(state)};
+  if (change_callback_) change_callback_();
 }
 
 }  // namespace hst

@@ -1,52 +1,59 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <memory>
 #include <optional>
 #include <thread>
 
-#include "hst/directory.h"
+#include "cluster/local_changes.h"
 #include "hst/directory_store.h"
 #include "hst/event_loop.h"
+#include "support/background_worker.h"
 
 namespace hst {
 
-// A node's view of the directory, which a background thread keeps current. While the store is unavailable
-// or invalid, the last view stays; the first is the cluster file's membership.
+// A node's view of the directory: the store's state, which background threads keep current, with the node's
+// LocalChanges. While the store is unavailable or invalid, its last state stays; the first is the cluster
+// file's membership. Only the constructor and the destructor wait for a disk.
 class DirectoryWatcher {
  public:
   // `error` is empty on success.
   using SaveCallback = std::function<void(const std::string& error)>;
 
   // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
-  // `view_file` keeps the result of apply_change across restarts, as the directory file may not be shared.
-  DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster, const std::filesystem::path& view_file,
+  // `view_file` keeps the local changes across restarts, as the directory file may not be shared.
+  DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster, std::filesystem::path view_file,
                    std::function<void()> change_callback);
 
   // Valid until the next change: keep node names across callbacks, not pointers.
-  const Directory& get_directory() const { return placement_; }
-  // Changes only this view, until the store's marks or overrides are next written. For
-  // UpdateDirectoryRequest. `callback` runs later, on the loop, when the view file is synced or has failed.
+  const Directory& get_directory() const { return directory_; }
+  // Adds a local change. With etcd, which every node shares, it lasts only until a mark or override changes
+  // there. `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
 
  private:
-  bool is_view_file_newer() const;
-  void restore_view();
-  void handle_stored_state(const DirectoryState& state);
-  void set_state(DirectoryState state);
-  // Writes `state` to the view file, or removes that file for nullopt, after all earlier saves.
-  void save_view(std::optional<DirectoryState> state, SaveCallback callback = {});
+  // Thread-safe. `task` does not run after this object's destruction.
+  void post_to_loop(std::function<void()> task);
+  void handle_stored_state(DirectoryState state);
+  void reload_directory_file();
+  // `state` is empty if the directory file is invalid.
+  void merge_directory_file(std::optional<DirectoryState> state);
+  void save_local_changes();
+  void update_view();
 
   EventLoop& loop_;
-  std::filesystem::path directory_file_;
-  std::filesystem::path view_file_;  // Empty with etcd, which every node shares.
+  const std::filesystem::path directory_file_;  // Empty with etcd.
+  const std::filesystem::path view_file_;
   std::function<void()> change_callback_;
   DirectoryState stored_state_;
-  Directory placement_;
-  bool is_restored_ = false;  // From the view file, until the first stored state arrives.
-  std::future<void> last_save_;
+  LocalChanges local_changes_;
+  LocalChanges saved_changes_;
+  std::vector<SaveCallback> save_callbacks_;
+  std::uint64_t reload_count_ = 0;
+  Directory directory_{stored_state_};
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::unique_ptr<DirectoryStore> store_;
+  BackgroundWorker worker_;
   std::jthread watcher_;
 };
 

@@ -38,19 +38,30 @@ EndpointConfig read_endpoint_settings(const TomlValue& table) {
   return config;
 }
 
+ServerSettings read_server_settings(const TomlValue& table) {
+  ServerSettings settings;
+  read_timeout(table, "logon_timeout", settings.logon_timeout);
+  if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
+  read_size(table, "max_queued_output_size", settings.max_queued_output_size, 1024);
+  read_timeout(table, "convergence_delay", settings.convergence_delay);
+  return settings;
+}
+
 }  // namespace
 
-NodeSettings read_node_settings(const TomlValue& table) {
-  NodeSettings settings{.endpoint = read_endpoint_settings(table)};
+NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::path& base_directory) {
+  NodeSettings settings{.endpoint = read_endpoint_settings(table), .server = read_server_settings(table)};
   if (const auto value = table.find("key_exchange_group")) settings.key_exchange_group = value->as_string();
   read_size(table, "socket_buffer_size", settings.socket_buffer_size, 4096);
 
+  if (const auto value = table.find("program")) {
+    settings.program = value->as_string();
+    if (settings.program.has_parent_path()) settings.program = base_directory / settings.program;
+  }
   if (const auto value = table.find("application")) {
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
   read_size(table, "max_message_size", settings.max_message_size, kMaxLogonRequestSize);
-  read_timeout(table, "logon_timeout", settings.logon_timeout);
-  if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
   if (const auto value = table.find("verify_order_bodies"))
     settings.should_verify_order_bodies = value->as_bool();
 

@@ -34,6 +34,7 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   timers.run_due_timers(wakeup_time);
   tasks.dispatch_events();
   if (batch_callback) batch_callback();
+  for (const std::function<void()>& callback : added_batch_callbacks) callback();
   tasks.send_datagrams();
 }
 
@@ -95,6 +96,10 @@ void EventLoop::watch_descriptor(int descriptor, Readiness interest,
 }
 
 void EventLoop::unwatch_descriptor(int descriptor) { implementation_->poller.unwatch_descriptor(descriptor); }
+
+void EventLoop::add_batch_callback(std::function<void()> callback) {
+  implementation_->added_batch_callbacks.push_back(std::move(callback));
+}
 
 void EventLoop::set_batch_callback(std::function<void()> callback) {
   implementation_->batch_callback = std::move(callback);

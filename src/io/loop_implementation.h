@@ -1,6 +1,7 @@
 // The part of EventLoop that UdpDriver uses.
 #pragma once
 
+#include <list>
 #include <mutex>
 
 #include "hst/event_loop.h"
@@ -28,6 +29,7 @@ class EventLoop::Implementation {
   io::ReceiveBatch receive_batch;
   io::SendBatch send_batch;
   std::function<void()> batch_callback;
+  std::list<std::function<void()>> added_batch_callbacks;
   TimePoint wakeup_time = read_clock();
 
  private:

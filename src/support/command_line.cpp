@@ -1,9 +1,14 @@
 #include "support/command_line.h"
 
+#include <sys/resource.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <charconv>
+#include <csignal>
+#include <cstdio>
+#include <cstring>
 
 #include "hst/events.h"
 #include "support/errors.h"
@@ -136,17 +141,38 @@ std::string describe_error(const CLI::App& app, const CLI::ParseError& error) {
                      suggest_name(unexpected_arguments[0], names));
 }
 
-}  // namespace
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
-int run_command_line(const std::vector<Command>& commands, int argument_count, char** arguments) {
-  CLI::App app{"Runs and operates an order-entry venue on the Handoff Stream Transport.", "hst"};
+// Returns advice for the errno text in `message`, or an empty string.
+const char* suggest_fix(std::string_view message) {
+  constexpr std::pair<int, const char*> kFixes[] = {
+      {EADDRINUSE, "; stop the process that \"ss -tulpn\" shows on that port, or use another port"},
+      {EADDRNOTAVAIL, "; use an address of this machine (behind a NAT, set listen_address)"},
+      {EACCES, "; run as a user that has access, or change the owner or the mode"},
+      {EROFS, "; use a directory on a writable file system"},
+      {ENOSPC, "; free disk space (log_retention_size limits a delivery log)"},
+  };
+  for (const auto& [error_number, fix] : kFixes) {
+    if (message.find(std::strerror(error_number)) != std::string_view::npos) return fix;
+  }
+  return "";
+}
+
+int parse_and_run(const Command& program, int argument_count, const char* const* arguments) {
+  CLI::App app{program.summary, program.name};
   app.get_formatter()->column_width(40);
   app.set_version_flag("--version", "hst " HST_VERSION);
   add_option(app, {"--log-level", apply_log_level, "debug, info (default), warning or error"})
       ->envname(kLogLevelVariable);
-  const Command* selected_command = nullptr;
-  add_commands(app, commands, selected_command);
-  app.footer("Exit status: 0 success, 1 failure or violated expectation, 2 invalid arguments or file.");
+  for (const CommandOption& option : program.options) add_option(app, option);
+  const Command* selected_command = program.subcommands.empty() ? &program : nullptr;
+  add_commands(app, program.subcommands, selected_command);
+  app.footer(program.details);
 
   try {
     app.parse(argument_count, arguments);
@@ -160,6 +186,21 @@ int run_command_line(const std::vector<Command>& commands, int argument_count, c
   if (selected_command != nullptr) return selected_command->run();
   fmt::print(stderr, "{}", app.help());
   return kExitInvalidInput;
+}
+
+}  // namespace
+
+int run_command_line(const Command& program, int argument_count, const char* const* arguments) try {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  const int exit_status = parse_and_run(program, argument_count, arguments);
+  if (exit_status == kExitSuccess && std::fflush(stdout) != 0) throw_from_errno("cannot write to stdout");
+  return exit_status;
+} catch (const std::exception& exception) {
+  std::fprintf(stderr, "%s: %s%s\n", program.name.c_str(), exception.what(), suggest_fix(exception.what()));
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  const bool is_invalid_input = error != nullptr && error->get_kind() == ErrorKind::kInvalidArgument;
+  return is_invalid_input ? kExitInvalidInput : kExitFailure;
 }
 
 }  // namespace hst

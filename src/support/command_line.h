@@ -1,12 +1,11 @@
 #pragma once
 
-#include <vector>
-
 #include "support/command.h"
 
 namespace hst {
 
-// Parses the arguments, runs the command that they select and returns the exit status.
-int run_command_line(const std::vector<Command>& commands, int argument_count, char** arguments);
+// The whole of main(): parses the arguments, runs `program` or the subcommand that they select, prints an
+// exception and returns the exit status.
+int run_command_line(const Command& program, int argument_count, const char* const* arguments);
 
 }  // namespace hst

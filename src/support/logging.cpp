@@ -1,13 +1,17 @@
 #include "support/logging.h"
 
+#include <fcntl.h>
+#include <spdlog/details/null_mutex.h>
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <mutex>
 #include <unordered_map>
 #include <utility>
 
+#include "support/line_writer.h"
 #include "support/standard_error.h"
 #include "support/units.h"
 
@@ -32,12 +36,30 @@ struct RateWindow {
   }
 };
 
+class StderrSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  std::optional<LineWriter> background_writer;
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    if (background_writer) {
+      background_writer->write_line({line.data(), line.size() - 1});
+    } else {
+      std::fwrite(line.data(), 1, line.size(), stderr);
+    }
+  }
+  void flush_() override {}
+};
+
 struct ProcessLog {
   ProcessLog() {
     logger.set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l%v", spdlog::pattern_time_type::utc);
   }
 
-  spdlog::logger logger{"hst", std::make_shared<spdlog::sinks::stderr_sink_st>()};
+  std::shared_ptr<StderrSink> sink = std::make_shared<StderrSink>();
+  spdlog::logger logger{"hst", sink};
   std::mutex mutex;
   std::string source;
   std::unordered_map<std::string_view, RateWindow> windows;
@@ -50,7 +72,7 @@ ProcessLog& get_process_log() {
 
 spdlog::level::level_enum to_spdlog_level(LogLevel level) {
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                               spdlog::level::err};
+                               spdlog::level::err, spdlog::level::off};
   return kLevels[static_cast<std::size_t>(level)];
 }
 
@@ -71,6 +93,19 @@ void set_log_level(LogLevel level) { get_process_log().logger.set_level(to_spdlo
 void set_log_source(std::string_view source) {
   const std::scoped_lock lock{get_process_log().mutex};
   get_process_log().source = source;
+}
+
+BackgroundLogging::BackgroundLogging() {
+  struct stat status{};
+  if (fstat(STDERR_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) return;
+  const std::scoped_lock lock{get_process_log().mutex};
+  get_process_log().sink->background_writer.emplace(
+      OwnedDescriptor{fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)});
+}
+
+BackgroundLogging::~BackgroundLogging() {
+  const std::scoped_lock lock{get_process_log().mutex};
+  get_process_log().sink->background_writer.reset();
 }
 
 bool is_log_enabled(LogLevel level) { return get_process_log().logger.should_log(to_spdlog_level(level)); }

@@ -12,7 +12,7 @@
 
 namespace hst {
 
-enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
+enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError, kOff };
 
 struct LogField {
   LogField(std::string_view field_key, std::string_view text) : key(field_key), value(text) {}
@@ -37,6 +37,15 @@ void set_log_source(std::string_view source);
 bool is_log_enabled(LogLevel level);
 // `message` must be a string literal: it is the key of the rate limit.
 void write_log(LogLevel level, const char* message, LogFields fields);
+
+// While it exists and stderr is a file, another thread writes the lines, so that no caller waits for a disk.
+class BackgroundLogging {
+ public:
+  BackgroundLogging();
+  ~BackgroundLogging();
+  BackgroundLogging(const BackgroundLogging&) = delete;
+  BackgroundLogging& operator=(const BackgroundLogging&) = delete;
+};
 
 inline void log_debug(const char* message, LogFields fields = {}) {
   write_log(LogLevel::kDebug, message, fields);

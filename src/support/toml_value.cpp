@@ -63,6 +63,7 @@ struct TomlValue::Document {
   std::string file_name;
   toml::table root;
   std::unordered_set<const void*> known_nodes;
+  std::unordered_set<const void*> delegated_tables;
   // For each table, the keys that were looked up and not found: the candidates for a misspelled key.
   std::unordered_map<const void*, std::vector<std::string>> absent_keys;
 };
@@ -115,6 +116,12 @@ std::vector<std::string> TomlValue::get_keys() const {
   return names;
 }
 
+TomlValue TomlValue::delegate_keys() const {
+  cast_node<toml::table>(*this, node_, "a table");
+  document_->delegated_tables.insert(node_);
+  return *this;
+}
+
 void TomlValue::reject_unknown_keys() const {
   if (is_array()) {
     for (const TomlValue& element : as_array()) element.reject_unknown_keys();
@@ -124,7 +131,7 @@ void TomlValue::reject_unknown_keys() const {
     const bool is_known = document_->known_nodes.contains(to_node(node_).as_table()->get(key));
     const TomlValue child = get(key);
     if (!is_known) child.fail("unknown key" + suggest_name(key, document_->absent_keys[node_]));
-    child.reject_unknown_keys();
+    if (!document_->delegated_tables.contains(child.node_)) child.reject_unknown_keys();
   }
 }
 

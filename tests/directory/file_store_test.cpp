@@ -67,21 +67,44 @@ TEST_F(FileStoreTest, MarksThatTheStoreOverruledDoNotReturnAfterARestart) {
   store->save_change({.drain_marks = {{"gateway-0", true}}});
   ASSERT_TRUE(wait_for_mark("gateway-0", true));
   view.apply_change({.drain_marks = {{"gateway-1", true}}});
-  ASSERT_TRUE(wait_until([&] { return has_mark_after_restart("gateway-1"); }));
+  ASSERT_TRUE(run_until(loop, [&] { return has_mark_after_restart("gateway-1"); }));
+  store->save_change({.drain_marks = {{"gateway-0", false}, {"gateway-1", true}}});
+  ASSERT_TRUE(wait_for_mark("gateway-0", false));
   remove(cluster.directory_file);
   ASSERT_TRUE(wait_for_mark("gateway-1", false));
   EXPECT_TRUE(wait_until([&] { return !has_mark_after_restart("gateway-1"); }));
 }
 
-TEST_F(FileStoreTest, RepairedDirectoryFileOverrulesTheRestoredView) {
-  directory.write_file("directory.toml", "draind = []");
-  const auto path = directory.write_file("restored.toml", "drained = 'gateway-1'");
-  last_write_time(path, last_write_time(path) - std::chrono::hours{1});
-  last_write_time(cluster.directory_file, last_write_time(path) - std::chrono::hours{1});
-  const DirectoryWatcher restored{loop, cluster, path, {}};
-  ASSERT_TRUE(restored.get_directory().has_drain_mark("gateway-1"));
-  directory.write_file("directory.toml", "drained = []");
-  EXPECT_TRUE(run_until(loop, [&] { return !restored.get_directory().has_drain_mark("gateway-1"); }));
+TEST_F(FileStoreTest, LocalOverrideLastsUntilTheStoreChangesTheSameAccount) {
+  const auto get_overrides = [&] { return view.get_directory().get_state().overrides; };
+  view.apply_change({.overrides = {{"alice", "gateway-1"}}});
+  store->save_change({.overrides = {{"bob", "gateway-2"}}});
+  ASSERT_TRUE(run_until(loop, [&] { return get_overrides().contains("bob"); }));
+  EXPECT_EQ(get_overrides().at("alice"), "gateway-1");
+  store->save_change({.overrides = {{"alice", "gateway-0"}}});
+  EXPECT_TRUE(run_until(loop, [&] { return get_overrides().at("alice") == "gateway-0"; }));
+}
+
+TEST_F(FileStoreTest, ChangeThatTheStoreHasIsNotKeptLocally) {
+  const DirectoryChange change{.drain_marks = {{"gateway-1", true}}};
+  store->save_change(change);
+  bool is_saved = false;
+  view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+  ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
+  store->save_change({.drain_marks = {{"gateway-1", false}}});
+  EXPECT_FALSE(has_mark_after_restart("gateway-1"));
+  EXPECT_TRUE(wait_for_mark("gateway-1", false));
+}
+
+TEST_F(FileStoreTest, ViewFileOfVersion01AppliesIfItIsNewerThanTheDirectoryFile) {
+  directory.write_file("directory.toml", "drained = ['gateway-0']");
+  for (const std::chrono::hours age : {std::chrono::hours{1}, std::chrono::hours{-1}}) {
+    const auto path = directory.write_file("released.toml", "drained = ['gateway-1']\n[overrides]");
+    last_write_time(path, last_write_time(cluster.directory_file) - age);
+    const DirectoryWatcher restored{loop, cluster, path, {}};
+    EXPECT_THAT(restored.get_directory().get_state().drain_marks,
+                testing::ElementsAre(age.count() > 0 ? "gateway-0" : "gateway-1"));
+  }
 }
 
 TEST_F(FileStoreTest, InvalidViewFileDoesNotPreventAStart) {

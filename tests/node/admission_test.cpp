@@ -44,8 +44,8 @@ TEST_F(AdmissionTest, RejectedLogonGetsAReasonAndStartsNoHandoff) {
     terminal.send_order();
     EXPECT_EQ(wait_for_close_reason(terminal), expected_reason);
     EXPECT_EQ(terminal.rejection_reason, expected_reason);
-    EXPECT_THAT(nodes_.at("admission-0").read_errors(),
-                AllOf(HasSubstr(expected_reason), Not(HasSubstr(token.substr(0, 16)))));
+    wait_for_log_text("admission-0", expected_reason);
+    EXPECT_THAT(nodes_.at("admission-0").read_errors(), Not(HasSubstr(token.substr(0, 16))));
   }
   Terminal& terminal = connect_terminal("admission-0");
   terminal.send_order();
@@ -104,6 +104,7 @@ TEST_F(AdmissionTest, IncompleteLogonTimesOut) {
 }
 
 TEST_F(AdmissionTest, LogonAvoidsDeadDrainingAndRefusingGateways) {
+  uses_scenario_nodes_ = true;
   start_cluster(4, "prepare_timeout = '1h'");
   log_on(choose_account("gateway-0"));
   stop_node("gateway-0", SIGKILL);

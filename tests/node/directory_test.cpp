@@ -22,7 +22,45 @@ TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
   ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
   write_file_atomically(cluster_.directory_file, "drained = []");
   start_node("gateway-0");
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  send_request("gateway-0", UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", false}}}});
+  ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  start_node("gateway-0");
   EXPECT_EQ(get_status("gateway-0").state, NodeState::kServing);
+}
+
+TEST_F(DirectoryTest, DrainFromAnotherCopyOfTheFilesSurvivesADeployment) {
+  create_cluster(2);
+  create_symlink(directory_.write_file("first.toml", "drained = []"), cluster_.directory_file);
+  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  const ClusterConfig copy =
+      write_cluster_file(get_path("copy/cluster.toml"), cluster_.nodes, "", cluster_.credentials_directory);
+  ASSERT_EQ(run_program({"ctl", "--cluster", copy.path, "drain", "gateway-0"}).exit_status, 0);
+
+  create_symlink(directory_.write_file("second.toml", "drained = []"), get_path("link"));
+  rename(get_path("link"), cluster_.directory_file);
+  // This later change shows that the nodes have read the file again.
+  directory_.write_file("second.toml", "drained = ['gateway-1']");
+  ASSERT_TRUE(wait_until([&] { return get_status("gateway-1").state != NodeState::kServing; }));
+  EXPECT_FALSE(wait_until([&] { return get_status("gateway-0").state == NodeState::kServing; }, 1s));
+}
+
+TEST_F(DirectoryTest, NodeWithACertificateButNoEntryInTheClusterFileIsNotAPeer) {
+  create_cluster(1, "", 2);
+  const ClusterConfig other_cluster =
+      write_cluster_file(get_path("other.toml"), cluster_.nodes,
+                         "log = false\nliveness_timeout = '2s'\nprepare_timeout = '300ms'");
+  cluster_.nodes.pop_back();
+  cluster_ = write_cluster_file(cluster_.path, cluster_.nodes, "");
+  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  log_on("alice");
+
+  cluster_ = other_cluster;
+  start_node("admission-1");
+  const Terminal& terminal = start_logon("bob", {}, "admission-1");
+  run_loop_until([&] { return terminal.is_logged_on || terminal.closed; });
+  EXPECT_THAT(terminal.rejection_reason, HasSubstr("no gateway accepted the connection"));
+  EXPECT_EQ(get_status("gateway-0").connection_count, 1);
 }
 
 TEST_F(DirectoryTest, AnAcknowledgedChangeSurvivesACrash) {

@@ -90,6 +90,7 @@ TEST_F(GatewayTest, EchoLogsExactlyWhatItReturns) {
 }
 
 TEST_F(GatewayTest, PauseAndReadRateLimitDelayOrdersFairly) {
+  uses_scenario_nodes_ = true;
   start_cluster(1, "read_rate_limit = 500");
   Terminal& busy_terminal = log_on("busy");
   Terminal& terminal = log_on("other");

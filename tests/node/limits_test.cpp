@@ -151,9 +151,12 @@ TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
 }
 
 TEST_F(LimitsTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
-  create_cluster(1, "max_application_state_size = '4KiB'");
+  create_cluster(1, "max_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'");
   start_node("gateway-0");
-  Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0")}, read_clock());
+  Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0"),
+                   .application_protocol = "orders",
+                   .state_version = 1},
+                  read_clock());
   const HandoffTarget target = cluster_.get_node("gateway-0").to_handoff_target();
   std::size_t state_size = 4097;
   std::vector<HandoffOutcome> outcomes;
@@ -173,9 +176,9 @@ TEST_F(LimitsTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
 
   --state_size;
   terminal.write_bytes(Bytes(1));
-  EXPECT_EQ(wait_for_close_reason(terminal), "the gateway cannot decode the session state");
   run_loop_until([&] { return outcomes.size() == 2; });
-  EXPECT_THAT(outcomes, testing::ElementsAre(HandoffOutcome::kAborted, HandoffOutcome::kCommitted));
+  EXPECT_THAT(outcomes, testing::ElementsAre(HandoffOutcome::kAborted, HandoffOutcome::kRefused));
+  EXPECT_FALSE(terminal.closed);
 }
 
 }  // namespace

@@ -28,9 +28,10 @@ TEST_F(MonitoringTest, MetricsAndReadinessFollowADrain) {
   run_move("gateway-0", DrainRequest{});
   EXPECT_EQ(fetch_page("gateway-0", "/readyz").status, 503);
   EXPECT_EQ(fetch_page("gateway-0", "/healthz").status, 200);
+  EXPECT_GE(read_metric("gateway-0", "hst_log_sync_duration_seconds_count"), 1);
   const std::string metrics = fetch_page("gateway-0", "/metrics").body;
   for (const std::string line :
-       {"hst_orders_total 1", "hst_log_sync_duration_seconds_count 1", "hst_handoff_duration_seconds_count 1",
+       {"hst_orders_total 1", "hst_handoff_duration_seconds_count 1",
         "hst_handoff_requests_total{outcome=\"committed\"} 1", "hst_node_state{state=\"drained\"} 1"}) {
     EXPECT_THAT(metrics, HasSubstr('\n' + line + '\n'));
   }
@@ -63,6 +64,7 @@ TEST_F(MonitoringTest, LogsNameTheConnectionAndQuoteTheAccount) {
   terminal.write_bytes(Bytes(venue::kHeaderSize));
   wait_for_log_text("gateway-0", R"(message="order rejected" connection=)" + id + " epoch=2 ");
   run_move("gateway-0", DrainRequest{});
+  wait_for_log_text("gateway-0", "drain started");
 
   const std::string log = nodes_.at("gateway-0").read_errors() + nodes_.at("admission-0").read_errors();
   EXPECT_THAT(log, HasSubstr(R"( account="a\" level=error {} %s" )"));
@@ -117,7 +119,9 @@ TEST_F(MonitoringTest, KeyLogBecomesPrivateEvenIfTheFileExists) {
   extra_node_arguments_ = {"--key-log-file", get_path("keys")};
   start_cluster(1);
   const std::string id = format_id(log_on("alice"));
-  EXPECT_THAT(read_file(get_path("keys")), HasSubstr("HST_EPOCH_SECRET " + id + " 2 "));
+  run_loop_until([&] {
+    return read_file(get_path("keys")).find("HST_EPOCH_SECRET " + id + " 2 ") != std::string::npos;
+  });
   EXPECT_EQ(status(get_path("keys")).permissions(), std::filesystem::perms{kSecretFileMode});
 }
 

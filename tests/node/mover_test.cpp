@@ -59,7 +59,32 @@ TEST_F(MoverTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
   EXPECT_EQ(get_status("gateway-0").state, NodeState::kDraining);
 }
 
+TEST_F(MoverTest, DrainFailsAndNamesTheConnectionsThatTimedOut) {
+  start_cluster(2, "liveness_timeout = '3s'");
+  log_on_to_first_gateway(1);
+  const std::string account = choose_account("gateway-0");
+  log_on(account).close_socket();
+  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
+  EXPECT_EQ(drain.exit_status, 1);
+  EXPECT_THAT(drain.output, testing::ContainsRegex("lost: .*" + account + ".*timed_out.*moved 1 of 2"));
+}
+
+TEST_F(MoverTest, UndrainAfterTwoDrainsLeavesEveryConnection) {
+  start_cluster(2);
+  log_on_to_first_gateway(7);
+  ChildProcess& target = nodes_.at("gateway-1").get_process();
+  target.send_signal(SIGSTOP);
+  controller_->send_request({"gateway-0"}, DrainRequest{}, [](const auto&) {});
+  run_loop_until([&] { return read_metric("gateway-0", "hst_pending_handoff_requests") == 7; });
+  controller_->send_request({"gateway-0"}, DrainRequest{{.rate = 0.1}}, [](const auto&) {});
+  send_request("gateway-0", UndrainRequest{});
+  target.send_signal(SIGCONT);
+  run_loop_until([&] { return read_metric("gateway-0", "hst_pending_handoff_requests") == 0; });
+  EXPECT_EQ(read_metric("gateway-0", R"(hst_handoff_attempts_total{outcome="committed"})"), 0);
+}
+
 TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
+  uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
   send_request("gateway-1", RefuseHandoffsRequest{1h});
@@ -77,6 +102,7 @@ TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
 }
 
 TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
+  uses_scenario_nodes_ = true;
   start_cluster(3);
   log_on_to_first_gateway(1);
   run_move("gateway-0", MoveRequest{.hop_count = 2, .policy = {.targets = {"gateway-1", "gateway-2"}}});
@@ -92,6 +118,7 @@ TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
 }
 
 TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
+  uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(40);
   EXPECT_EQ(run_move("gateway-0", MoveRequest{.fraction = 0.25}).moved_count, 10);
@@ -103,6 +130,7 @@ TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
 }
 
 TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
+  uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
   send_request("gateway-1", RefuseHandoffsRequest{700ms});
@@ -121,6 +149,7 @@ TEST_F(MoverTest, ShutdownOutlastsAnOutageOfTheOnlyTarget) {
 }
 
 TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
+  uses_scenario_nodes_ = true;
   start_cluster(4);
   const Terminal& first_terminal = log_on(choose_account("gateway-0"));
   const Terminal& second_terminal = log_on(choose_account("gateway-1"));

@@ -27,8 +27,9 @@ void NodeFixture::start_cluster(std::size_t gateway_count, std::string_view sett
 }
 
 void NodeFixture::start_node(const std::string& name) {
-  std::vector<std::string> arguments{
-      "node", "--cluster", cluster_.path, "--name", name, "--results-file", get_path(name + ".jsonl")};
+  std::vector<std::string> arguments{uses_scenario_nodes_ ? "scenario-node" : "node", "--cluster",
+                                     cluster_.path, "--name", name};
+  if (uses_scenario_nodes_) arguments.insert(arguments.end(), {"--results-file", get_path(name + ".jsonl")});
   arguments.insert(arguments.end(), extra_node_arguments_.begin(), extra_node_arguments_.end());
   nodes_.erase(name);
   RunningProgram& program = nodes_.try_emplace(name, arguments).first->second;

@@ -69,6 +69,7 @@ class NodeFixture : public testing::Test {
   TemporaryDirectory directory_;
   PortReservation ports_;
   ClusterConfig cluster_;
+  bool uses_scenario_nodes_ = false;  // The load test's nodes, which can inject faults and write results.
   std::vector<std::string> extra_node_arguments_;
   std::map<std::string, RunningProgram> nodes_;
   EventLoop loop_;

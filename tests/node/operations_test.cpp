@@ -1,7 +1,6 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "apps/node/timer.h"
 #include "hst/delivery_log.h"
 #include "hst/log_payload.h"
 #include "tests/node/node_fixture.h"
@@ -29,11 +28,10 @@ class OperationsTest : public NodeFixture {
   void send_orders() {
     if (!is_trading_) return;
     for (Terminal& terminal : terminals_) terminal.send_order();
-    order_timer_.set_timeout(5ms);
+    loop_.add_timer(loop_.get_time() + 5ms, [this] { send_orders(); });
   }
 
   bool is_trading_ = true;
-  Timer order_timer_{loop_, [this] { send_orders(); }};
 };
 
 TEST_F(OperationsTest, RollingRestartWithRotationUnderLoadDisconnectsNobody) {
@@ -41,7 +39,7 @@ TEST_F(OperationsTest, RollingRestartWithRotationUnderLoadDisconnectsNobody) {
   const std::string old_token = create_token("old");
   const venue::LogonRequest request{.report_rate = 20, .max_report_size = 200};
   for (int index = 0; index < 60; ++index) log_on("before-" + std::to_string(index), request);
-  order_timer_.set_timeout({});
+  send_orders();
 
   rotate_certificates(cluster_);
   rotate_token_keys(cluster_);
@@ -130,7 +128,7 @@ TEST_F(OperationsTest, NewAuthorityExcludesOldCertificatesAndKeepsConnections) {
 TEST_F(OperationsTest, RebalanceByLoadMovesBusyAccountsUnlessItIsADryRun) {
   start_cluster(2);
   for (int index = 0; index < 4; ++index) log_on(choose_account("gateway-0"));
-  order_timer_.set_timeout({});
+  send_orders();
   run_loop_until([&] { return terminals_.back().answered_count > 100; });
 
   const auto plan =

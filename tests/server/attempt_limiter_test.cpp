@@ -1,10 +1,10 @@
-#include "apps/node/attempt_limiter.h"
+#include "server/attempt_limiter.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-namespace hst::node {
+namespace hst::server {
 namespace {
 
 using namespace std::chrono_literals;
@@ -76,4 +76,4 @@ TEST_F(AttemptLimiterTest, SilentClientsFillTheWindowOnlyForTheOverduePeriod) {
 }
 
 }  // namespace
-}  // namespace hst::node
+}  // namespace hst::server

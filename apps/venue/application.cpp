@@ -1,0 +1,36 @@
+#include "apps/venue/application.h"
+
+#include "apps/venue/echo_session.h"
+
+namespace hst::venue {
+
+VenueApplication::VenueApplication(const NodeSettings& settings, std::uint64_t random_seed)
+    : kind_(settings.application),
+      orders_context_{.max_message_size = settings.max_message_size,
+                      .should_verify_bodies = settings.should_verify_order_bodies,
+                      .random_generator = std::mt19937_64{random_seed}} {}
+
+ApplicationProtocol VenueApplication::get_protocol() const { return {.name = is_echo() ? "echo" : "orders"}; }
+
+std::optional<Reason> VenueApplication::check_logon(const Logon& logon) {
+  const auto decoded = decode_logon(logon, orders_context_.max_message_size);
+  const auto* malformed = std::get_if<Malformed>(&decoded);
+  if (malformed == nullptr) return std::nullopt;
+  return Reason{ReasonCode::kProtocolViolation, malformed->reason};
+}
+
+std::unique_ptr<Session> VenueApplication::create_session(const Logon& logon) {
+  if (is_echo()) return std::make_unique<EchoSession>();
+  return std::make_unique<OrdersSession>(orders_context_, logon);
+}
+
+std::unique_ptr<Session> VenueApplication::restore_session(const SavedSession& saved) {
+  if (is_echo()) return std::make_unique<EchoSession>();
+  return std::make_unique<OrdersSession>(orders_context_, saved);
+}
+
+std::unique_ptr<Application> make_venue_application(Runtime& runtime) {
+  return std::make_unique<VenueApplication>(runtime.get_cluster().settings, std::random_device{}());
+}
+
+}  // namespace hst::venue

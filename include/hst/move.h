@@ -1,0 +1,67 @@
+// A move takes a session to another gateway, with as many handoff attempts as that needs.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hst/events.h"
+#include "hst/types.h"
+
+namespace hst {
+
+// How a node moves a set of connections.
+struct MovePolicy {
+  // The gateways to choose from, by the account's placement. Empty allows all.
+  std::vector<std::string> targets;
+  double rate = 0;      // Connections started per second. If zero, `duration` paces them.
+  Duration duration{};  // The starts are spread evenly over it. Zero is unpaced.
+  // Failed attempts are retried until this long after the last scheduled start.
+  Duration timeout = std::chrono::seconds{30};
+  std::string avoided_target;  // Chosen only if no other gateway is available.
+};
+
+struct UnmovedConnection {
+  ConnectionId id;
+  std::string account;
+  std::string reason;
+};
+
+// A selected connection that its client or the application closed in an orderly way is in no other count.
+struct MoveProgress {
+  static constexpr std::size_t kMaxListSize = 1000;
+
+  bool is_finished = false;
+  std::uint64_t selected_count = 0;
+  std::uint64_t moved_count = 0;
+  // The rest is set when finished. Each list has the first kMaxListSize connections.
+  std::uint64_t unmoved_count = 0;  // Still on the node.
+  std::vector<UnmovedConnection> unmoved;
+  std::uint64_t lost_count = 0;  // Failed before they moved, for example by a timeout.
+  std::vector<UnmovedConnection> lost;
+};
+
+enum class MoveCause : std::uint8_t {
+  kAdmission,    // From an admission node to the first gateway.
+  kDrain,        // A drain, or SIGTERM.
+  kRequest,      // `hst ctl move`, or Server::move_sessions().
+  kRebalance,    // `hst ctl rebalance`.
+  kConvergence,  // The session was not on its account's gateway.
+};
+
+// The result of one session's move.
+struct MoveReport {
+  ConnectionId connection;
+  std::string_view account;
+  MoveCause cause = MoveCause::kRequest;
+  std::optional<HandoffOutcome> outcome;  // Of the last attempt; kRefused also if no gateway is allowed.
+  std::string_view target;                // Of the last attempt.
+  bool is_confirmed = false;              // The target and the client have confirmed the commit.
+  bool is_cancelled = false;              // An undrain or the end of the connection came before a commit.
+  TimePoint activation_time;              // When the session arrived on this node.
+  TimePoint request_time;
+  TimePoint first_attempt_time = kNever;
+  TimePoint end_time;
+};
+
+}  // namespace hst

@@ -1,0 +1,118 @@
+// An admission node or gateway without I/O. run_server() in hst/runtime.h runs one as a process.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hst/application.h"
+#include "hst/authenticator.h"
+#include "hst/directory.h"
+#include "hst/endpoint.h"
+#include "hst/metrics.h"
+
+namespace hst {
+
+class LogSource;
+
+// The values of the cluster file's [node] table that a Server uses.
+struct ServerSettings {
+  // How long an admission node waits for a logon request, and then for the Authenticator.
+  Duration logon_timeout = std::chrono::seconds{20};
+  // Orders per second that a node consumes. Empty is unlimited.
+  std::optional<double> read_rate_limit;
+  // For each session: written bytes that wait for its send buffer or for the end of a freeze.
+  std::size_t max_queued_output_size = std::size_t{1} << 20;
+  // How long a gateway keeps a session whose account belongs on another reachable gateway.
+  Duration convergence_delay = std::chrono::seconds{3};
+};
+
+struct ServerConfig {
+  using SaveCallback = std::function<void(const std::string& error)>;  // `error` is empty on success.
+
+  std::string name;  // Must be a member of `directory`, which gives the node's role.
+  DirectoryState directory;
+  ServerSettings settings;
+  // The Server sets application_protocol, state_version, state_validator and the two filters.
+  EndpointConfig endpoint;
+  // Required on an admission node. It must outlive the Server.
+  Authenticator* authenticator = nullptr;
+  // Required. Returns the time that the driver last passed, or will next pass, to Endpoint::advance_time().
+  std::function<TimePoint()> clock;
+  // Receives an operator's change. It must call Server::set_directory() and, once the change is durable, the
+  // SaveCallback. By default the change is applied in memory.
+  std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
+  LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
+  std::uint64_t process_id = 0;     // For `hst ctl status`.
+};
+
+enum class NodeState : std::uint8_t { kServing, kDraining, kDrained, kUnreachable };
+std::string_view to_string(NodeState state);
+
+// One thread uses it. It is deterministic, given ServerConfig::clock and EndpointConfig::random_source.
+class Server {
+ public:
+  using MoveCallback = std::function<void(const MoveProgress&)>;
+
+  // `application` must outlive the Server. Throws Error if `config` is invalid.
+  Server(ServerConfig config, Application& application);
+  // Calls no handler, like a crash.
+  ~Server();
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+
+  // --- Application ---
+
+  // The activated sessions on this node, frozen ones included. A session is destroyed after its
+  // handle_deactivation(), which never runs inside a call of the application. Null or empty means that the
+  // session has left.
+  Session* find_session(SessionId id) const;
+  std::vector<Session*> find_sessions(std::string_view account) const;
+  std::vector<Session*> get_sessions() const;
+  // Moves sessions as `hst ctl move` does; those of one account start together. They stay on their target
+  // until a drain or rebalance. `callback` runs once, later, with the result.
+  void move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,
+                     MoveCallback callback = {});
+  bool is_moving(SessionId id) const;
+  std::size_t get_pending_move_count() const;
+  const ClusterNode& get_node() const;
+  // Valid until the next set_directory().
+  const Directory& get_directory() const;
+  NodeState get_state() const;
+  // Terminal connections that this node owns.
+  std::size_t get_connection_count() const;
+  TimePoint get_time() const;
+
+  // --- Driver ---
+
+  // Drive it as hst/endpoint.h describes, and pass each of its events to handle_event().
+  Endpoint& get_endpoint();
+  void handle_event(const Event& event);
+  // Runs timers and queued work. Call it in each iteration, after the events and before poll_transmit().
+  void run_due_work();
+  // When run_due_work() has something to do. The Endpoint has a deadline of its own.
+  TimePoint get_next_deadline() const;
+
+  // --- Operation ---
+
+  // Only members are peers. A change of this node's drain mark starts or ends a drain.
+  void set_directory(DirectoryState state);
+  // Refuses new connections and moves all away, until end_drain(). Replaces a drain in progress.
+  void start_drain(const MovePolicy& policy = {});
+  void end_drain();
+  // Drains for as long as another gateway may take a connection, and then calls close_connections().
+  void start_shutdown();
+  // Closes every connection, and waits briefly for the peers to confirm that.
+  void close_connections();
+  // Empty until either call has finished. Then the number of terminal connections that had to be closed.
+  std::optional<std::size_t> get_shutdown_result() const;
+  void collect_metrics(MetricWriter& writer) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hst

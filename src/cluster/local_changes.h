@@ -1,0 +1,30 @@
+#pragma once
+
+#include "hst/directory.h"
+
+namespace hst {
+
+// The changes that an operator has sent to a node, and that the node's directory store lacks, usually because
+// `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
+// mark or override, so rewriting the store, or changing something else in it, never undoes a command.
+class LocalChanges {
+ public:
+  // An absent file has no changes. A file of version 0.1 is a whole view, which applies if it is newer than
+  // `directory_file`. Both throw Error.
+  static LocalChanges load_file(const std::filesystem::path& path,
+                                const std::filesystem::path& directory_file, const DirectoryState& stored);
+  void save_file(const std::filesystem::path& path) const;
+
+  const DirectoryChange& get_change() const { return change_; }
+  void add_change(const DirectoryChange& change);
+  // `stored` must have been read after the last add_change().
+  void remove_superseded(const DirectoryState& stored);
+
+  bool operator==(const LocalChanges&) const = default;
+
+ private:
+  DirectoryChange change_;
+  std::map<std::string, std::string> replaced_overrides_;  // The store's values when the changes were made.
+};
+
+}  // namespace hst

@@ -1,0 +1,16 @@
+// The opt-in files for debugging. See docs/operations.md.
+#pragma once
+
+#include <filesystem>
+
+#include "hst/endpoint_config.h"
+
+namespace hst::runtime {
+
+// Each callback appends one line to `path` with one system call, so several nodes can share a file and a
+// crash loses no line. Both throw Error if `path` cannot be opened.
+std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::path& path,
+                                                        const std::string& node_name);
+std::function<void(const KeyLogRecord&)> open_key_log_file(const std::filesystem::path& path);
+
+}  // namespace hst::runtime

@@ -1,0 +1,57 @@
+#include "runtime/node_command.h"
+
+#include <iostream>
+
+#include "runtime/node_process.h"
+#include "support/command_line.h"
+#include "support/logging.h"
+
+namespace hst {
+namespace {
+
+int run_node(const runtime::NodeOptions& options, const ApplicationFactory& factory) {
+  set_log_source(options.name);
+  const BackgroundLogging background_logging;
+  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then gives an error message, as a full disk does.
+  runtime::NodeProcess node(options, factory);
+  std::cout << "ready" << std::endl;
+  node.run_until_stopped();
+  return kExitSuccess;
+}
+
+// `command_line` is what a user types before the options.
+Command make_server_command(const std::string& name, const std::string& command_line,
+                            const ApplicationFactory& factory) {
+  const auto options = std::make_shared<runtime::NodeOptions>();
+  return {
+      .name = name,
+      .summary = "Run one admission node or gateway",
+      .details =
+          "Prints \"ready\" when it serves. SIGTERM moves the connections to other gateways and then exits,\n"
+          "with status 1 if it had to close any. SIGINT exits at once.\n"
+          "SIGHUP reloads the certificates and token keys.\n\n"
+          "Example:\n  " +
+          command_line + " --cluster cluster.toml --name gateway-0",
+      .options = {{"--cluster", &options->cluster_file, "Cluster file", Presence::kRequired},
+                  {"--name", &options->name, "Name of this node in the cluster file", Presence::kRequired},
+                  {"--log-archive-directory", &options->log_archive_directory,
+                   "Move expired log segments here instead of deleting them"},
+                  {"--trace-file", &options->trace_file,
+                   "Append each connection's state transitions as JSON lines"},
+                  {"--key-log-file", &options->key_log_file,
+                   "Append the secrets that decrypt this node's traffic"}},
+      .run = [options, factory] { return run_node(*options, factory); }};
+}
+
+}  // namespace
+
+Command make_node_command(const std::string& name, const ApplicationFactory& factory) {
+  return make_server_command(name, "hst " + name, factory);
+}
+
+int run_server(int argument_count, const char* const* arguments, const ApplicationFactory& factory) {
+  const std::string name = std::filesystem::path{arguments[0]}.filename();
+  return run_command_line(make_server_command(name, name, factory), argument_count, arguments);
+}
+
+}  // namespace hst

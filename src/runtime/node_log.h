@@ -1,0 +1,32 @@
+#pragma once
+
+#include "hst/delivery_log.h"
+#include "hst/runtime.h"
+
+namespace hst::runtime {
+
+// The log in a node's log_directory.
+class NodeLog {
+ public:
+  // Recovers the log, which waits for the disk. Throws Error.
+  NodeLog(const NodeSettings& settings, const ClusterNode& node,
+          const std::filesystem::path& archive_directory,
+          const std::vector<Runtime::FileSystemWrapper>& wrappers);
+
+  void configure_server(ServerConfig& config);
+  // Call it periodically, because the log keeps a bounded number of sync durations.
+  LogStatistics poll_statistics();
+  // The free space below which the node should drain, before a commit fails.
+  std::uint64_t get_reserved_size() const { return reserved_size_; }
+  void collect_metrics(MetricWriter& writer);
+  // Waits for the disk.
+  void close_log();
+
+ private:
+  std::unique_ptr<LogFileSystem> file_system_;
+  std::unique_ptr<DeliveryLog> log_;
+  std::uint64_t reserved_size_ = 0;
+  DurationHistogram sync_duration_;
+};
+
+}  // namespace hst::runtime

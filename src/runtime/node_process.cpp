@@ -1,0 +1,168 @@
+#include "runtime/node_process.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "hst/cluster_credentials.h"
+#include "runtime/debug_files.h"
+#include "runtime/prometheus_writer.h"
+#include "support/errors.h"
+#include "support/logging.h"
+#include "support/units.h"
+
+namespace hst::runtime {
+namespace {
+
+constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
+// Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
+constexpr double kHeapTrimCpuShare = 0.0002;
+constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
+constexpr Duration kMaxHeapTrimInterval = std::chrono::minutes{1};
+
+void collect_process_metrics(MetricWriter& writer) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  const Duration cpu_time = std::chrono::seconds{usage.ru_utime.tv_sec + usage.ru_stime.tv_sec} +
+                            std::chrono::microseconds{usage.ru_utime.tv_usec + usage.ru_stime.tv_usec};
+  writer.write_value("process_cpu_seconds_total", "User and system CPU time.", to_seconds(cpu_time));
+  writer.write_value("hst_peak_resident_memory_bytes", "Peak resident set size.", usage.ru_maxrss * 1024);
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory)
+    : cluster_(load_cluster_file(options.cluster_file)),
+      self_(cluster_.get_node(options.name)),
+      directory_(loop_, cluster_, self_.log_directory / "directory-view.toml",
+                 [this] { server_->set_directory(directory_.get_directory().get_state()); }) {
+  application_ = factory(*this);
+  if (!application_) throw_invalid_input("the ApplicationFactory returned null");
+  cluster_.application_settings.reject_unknown_keys();
+  if (cluster_.settings.is_log_enabled)
+    log_.emplace(cluster_.settings, self_, options.log_archive_directory, file_system_wrappers_);
+  server_.emplace(make_server_config(options), *application_);
+  bind_sockets();
+  loop_.add_batch_callback([this] { server_->run_due_work(); });
+  log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});
+}
+
+void NodeProcess::run_until_stopped() {
+  loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); });
+  if (log_) check_disk_space();
+  while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
+  if (log_) log_->close_log();
+  const std::size_t closed_count = *server_->get_shutdown_result();
+  if (closed_count > 0 && is_terminating_) {
+    throw Error(ErrorKind::kSystem,
+                fmt::format("{} closed connections that no gateway took: {}", self_.name, closed_count));
+  }
+  log_info("node stopped", {{"connection_count", closed_count}});
+}
+
+SocketStatistics NodeProcess::get_socket_statistics() const {
+  return driver_ ? driver_->get_statistics() : SocketStatistics{};
+}
+
+void NodeProcess::set_authenticator(std::unique_ptr<Authenticator> authenticator) {
+  check_factory_is_running("set_authenticator");
+  authenticator_ = std::move(authenticator);
+}
+
+void NodeProcess::wrap_log_file_system(FileSystemWrapper wrapper) {
+  check_factory_is_running("wrap_log_file_system");
+  file_system_wrappers_.push_back(std::move(wrapper));
+}
+
+void NodeProcess::check_factory_is_running(std::string_view function_name) const {
+  if (application_)
+    throw_invalid_input("Runtime::{}() was called after the ApplicationFactory", function_name);
+}
+
+ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
+  // Until its first iteration, the loop's time precedes the recovery of the log.
+  ServerConfig config{
+      .name = self_.name,
+      .directory = directory_.get_directory().get_state(),
+      .settings = cluster_.settings.server,
+      .endpoint = cluster_.settings.endpoint,
+      .authenticator = authenticator_ ? authenticator_.get() : &token_authenticator_,
+      .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
+      .directory_change_callback = std::bind_front(&DirectoryWatcher::apply_change, &directory_),
+      .process_id = static_cast<std::uint64_t>(getpid())};
+  EndpointConfig& endpoint = config.endpoint;
+  endpoint.credentials = credentials_.tls;
+  endpoint.status_secret = load_status_secret(cluster_, self_.name);
+  if (!options.trace_file.empty()) endpoint.trace_callback = open_trace_file(options.trace_file, self_.name);
+  if (!options.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options.key_log_file);
+  if (log_) log_->configure_server(config);
+  return config;
+}
+
+void NodeProcess::bind_sockets() {
+  const SocketConfig config{
+      .bind_address = self_.listen_address,
+      .buffer_size = cluster_.settings.socket_buffer_size,
+      .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); }};
+  driver_.emplace(loop_, server_->get_endpoint(), config,
+                  [this](Event& event) { server_->handle_event(event); });
+  if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
+    metrics_server_.emplace(
+        loop_, *self_.metrics_address, [this] { return format_metrics(); },
+        [this] { return server_->get_state(); });
+  }
+}
+
+void NodeProcess::handle_signal(int signal) {
+  if (signal == SIGHUP) return credentials_worker_.post_task([this] { reload_credentials(); });
+  if (signal == SIGINT) return server_->close_connections();
+  is_terminating_ = true;
+  server_->start_shutdown();
+}
+
+void NodeProcess::reload_credentials() try {
+  loop_.post([this, credentials = NodeCredentials{cluster_, self_}] {
+    credentials_ = credentials;
+    server_->get_endpoint().set_credentials(credentials_.tls);
+    log_info("credentials reloaded");
+  });
+} catch (const std::exception& error) {
+  log_error("cannot reload the credentials; the previous ones stay in use", {{"reason", error.what()}});
+}
+
+std::string NodeProcess::format_metrics() {
+  PrometheusWriter writer;
+  server_->collect_metrics(writer);
+  const SocketStatistics socket = get_socket_statistics();
+  writer.write_values("hst_dropped_datagrams_total", "Datagrams dropped.", "reason",
+                      {{"socket_buffer_full", socket.receive_drops}, {"send_error", socket.send_errors}});
+  if (log_) log_->collect_metrics(writer);
+  writer.write_value("hst_certificate_expiry_timestamp_seconds",
+                     "Unix time at which the loaded certificate expires.",
+                     credentials_.certificate_expiry.time_since_epoch().count());
+  collect_process_metrics(writer);
+  return writer.format_text();
+}
+
+void NodeProcess::check_disk_space() {
+  loop_.add_timer(read_clock() + kDiskCheckInterval, [this] { check_disk_space(); });
+  const std::uint64_t available_size = log_->poll_statistics().available_size;
+  if (available_size >= log_->get_reserved_size() || server_->get_state() != NodeState::kServing) return;
+  log_error("the disk of log_directory is nearly full; free space, then run hst ctl undrain",
+            {{"available_bytes", available_size}, {"required_bytes", log_->get_reserved_size()}});
+  server_->start_drain();
+}
+
+// free() returns only the top of the heap to the kernel, so a node would keep its peak memory.
+void NodeProcess::trim_heap() {
+  const std::clock_t start_time = std::clock();
+  malloc_trim(0);
+  const double cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+  const Duration interval =
+      std::clamp(from_seconds(cpu_seconds / kHeapTrimCpuShare), kMinHeapTrimInterval, kMaxHeapTrimInterval);
+  loop_.add_timer(read_clock() + interval, [this] { trim_heap(); });
+}
+
+}  // namespace hst::runtime

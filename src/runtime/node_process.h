@@ -1,0 +1,60 @@
+#pragma once
+
+#include "cluster/directory_watcher.h"
+#include "runtime/metrics_server.h"
+#include "runtime/node_credentials.h"
+#include "runtime/node_log.h"
+#include "runtime/node_options.h"
+#include "support/signal_watcher.h"
+
+namespace hst::runtime {
+
+// Connects a Server to sockets, files and signals.
+class NodeProcess final : private Runtime {
+ public:
+  // Recovers the log and binds the sockets. Throws Error.
+  NodeProcess(const NodeOptions& options, const ApplicationFactory& factory);
+
+  // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
+  // leaves a connection.
+  void run_until_stopped();
+
+ private:
+  const ClusterConfig& get_cluster() const override { return cluster_; }
+  const ClusterNode& get_node() const override { return self_; }
+  const TomlValue& get_settings() const override { return cluster_.application_settings; }
+  EventLoop& get_loop() override { return loop_; }
+  SocketStatistics get_socket_statistics() const override;
+  Authenticator& get_token_authenticator() override { return token_authenticator_; }
+  void set_authenticator(std::unique_ptr<Authenticator> authenticator) override;
+  void wrap_log_file_system(FileSystemWrapper wrapper) override;
+
+  void check_factory_is_running(std::string_view function_name) const;
+  ServerConfig make_server_config(const NodeOptions& options);
+  void bind_sockets();
+  void handle_signal(int signal);
+  void reload_credentials();
+  std::string format_metrics();
+  void check_disk_space();
+  void trim_heap();
+
+  EventLoop loop_;
+  SignalWatcher signal_watcher_{
+      loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int signal) { handle_signal(signal); }};
+  const ClusterConfig cluster_;
+  const ClusterNode& self_;
+  NodeCredentials credentials_{cluster_, self_};
+  TokenAuthenticator token_authenticator_{credentials_};
+  DirectoryWatcher directory_;
+  std::unique_ptr<Application> application_;
+  std::unique_ptr<Authenticator> authenticator_;
+  std::vector<FileSystemWrapper> file_system_wrappers_;
+  std::optional<NodeLog> log_;
+  std::optional<Server> server_;
+  std::optional<UdpDriver> driver_;
+  std::optional<MetricsServer> metrics_server_;
+  bool is_terminating_ = false;
+  BackgroundWorker credentials_worker_;
+};
+
+}  // namespace hst::runtime

@@ -1,0 +1,126 @@
+#include "server/admission.h"
+
+#include "hst/logon.h"
+#include "server/session_log.h"
+
+namespace hst::server {
+namespace {
+
+// Outlasts the longest outage that a connection survives, plus two gateways that the client cannot reach.
+Duration get_handoff_timeout(const EndpointConfig& config) {
+  return std::max(config.liveness_timeout, config.liveness_timeout * 2 / 3 + 2 * config.prepare_timeout);
+}
+
+}  // namespace
+
+void Admission::wait_for_logon(SessionHost& host, const PeerIdentity& client) {
+  host.phase = SessionPhase::kLoggingOn;
+  if (client.role != PeerRole::kAnonymous) client_identities_[host.handle] = client;
+  set_logon_timeout(host, "no logon request arrived within logon_timeout");
+  read_logon(host);
+}
+
+void Admission::read_logon(SessionHost& host) try {
+  const auto parsed = parse_logon_request(context_.endpoint.peek(host.handle));
+  if (const auto* malformed = std::get_if<MalformedMessage>(&parsed.message))
+    return reject_logon(host, {ReasonCode::kProtocolViolation, malformed->reason});
+  const auto* request = std::get_if<LogonRequest>(&parsed.message);
+  if (request == nullptr) {
+    if (!context_.endpoint.is_peer_finished(host.handle)) return;
+    return reject_logon(host,
+                        {ReasonCode::kProtocolViolation, "the stream does not start with a logon request"});
+  }
+
+  host.phase = SessionPhase::kAuthenticating;
+  set_logon_timeout(host, "the authentication did not finish within logon_timeout");
+  const auto identity = client_identities_.extract(host.handle);
+  authenticator_->authenticate_logon(
+      {std::string{request->token}, context_.endpoint.get_info(host.handle).value().peer_address,
+       identity ? identity.mapped() : PeerIdentity{}},
+      [weak_results = std::weak_ptr{results_}, handle = host.handle, size = parsed.size,
+       parameters = request->parameters](AuthenticationResult result) {
+        if (const auto results = weak_results.lock())
+          results->push_back({handle, size, {parameters.begin(), parameters.end()}, std::move(result)});
+      });
+} catch (const std::exception& error) {
+  log_session_problem(context_, host, "authenticator failed", error.what());
+  reject_logon(host, "the authenticator failed");
+}
+
+void Admission::apply_results() {
+  for (; has_results(); results_->pop_front()) {
+    SessionHost* host = context_.sessions.find_host(results_->front().handle);
+    if (host != nullptr && host->phase == SessionPhase::kAuthenticating)
+      apply_result(*host, results_->front());
+  }
+}
+
+void Admission::move_to_gateway(SessionHost& host) {
+  const TimePoint now = context_.get_time();
+  // A frozen connection cannot be rejected.
+  const auto plan =
+      std::make_shared<MovePlan>(MovePlan{.cause = MoveCause::kAdmission,
+                                          .deadline = now + get_handoff_timeout(context_.endpoint_config),
+                                          .waits_while_frozen = true});
+  scheduler_.request_move(host, plan, now, [this](SessionHost& unmoved_host, const MoveResult& result) {
+    const auto* failure = std::get_if<MoveFailed>(&result);
+    if (failure == nullptr) return;
+    const Reason reason{ReasonCode::kNoTarget, "no gateway accepted the connection: " + failure->reason};
+    if (unmoved_host.phase == SessionPhase::kActive) return reject_logon(unmoved_host, reason);
+    context_.endpoint.abort(unmoved_host.handle, reason);
+  });
+}
+
+void Admission::set_logon_timeout(SessionHost& host, const char* reason_text) {
+  context_.timers.cancel_timer(host.timer);
+  host.timer = context_.timers.add_timer(
+      context_.get_time() + context_.settings.logon_timeout,
+      [this, &host, reason_text] { reject_logon(host, {ReasonCode::kTimeout, reason_text}); });
+}
+
+void Admission::apply_result(SessionHost& host, Result& result) {
+  auto* authenticated = std::get_if<Authenticated>(&result.result);
+  if (authenticated == nullptr) return reject_logon(host, std::get<Reason>(result.result));
+  Logon logon{std::move(authenticated->account), std::move(result.parameters),
+              std::move(authenticated->attributes)};
+  if (const std::optional<Reason> reason = check_logon(host, logon)) return reject_logon(host, *reason);
+  // The record has no payload, because the request contains a credential.
+  if (context_.endpoint.consume(host.handle, result.request_size) != Status::kOk) return;
+
+  ++context_.metrics.verified_logon_count;
+  context_.timers.cancel_timer(host.timer);
+  host.phase = SessionPhase::kActive;
+  host.activation_time = context_.get_time();
+  host.state.account = logon.account;
+  host.state.logon = std::make_unique<Logon>(std::move(logon));
+  context_.sessions.index_account(host);
+  context_.endpoint.record_checkpoint(host.handle, encode_session_state(host.state, {}, context_.get_time()));
+  move_to_gateway(host);
+}
+
+std::optional<Reason> Admission::check_logon(const SessionHost& host, const Logon& logon) const try {
+  if (!is_valid_account(logon.account)) return "the authenticator returned an invalid account name";
+  return context_.application.check_logon(logon);
+} catch (const std::exception& error) {
+  log_session_problem(context_, host, "check_logon failed", error.what());
+  return "the application failed";
+}
+
+void Admission::reject_logon(SessionHost& host, Reason reason) {
+  if (reason.code == ReasonCode::kUnspecified) reason.code = ReasonCode::kUnauthorized;
+  // A reply without a text is an acceptance.
+  if (reason.text.empty()) reason.text = to_string(reason.code);
+  ++context_.metrics.rejected_logon_count;
+  log_session_problem(context_, host, "logon rejected", reason.text);
+  context_.timers.cancel_timer(host.timer);
+  host.phase = SessionPhase::kClosing;
+  Bytes reply;
+  append_logon_reply(reply, {reason.text});
+  if (context_.endpoint.write(host.handle, reply).size == reply.size()) {
+    context_.endpoint.close(host.handle, reason);
+  } else {
+    context_.endpoint.abort(host.handle, reason);
+  }
+}
+
+}  // namespace hst::server

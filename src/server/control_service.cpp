@@ -1,0 +1,231 @@
+#include "server/control_service.h"
+
+#include <algorithm>
+
+#include "support/logging.h"
+#include "support/units.h"
+
+namespace hst::server {
+namespace {
+
+constexpr std::size_t kMaxLoggedRequestSize = 512;
+// Bounds how long a hung disk delays hst ctl.
+constexpr Duration kSaveTimeout = std::chrono::seconds{10};
+// Bounds how long a handoff with a silent party delays an undrain.
+constexpr Duration kUndrainTimeout = std::chrono::seconds{3};
+constexpr Duration kUndrainPollInterval = std::chrono::milliseconds{20};
+
+std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, TimePoint now,
+                                               std::size_t limit) {
+  if (limit == 0) return {};
+  std::map<std::string_view, double> rates;
+  for (const SessionHost& host : sessions.get_hosts()) {
+    if (host.is_owned()) rates[host.state.account] += host.order_rate.get_rate(now);
+  }
+  std::vector<AccountLoad> accounts;
+  for (const auto& [account, order_rate] : rates) accounts.push_back({std::string(account), order_rate});
+  std::ranges::sort(accounts, std::greater{}, &AccountLoad::order_rate);
+  accounts.resize(std::min(accounts.size(), limit));
+  return accounts;
+}
+
+}  // namespace
+
+void ControlService::add_connection(ConnectionHandle handle) {
+  channels_.try_emplace(handle, context_.endpoint, handle);
+}
+
+void ControlService::handle_event(const Event& event) {
+  const auto entry = channels_.find(event.handle);
+  if (entry == channels_.end() || (feed_ && feed_->handle_event(event))) return;
+  if (std::holds_alternative<Closed>(event.details)) {
+    channels_.erase(entry);
+    return;
+  }
+  entry->second.flush_output();
+  while (const std::optional<std::string> line = entry->second.read_line()) handle_line(event.handle, *line);
+}
+
+void ControlService::run_due_work() {
+  if (feed_) feed_->serve_consumers(context_.get_time());
+  if (drain_requesters_.empty()) return;
+  if (const std::optional<ControlReply::Body> result = poll_drain_result()) {
+    for (const Requester& requester : std::exchange(drain_requesters_, {})) send_reply(requester, *result);
+  }
+}
+
+void ControlService::close_connections(const Reason& reason) {
+  for (const auto& [handle, channel] : channels_) context_.endpoint.close(handle, reason);
+}
+
+NodeState ControlService::get_node_state() const {
+  if (!drainer_.is_draining()) return NodeState::kServing;
+  const bool can_exit = context_.sessions.is_empty() && context_.endpoint.is_quiescent(channels_.size());
+  return can_exit ? NodeState::kDrained : NodeState::kDraining;
+}
+
+void ControlService::handle_line(ConnectionHandle handle, std::string_view line) {
+  ControlRequest request;
+  try {
+    request = decode_control_request(line);
+  } catch (const Error& error) {
+    log_warning("control request rejected", {{"reason", error.what()}});
+    context_.endpoint.close(handle, error.what());
+    return;
+  }
+  log_debug("control request", {{"request", line.substr(0, kMaxLoggedRequestSize)}});
+  const Requester requester{handle, request.id};
+  send_reply(requester,
+             std::visit([&](const auto& body) { return handle_request(requester, body); }, request.body));
+}
+
+void ControlService::send_reply(const Requester& requester, ControlReply::Body body) {
+  const auto entry = channels_.find(requester.handle);
+  if (entry != channels_.end())
+    entry->second.write_line(encode_control_reply({requester.request_id, std::move(body)}));
+}
+
+void ControlService::report_progress() {
+  for (const auto& [requester, operation] : moves_) {
+    if (!operation->is_finished()) send_reply(requester, operation->get_progress());
+  }
+  for (const Requester& requester : drain_requesters_) send_reply(requester, drainer_.get_counts());
+  if (!moves_.empty() || !drain_requesters_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
+}
+
+// A timer sends the reply, so that it follows the request's first reply.
+ControlService::ReplySender ControlService::make_reply_sender(const Requester& requester) {
+  return [weak_self = std::make_shared<std::weak_ptr<ControlService*>>(self_),
+          requester](ControlReply::Body body) {
+    const auto self = std::exchange(*weak_self, {}).lock();
+    if (!self) return;
+    TimerQueue& timers = (*self)->context_.timers;
+    timers.add_timer(timers.get_time(), [service = *self, requester, body = std::move(body)] {
+      service->send_reply(requester, body);
+    });
+  };
+}
+
+ControlReply::Body ControlService::start_operation(const Requester& requester,
+                                                   const std::vector<SessionHost*>& hosts,
+                                                   const MovePolicy& policy, MoveCause cause) {
+  const auto move = moves_.insert(moves_.end(), {requester, nullptr});
+  move->second = &operations_.start_operation(hosts, policy, cause, [this, move](const MoveProgress& result) {
+    send_reply(move->first, result);
+    moves_.erase(move);
+  });
+  progress_timer_.set_timeout(kControlProgressInterval);
+  return MoveProgress{.selected_count = hosts.size()};
+}
+
+std::optional<ControlReply::Body> ControlService::poll_drain_result() {
+  if (!drainer_.is_draining()) return RequestFailed{"an undrain cancelled the drain"};
+  // A connection that the operation lists has left since, or went to another gateway than the policy names.
+  if (get_node_state() == NodeState::kDrained) return drainer_.take_result();
+  const MoveOperation& operation = drainer_.get_operation();
+  if (!operation.is_finished()) return std::nullopt;
+  if (MoveProgress progress = operation.get_progress();
+      progress.unmoved_count > 0 && !context_.sessions.is_empty()) {
+    MoveProgress result = drainer_.take_result();
+    result.unmoved_count = progress.unmoved_count;
+    result.unmoved = std::move(progress.unmoved);
+    return result;
+  }
+  if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
+  return RequestFailed{
+      "the timeout expired while connections were still logging on, closing or confirming their handoff"};
+}
+
+ControlReply::Body ControlService::poll_undrain(const Requester& requester, TimePoint undrain_time) {
+  const TimePoint now = context_.get_time();
+  if (!scheduler_.has_request_scheduled_by(undrain_time) || now - undrain_time >= kUndrainTimeout)
+    return Acknowledged{};
+  context_.timers.add_timer(now + kUndrainPollInterval,
+                            [=, this] { send_reply(requester, poll_undrain(requester, undrain_time)); });
+  return MoveProgress{};
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const StatusRequest& request) {
+  const TimePoint now = context_.get_time();
+  const auto is_counted = [&](const SessionHost& host) {
+    return host.is_owned() && host.state.account.starts_with(request.account_prefix);
+  };
+  return NodeStatus{.pid = config_.process_id,
+                    .state = get_node_state(),
+                    .connection_count = context_.sessions.select_hosts(is_counted).size(),
+                    .order_rate = context_.metrics.order_rate.get_rate(now),
+                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit)};
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {
+  AccountLocation location;
+  for (const SessionHost* host : context_.sessions.find_hosts(request.account)) {
+    if (!host->is_owned()) continue;
+    if (const auto info = context_.endpoint.get_info(host->handle)) {
+      location.connections.push_back({info->id, info->epoch, to_string(info->peer_address)});
+    }
+  }
+  return location;
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
+  drainer_.start_drain(request.policy);
+  drain_requesters_.push_back(requester);
+  progress_timer_.set_timeout(kControlProgressInterval);
+  return drainer_.get_counts();
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester, const UndrainRequest&) {
+  if (drainer_.is_shutting_down()) return RequestFailed{"the node is shutting down"};
+  drainer_.end_drain();
+  return poll_undrain(requester, context_.get_time());
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester, const MoveRequest& request) {
+  const std::set accounts(request.accounts.begin(), request.accounts.end());
+  const auto hosts = context_.sessions.select_hosts([&](const SessionHost& host) {
+    return host.is_owned() && (accounts.empty() || accounts.contains(host.state.account));
+  });
+  if (request.policy.targets == std::vector{context_.self.name})
+    return MoveProgress{.is_finished = true, .selected_count = hosts.size(), .moved_count = hosts.size()};
+  return start_operation(requester, hosts, request.policy, MoveCause::kRequest);
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester,
+                                                  const RebalanceRequest& request) {
+  const MovePlan plan{.cause = MoveCause::kRebalance,
+                      .targets = {request.policy.targets.begin(), request.policy.targets.end()}};
+  const auto hosts = context_.sessions.select_hosts([&](const SessionHost& host) {
+    return host.is_owned() && targets_.find_eligible(host.state.account, plan) != nullptr;
+  });
+  if (request.is_dry_run) return MoveProgress{.is_finished = true, .selected_count = hosts.size()};
+  return start_operation(requester, hosts, request.policy, MoveCause::kRebalance);
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester,
+                                                  const UpdateDirectoryRequest& request) {
+  const ReplySender send_last_reply = make_reply_sender(requester);
+  context_.timers.add_timer(context_.get_time() + kSaveTimeout, [send_last_reply] {
+    send_last_reply(RequestFailed{"the save did not finish within " + format_duration(kSaveTimeout)});
+  });
+  config_.directory_change_callback(request.change, [send_last_reply](const std::string& error) {
+    if (error.empty()) return send_last_reply(Acknowledged{});
+    send_last_reply(RequestFailed{error});
+  });
+  return MoveProgress{};
+}
+
+ControlReply::Body ControlService::handle_request(const Requester& requester,
+                                                  const ApplicationRequest& request) try {
+  context_.application.handle_command(request.text,
+                                      [send_last_reply = make_reply_sender(requester)](CommandResult result) {
+                                        if (result.is_success)
+                                          return send_last_reply(ApplicationReply{std::move(result.text)});
+                                        send_last_reply(RequestFailed{std::move(result.text)});
+                                      });
+  return MoveProgress{};
+} catch (const std::exception& error) {
+  return RequestFailed{error.what()};
+}
+
+}  // namespace hst::server

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "hst/control.h"
+#include "hst/feed_service.h"
+#include "server/drainer.h"
+#include "server/line_channel.h"
+
+namespace hst::server {
+
+// The node's side of hst/control.h and of the feed. An operation continues if its operator disconnects.
+class ControlService {
+ public:
+  ControlService(const Context& context, const ServerConfig& config, const TargetSelector& targets,
+                 const HandoffScheduler& scheduler, Drainer& drainer, MoveOperations& operations)
+      : context_(context),
+        config_(config),
+        targets_(targets),
+        scheduler_(scheduler),
+        drainer_(drainer),
+        operations_(operations) {
+    if (config.log_source != nullptr) feed_.emplace(context.endpoint, *config.log_source);
+  }
+
+  // The client of `handle` must hold the operator certificate.
+  void add_connection(ConnectionHandle handle);
+  // Ignores the events of other handles.
+  void handle_event(const Event& event);
+  // Call it once in each loop iteration.
+  void run_due_work();
+  TimePoint get_next_deadline() const { return feed_ ? feed_->get_next_deadline() : kNever; }
+  void close_connections(const Reason& reason);
+  NodeState get_node_state() const;
+
+ private:
+  struct Requester {
+    ConnectionHandle handle;
+    std::uint64_t request_id = 0;
+  };
+  using ReplySender = std::function<void(ControlReply::Body)>;
+
+  void handle_line(ConnectionHandle handle, std::string_view line);
+  void send_reply(const Requester& requester, ControlReply::Body body);
+  void report_progress();
+  // The result may be called at any time, also after this object's destruction. Only its first call counts.
+  ReplySender make_reply_sender(const Requester& requester);
+  ControlReply::Body start_operation(const Requester& requester, const std::vector<SessionHost*>& hosts,
+                                     const MovePolicy& policy, MoveCause cause);
+  // Empty while the drain is in progress.
+  std::optional<ControlReply::Body> poll_drain_result();
+  // Unless this is the last reply, it also schedules the next.
+  ControlReply::Body poll_undrain(const Requester& requester, TimePoint undrain_time);
+
+  // Each returns the first reply.
+  ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const LocateRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const DrainRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const UndrainRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const MoveRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const RebalanceRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const ApplicationRequest& request);
+  static ControlReply::Body handle_request(const Requester&, const auto&) {
+    return RequestFailed{"only a scenario's node has this request"};
+  }
+
+  const Context& context_;
+  const ServerConfig& config_;
+  const TargetSelector& targets_;
+  const HandoffScheduler& scheduler_;
+  Drainer& drainer_;
+  MoveOperations& operations_;
+  std::optional<FeedService> feed_;
+  std::map<ConnectionHandle, LineChannel> channels_;
+  std::list<std::pair<Requester, const MoveOperation*>> moves_;
+  std::vector<Requester> drain_requesters_;
+  std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
+  Timer progress_timer_{context_.timers, [this] { report_progress(); }};
+};
+
+}  // namespace hst::server

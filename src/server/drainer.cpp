@@ -1,0 +1,87 @@
+#include "server/drainer.h"
+
+#include "support/logging.h"
+
+namespace hst::server {
+namespace {
+
+constexpr Duration kDrainRetryInterval = std::chrono::seconds{1};
+
+}  // namespace
+
+void Drainer::start_drain(const MovePolicy& policy) {
+  if (is_shutting_down_) return;
+  if (!is_draining()) {
+    log_info("drain started");
+    progress_ = {};
+  } else if (!is_burst(policy) || !policy.targets.empty()) {
+    // The requests of the replaced drain would ignore the new pace and targets.
+    scheduler_.cancel_requests(MoveCause::kDrain);
+  }
+  policy_ = policy;
+  start_operation();
+}
+
+void Drainer::end_drain() {
+  if (!is_draining() || is_shutting_down_) return;
+  log_info("drain ended; serving again");
+  operation_.reset();
+  scheduler_.cancel_requests(MoveCause::kDrain);
+}
+
+void Drainer::start_shutdown() {
+  start_drain({});
+  is_shutting_down_ = true;
+}
+
+void Drainer::follow_drain_mark() {
+  const bool has_drain_mark = context_.directory.has_drain_mark(context_.self.name);
+  if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
+  if (!has_drain_mark) return end_drain();
+  if (!is_draining()) start_drain({});
+}
+
+void Drainer::handle_arrival() {
+  if (is_draining()) retry_timer_.set_timeout({});
+}
+
+void Drainer::handle_close(const SessionHost& host, const MoveResult& result) {
+  if (!is_draining()) return;
+  if (std::holds_alternative<Moved>(result)) ++progress_.moved_count;
+  if (const auto* ended = std::get_if<ConnectionEnded>(&result))
+    count_lost_connection(progress_, host, ended->cause);
+}
+
+MoveProgress Drainer::get_counts() const {
+  return {.selected_count = progress_.moved_count + progress_.lost_count + context_.sessions.get_count(),
+          .moved_count = progress_.moved_count};
+}
+
+MoveProgress Drainer::take_result() {
+  progress_.is_finished = true;
+  progress_.selected_count = get_counts().selected_count;
+  return std::exchange(progress_, {});
+}
+
+std::optional<Reason> Drainer::get_refusal() const {
+  if (is_shutting_down_) return Reason{ReasonCode::kShuttingDown, "the node is shutting down"};
+  if (is_draining()) return Reason{ReasonCode::kDraining, "the node is draining"};
+  return std::nullopt;
+}
+
+void Drainer::start_operation() {
+  // An admission node moves or rejects each of its connections anyway.
+  const auto is_selected = [this](const SessionHost&) { return context_.self.role == NodeRole::kGateway; };
+  operation_ = std::make_unique<MoveOperation>(
+      context_, scheduler_, context_.sessions.select_hosts(is_selected), policy_, MoveCause::kDrain);
+  retry_timer_.set_timeout(kDrainRetryInterval);
+}
+
+void Drainer::retry_drain() {
+  if (!is_draining() || context_.sessions.is_empty()) return;
+  retry_timer_.set_timeout(kDrainRetryInterval);
+  if (operation_->is_finished() && targets_.find_available({}, operation_->get_plan()) != nullptr)
+    start_operation();
+}
+
+}  // namespace hst::server

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "server/move_operation.h"
+
+namespace hst::server {
+
+// Decides whether the node takes connections, and moves all of them away while it does not.
+class Drainer {
+ public:
+  Drainer(const Context& context, HandoffScheduler& scheduler, const TargetSelector& targets)
+      : context_(context), scheduler_(scheduler), targets_(targets) {}
+
+  // Replaces a drain in progress. Connections that remain after the timeout are retried until end_drain().
+  // Neither call has an effect after start_shutdown().
+  void start_drain(const MovePolicy& policy);
+  void end_drain();
+  void start_shutdown();
+  // Starts or ends a drain if the node's drain mark has changed.
+  void follow_drain_mark();
+  // A resume arrives even during a drain.
+  void handle_arrival();
+  void handle_close(const SessionHost& host, const MoveResult& result);
+
+  bool is_draining() const { return operation_ != nullptr; }
+  bool is_shutting_down() const { return is_shutting_down_; }
+  // Requires is_draining().
+  const MoveOperation& get_operation() const { return *operation_; }
+  // A drain mark, the request that set it and each retry have their own operation, so both count the moved
+  // and lost connections since the node stopped serving, or since take_result().
+  MoveProgress get_counts() const;
+  MoveProgress take_result();
+  // Why the node takes no connection now.
+  std::optional<Reason> get_refusal() const;
+
+ private:
+  void start_operation();
+  void retry_drain();
+
+  const Context& context_;
+  HandoffScheduler& scheduler_;
+  const TargetSelector& targets_;
+  MovePolicy policy_;
+  std::unique_ptr<MoveOperation> operation_;
+  bool has_drain_mark_ = false;
+  bool is_shutting_down_ = false;
+  MoveProgress progress_;
+  Timer retry_timer_{context_.timers, [this] { retry_drain(); }};
+};
+
+}  // namespace hst::server

@@ -1,0 +1,168 @@
+#include "server/event_router.h"
+
+#include "server/session_log.h"
+#include "support/errors.h"
+
+namespace hst::server {
+
+void EventRouter::handle_event(const Event& event) const {
+  if (SessionHost* host = context.sessions.find_host(event.handle)) {
+    return std::visit(
+        Overloaded{[&](const Readable&) { serve_host(*host); }, [&](const Writable&) { serve_host(*host); },
+                   [&](const HandoffActivated&) { handle_activation(*host); },
+                   [&](const FreezeRequested& request) { handle_freeze_request(*host, request.epoch); },
+                   [&](const HandoffFinished& finished) { handle_outcome(*host, finished); },
+                   [&](const Closed& closed) { handle_close(*host, closed); },
+                   [](const auto&) {}},  // The other events are a client's, or precede the host.
+        event.details);
+  }
+  if (const auto* accepted = std::get_if<Accepted>(&event.details))
+    return handle_accept(event.handle, accepted->peer);
+  if (const auto* offer = std::get_if<HandoffOffered>(&event.details))
+    return handle_offer(event.handle, *offer);
+  control.handle_event(event);
+}
+
+std::optional<Reason> EventRouter::validate_state(ConnectionHandle handle,
+                                                  const HandoffActivated& activated) const try {
+  SessionHost* host = context.sessions.find_host(handle);
+  if (host == nullptr) throw_invalid_input("the offer was not accepted");
+  const bool is_gateway = context.self.role == NodeRole::kGateway;
+  const bool is_resume = host->activation_cause == ActivationCause::kResume;
+  if (is_resume && activated.application_state.empty()) {
+    if (!is_gateway) return std::nullopt;
+    return Reason{ReasonCode::kNotResumable, "the connection had not logged on; log on at an admission node"};
+  }
+  DecodedState decoded = decode_session_state(activated, context.get_time());
+  if (!decoded.state.logon) {
+    host->session = restore_session(decoded, activated.state_version);
+  } else if (is_gateway) {
+    host->session = context.application.create_session(*decoded.state.logon);
+    if (!host->session) throw_invalid_input("create_session() returned null");
+  }
+  host->state = std::move(decoded.state);
+  if (is_resume) host->state.is_pinned = false;
+  return std::nullopt;
+} catch (const std::exception& error) {
+  log_warning("handoff state rejected", {{"reason", error.what()}});
+  return Reason{ReasonCode::kInvalidState, fmt::format("the session state was rejected: {}", error.what())};
+}
+
+SessionHost& EventRouter::add_host(ConnectionHandle handle, SessionPhase phase) const {
+  return context.sessions.add_host(handle, context.endpoint.get_info(handle).value_or(ConnectionInfo{}),
+                                   phase);
+}
+
+std::optional<Reason> EventRouter::get_refusal() const {
+  if (drainer.is_draining()) return drainer.get_refusal();
+  if (context.sessions.get_count() >= context.endpoint_config.max_connections)
+    return Reason{ReasonCode::kConnectionLimit, "the node has reached max_connections"};
+  return std::nullopt;
+}
+
+// The client of a resume can choose only among the members of its owner's log group.
+std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) const {
+  if (offer.is_resume) return std::nullopt;
+  if (context.self.role != NodeRole::kGateway)
+    return Reason{ReasonCode::kWrongRole, "the node is not a gateway"};
+  if (std::optional<Reason> refusal = get_refusal()) return refusal;
+  return context.application.check_offer(offer);
+}
+
+void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
+  if (is_operator(peer)) {
+    control.add_connection(handle);
+  } else if (context.self.role == NodeRole::kGateway) {
+    context.endpoint.abort(handle,
+                           {ReasonCode::kWrongRole, "this node is a gateway; log on at an admission node"});
+  } else if (const std::optional<Reason> refusal = get_refusal()) {
+    context.endpoint.abort(handle, *refusal);
+  } else {
+    admission.wait_for_logon(add_host(handle, SessionPhase::kLoggingOn), peer);
+  }
+}
+
+void EventRouter::handle_offer(ConnectionHandle handle, const HandoffOffered& offer) const {
+  if (const std::optional<Reason> refusal = check_offer(offer)) {
+    context.endpoint.refuse_handoff(handle, *refusal);
+    return;
+  }
+  add_host(handle, SessionPhase::kOffered).activation_cause =
+      offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
+  context.endpoint.accept_handoff(handle);
+}
+
+// The version is checked here and not at the offer, because a logon is the same in every version.
+std::unique_ptr<Session> EventRouter::restore_session(const DecodedState& decoded,
+                                                      std::uint32_t state_version) const {
+  if (!context.application.can_restore(state_version))
+    throw_invalid_input("the application cannot restore state_version {}", state_version);
+  std::unique_ptr<Session> session =
+      context.application.restore_session({decoded.state.account, state_version, decoded.application_state});
+  if (!session) throw_invalid_input("restore_session() returned null");
+  auto* incremental_session = dynamic_cast<IncrementalSession*>(session.get());
+  for (const ByteView change : decoded.application_changes) {
+    if (incremental_session == nullptr)
+      throw_invalid_input("the state has changes, but the session is not an IncrementalSession");
+    incremental_session->apply_change(change, state_version);
+  }
+  return session;
+}
+
+void EventRouter::serve_host(SessionHost& host) const {
+  if (host.phase == SessionPhase::kLoggingOn) return admission.read_logon(host);
+  runner.serve_session(host);
+}
+
+void EventRouter::handle_activation(SessionHost& host) const {
+  if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
+  if (host.state.account.empty()) return admission.wait_for_logon(host, {});
+  host.phase = SessionPhase::kActive;
+  host.activation_time = context.get_time();
+  context.sessions.index_account(host);
+  if (!host.session) return admission.move_to_gateway(host);
+  reconciler.check_placement(host);
+  drainer.handle_arrival();
+  runner.serve_session(host);
+}
+
+void EventRouter::handle_freeze_request(SessionHost& host, Epoch epoch) const {
+  const std::optional<Bytes> state = host.phase == SessionPhase::kActive
+                                         ? runner.save_session(host, scheduler.get_plan(host).is_deliberate())
+                                         : std::nullopt;
+  if (!state || context.endpoint.freeze(host.handle, epoch, *state) != Status::kOk) {
+    context.endpoint.cancel_handoff(host.handle);
+    return;
+  }
+  host.phase = SessionPhase::kFrozen;
+  scheduler.handle_freeze(host);
+}
+
+void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finished) const {
+  const std::string target_name = scheduler.handle_outcome(host, finished);
+  const bool was_frozen = host.phase == SessionPhase::kFrozen;
+  if (finished.outcome == HandoffOutcome::kCommitted) {
+    host.phase = SessionPhase::kHandedOff;
+    runner.end_session(host, was_frozen, {CloseCause::kHandedOff, target_name});
+  } else if (finished.outcome == HandoffOutcome::kUnknown) {
+    host.phase = SessionPhase::kClosing;
+    runner.end_session(host, was_frozen, {CloseCause::kOutcomeUnknown, target_name});
+  } else {
+    if (was_frozen) host.phase = SessionPhase::kActive;
+    runner.serve_session(host);
+  }
+}
+
+void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
+  log_connection_end(host, closed);
+  ++context.metrics.closes_by_cause[to_string(closed.cause)];
+  host.phase = SessionPhase::kClosing;
+  runner.end_session(host, /*was_frozen=*/false, {closed.cause});
+  admission.handle_close(host);
+  const MoveResult result = scheduler.handle_close(host, closed.cause);
+  for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
+  drainer.handle_close(host, result);
+  context.sessions.remove_host(host);
+}
+
+}  // namespace hst::server

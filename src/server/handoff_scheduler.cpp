@@ -1,0 +1,223 @@
+#include "server/handoff_scheduler.h"
+
+#include <algorithm>
+
+#include "support/logging.h"
+
+namespace hst::server {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
+// Each attempt freezes the connection until the target has rejected its state again.
+constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
+
+void run_callbacks(std::vector<HandoffScheduler::Callback>& callbacks, SessionHost& host,
+                   const MoveResult& result) {
+  for (const HandoffScheduler::Callback& callback : std::exchange(callbacks, {})) callback(host, result);
+}
+
+}  // namespace
+
+HandoffScheduler::HandoffScheduler(const Context& context, TargetSelector& targets)
+    : context_(context),
+      targets_(targets),
+      limiter_timer_(context.timers, [this] { start_attempts(); }),
+      check_timer_(context.timers, [this] { check_requests(); }) {}
+
+void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan,
+                                    TimePoint scheduled_time, Callback callback) {
+  const auto [entry, is_new] = requests_.try_emplace(host.handle);
+  Request& request = entry->second;
+  if (request.cause == MoveCause::kConvergence) {
+    request.cause = plan->cause;
+    request.scheduled_time = scheduled_time;
+  }
+  request.is_cancelled = false;
+  request.plan = std::move(plan);
+  if (callback) request.callbacks.push_back(std::move(callback));
+  if (is_new) queue_request(host.handle, request);
+  check_timer_.set_timeout(kCheckInterval);
+}
+
+void HandoffScheduler::cancel_requests(MoveCause cause) {
+  for (auto& [handle, request] : requests_) {
+    if (request.plan->cause != cause) continue;
+    request.is_cancelled = true;
+    if (request.stage == Stage::kAttempting) context_.endpoint.cancel_handoff(handle);
+  }
+}
+
+bool HandoffScheduler::has_request_scheduled_by(TimePoint time) const {
+  return std::ranges::any_of(std::views::values(requests_),
+                             [time](const Request& request) { return request.scheduled_time <= time; });
+}
+
+bool HandoffScheduler::has_attempts() const {
+  return std::ranges::any_of(std::views::values(requests_), [this](const Request& request) {
+    return (request.stage == Stage::kAttempting || request.stage == Stage::kCommitted) &&
+           !targets_.is_silent(request.target);
+  });
+}
+
+void HandoffScheduler::start_attempts() {
+  limiter_.advance_time(context_.get_time());
+  for (; !queue_.empty() && limiter_.allows_attempt(); queue_.pop_front()) {
+    const auto entry = requests_.find(queue_.front());
+    if (entry != requests_.end()) process_request(*context_.sessions.find_host(entry->first), entry->second);
+  }
+  if (!queue_.empty()) limiter_timer_.set_deadline(limiter_.get_deadline());
+}
+
+std::string HandoffScheduler::handle_outcome(const SessionHost& host, const HandoffFinished& event) {
+  Request& request = requests_.at(host.handle);
+  request.outcome = event.outcome;
+  ++context_.metrics.attempts_by_outcome[to_string(event.outcome)];
+  if (host.phase == SessionPhase::kFrozen)
+    context_.metrics.freeze_duration.add_sample(context_.get_time() - request.freeze_time);
+  if (event.outcome == HandoffOutcome::kCommitted) {
+    request.stage = Stage::kCommitted;
+    return request.target.name;
+  }
+
+  limiter_.remove_attempt(host.handle);
+  log_info("handoff attempt failed", {{"connection", host.connection_id},
+                                      {"epoch", event.epoch},
+                                      {"target", request.target.name},
+                                      {"outcome", to_string(event.outcome)},
+                                      {"reason", event.reason}});
+  request.stage = Stage::kWaiting;
+  request.failure_reason = fmt::format("{}: {}", request.target.name, event.reason);
+  if (event.outcome == HandoffOutcome::kRefused && event.reason_code == ReasonCode::kInvalidState) {
+    // It concerns only this connection. The target may take the others.
+    if (request.attempt_count > 1) request.retry_time = context_.get_time() + kRejectedStateRetryDelay;
+  } else if (event.outcome == HandoffOutcome::kRefused) {
+    targets_.record_refusal(request.target.name, {event.reason_code, event.reason, event.retry_delay});
+    queue_request(host.handle, request);
+  } else if (event.outcome == HandoffOutcome::kAborted) {
+    // Repeated attempts at the same target wait for the next check.
+    if (request.attempt_count == 1 || targets_.is_silent(request.target)) queue_request(host.handle, request);
+  }
+  return request.target.name;
+}
+
+MoveResult HandoffScheduler::handle_close(SessionHost& host, CloseCause cause) {
+  MoveResult result = ConnectionEnded{cause};
+  const auto entry = requests_.find(host.handle);
+  if (entry == requests_.end()) return result;
+  if (entry->second.stage == Stage::kCommitted) result = Moved{entry->second.target.name};
+  finish_request(host, result, cause == CloseCause::kHandedOff);
+  return result;
+}
+
+bool HandoffScheduler::is_expired(const Request& request) const {
+  return request.is_cancelled || context_.get_time() >= request.plan->deadline;
+}
+
+void HandoffScheduler::queue_request(ConnectionHandle handle, Request& request) {
+  request.stage = Stage::kQueued;
+  queue_.push_back(handle);
+}
+
+void HandoffScheduler::process_request(SessionHost& host, Request& request) {
+  if (is_expired(request) || (!request.plan->allows_retries() &&
+                              (request.attempt_count > 0 || select_target(host, request) == nullptr))) {
+    return finish_request(
+        host, MoveFailed{request.is_cancelled ? "the move was cancelled" : request.failure_reason});
+  }
+  request.stage = Stage::kWaiting;
+  if (context_.get_time() < request.retry_time) return;
+  if (host.phase != SessionPhase::kActive) {
+    request.failure_reason = "the connection is arriving or closing";
+  } else if (const ClusterNode* gateway = select_target(host, request)) {
+    start_attempt(host, request, *gateway);
+  } else if (const ClusterNode* unavailable = targets_.find_eligible(host.state.account, *request.plan)) {
+    request.failure_reason = targets_.describe_unavailability(*unavailable);
+  } else {
+    request.outcome = HandoffOutcome::kRefused;
+    finish_request(host, MoveFailed{"no other gateway is allowed and without a drain mark"});
+  }
+}
+
+const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, const Request& request) const {
+  if (request.attempt_count == 0) return targets_.find_available(host.state.account, *request.plan);
+  // A target that answers this node may still be unreachable for the client.
+  MovePlan retry_plan = *request.plan;
+  retry_plan.avoided_target = request.target.name;
+  return targets_.find_available(host.state.account, retry_plan);
+}
+
+void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway) {
+  request.target = gateway.to_handoff_target();
+  if (const Status status = context_.endpoint.start_handoff(host.handle, request.target);
+      status != Status::kOk) {
+    request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
+    return;
+  }
+  const TimePoint now = context_.get_time();
+  request.stage = Stage::kAttempting;
+  if (request.attempt_count++ == 0) request.first_attempt_time = now;
+  limiter_.add_attempt(host.handle, now, context_.endpoint.get_info(host.handle)->smoothed_rtt,
+                       request.plan->is_unpaced_drain);
+}
+
+void HandoffScheduler::check_requests() {
+  for (auto& [handle, request] : requests_) check_request(*context_.sessions.find_host(handle), request);
+  if (!requests_.empty()) check_timer_.set_timeout(kCheckInterval);
+}
+
+void HandoffScheduler::check_request(SessionHost& host, Request& request) {
+  // A paused or dead target is not congestion, and must not delay the handoffs to other targets.
+  if (request.attempt_count > 0 && targets_.is_silent(request.target)) limiter_.remove_attempt(host.handle);
+  switch (request.stage) {
+    case Stage::kQueued:
+      return;
+    case Stage::kWaiting:
+      return queue_request(host.handle, request);
+    case Stage::kAttempting:
+      return check_attempt(host, request);
+    case Stage::kCommitted:
+      if (is_expired(request)) run_callbacks(request.callbacks, host, Moved{request.target.name});
+      return;
+  }
+}
+
+void HandoffScheduler::check_attempt(SessionHost& host, Request& request) {
+  const bool is_target_silent = targets_.is_silent(request.target);
+  if (is_expired(request)) {
+    context_.endpoint.cancel_handoff(host.handle);
+    if (request.plan->waits_while_frozen && host.phase == SessionPhase::kFrozen) return;
+    const std::string reason = fmt::format(
+        "{}: {}", request.target.name,
+        is_target_silent ? "the node does not answer" : "the handoff did not finish within the timeout");
+    run_callbacks(request.callbacks, host, MoveFailed{reason});
+  } else if (is_target_silent && targets_.find_available(host.state.account, *request.plan) != nullptr) {
+    context_.endpoint.cancel_handoff(host.handle);
+  }
+}
+
+void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed) {
+  Request request = std::move(requests_.extract(host.handle).mapped());
+  if (is_confirmed) {
+    limiter_.complete_attempt(host.handle, context_.get_time());
+  } else {
+    limiter_.remove_attempt(host.handle);
+  }
+  const MoveReport report{
+      .connection = host.connection_id,
+      .account = host.state.account,
+      .cause = request.cause,
+      .outcome = request.outcome,
+      .target = request.target.name,
+      .is_confirmed = is_confirmed,
+      .is_cancelled = request.stage != Stage::kCommitted &&
+                      (request.is_cancelled || std::holds_alternative<ConnectionEnded>(result)),
+      .activation_time = host.activation_time,
+      .request_time = request.scheduled_time,
+      .first_attempt_time = request.first_attempt_time,
+      .end_time = context_.get_time()};
+  context_.metrics.count_request(report);
+  context_.application.handle_move_report(report);
+  run_callbacks(request.callbacks, host, result);
+}
+
+}  // namespace hst::server

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <variant>
+
+#include "server/attempt_limiter.h"
+#include "server/target_selector.h"
+
+namespace hst::server {
+
+struct Moved {
+  std::string target_name;
+};
+struct MoveFailed {
+  std::string reason;
+};
+struct ConnectionEnded {
+  CloseCause cause;
+};
+using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
+
+// Turns handoff requests into attempts: chooses the target, limits concurrency and retries.
+//
+//   kQueued -> kAttempting -> kCommitted -> finished on Closed
+//     ^ |          | aborted or refused
+//     | v          v
+//     +-kWaiting <-+         kWaiting -> finished at the plan's deadline
+class HandoffScheduler {
+ public:
+  // It must not call the HandoffScheduler.
+  using Callback = std::function<void(SessionHost&, const MoveResult&)>;
+
+  HandoffScheduler(const Context& context, TargetSelector& targets);
+
+  // If `host` has a request, `plan` applies to its further attempts. `callback` may be empty. It runs
+  // once, later: when the request finishes, or else at the plan's deadline.
+  void request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan, TimePoint scheduled_time,
+                    Callback callback = {});
+  // Ends the requests whose plan has `cause`. A frozen connection may still move.
+  void cancel_requests(MoveCause cause);
+  // Requires has_request(host).
+  const MovePlan& get_plan(const SessionHost& host) const { return *requests_.at(host.handle).plan; }
+  bool has_request(const SessionHost& host) const { return requests_.contains(host.handle); }
+  bool has_request_scheduled_by(TimePoint time) const;
+  std::size_t get_request_count() const { return requests_.size(); }
+  // Whether an attempt is waiting for a target that is not silent, or for confirmations.
+  bool has_attempts() const;
+  bool can_start_attempt() const { return !queue_.empty() && limiter_.allows_attempt(); }
+
+  // Call it once in each loop iteration.
+  void start_attempts();
+  void handle_freeze(const SessionHost& host) { requests_.at(host.handle).freeze_time = context_.get_time(); }
+  // Returns the name of the attempt's target.
+  std::string handle_outcome(const SessionHost& host, const HandoffFinished& event);
+  // Returns Moved or ConnectionEnded.
+  MoveResult handle_close(SessionHost& host, CloseCause cause);
+
+ private:
+  enum class Stage : std::uint8_t { kQueued, kAttempting, kWaiting, kCommitted };
+
+  struct Request {
+    Stage stage = Stage::kQueued;
+    std::shared_ptr<const MovePlan> plan;
+    TimePoint scheduled_time;
+    std::vector<Callback> callbacks;
+    MoveCause cause = MoveCause::kConvergence;  // Of the first plan that somebody asked for.
+    bool is_cancelled = false;
+    TimePoint first_attempt_time = kNever;
+    std::uint32_t attempt_count = 0;
+    // Of the latest attempt.
+    HandoffTarget target;
+    TimePoint freeze_time;
+    TimePoint retry_time;
+    std::optional<HandoffOutcome> outcome;
+    std::string failure_reason = "no attempt started within the timeout";
+  };
+
+  bool is_expired(const Request& request) const;
+  void queue_request(ConnectionHandle handle, Request& request);
+  // Starts an attempt for a queued request, makes the request wait, or finishes it.
+  void process_request(SessionHost& host, Request& request);
+  // Returns null if no gateway is available.
+  const ClusterNode* select_target(const SessionHost& host, const Request& request) const;
+  void start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway);
+  void check_requests();
+  void check_request(SessionHost& host, Request& request);
+  void check_attempt(SessionHost& host, Request& request);
+  // Removes the request of `host`.
+  void finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed = false);
+
+  const Context& context_;
+  TargetSelector& targets_;
+  std::map<ConnectionHandle, Request> requests_;
+  std::deque<ConnectionHandle> queue_;  // May contain requests that have finished.
+  AttemptLimiter limiter_;
+  Timer limiter_timer_;
+  Timer check_timer_;
+};
+
+}  // namespace hst::server

@@ -1,0 +1,77 @@
+#include "server/input_dispatcher.h"
+
+#include "hst/log_payload.h"
+#include "support/errors.h"
+
+namespace hst::server {
+namespace {
+
+bool is_input_stopped(const SessionHost& host) {
+  return host.flags.is_input_paused || host.state.close_reason != nullptr;
+}
+
+}  // namespace
+
+InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::uint64_t max_order_count) {
+  ByteView input = context_.endpoint.peek(host.handle);
+  const std::size_t output_limit = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
+  payload_.clear();
+  append_log_payload(payload_, {.account = host.state.account});
+  while (!input.empty() && !is_input_stopped(host)) {
+    if (order_count_ == max_order_count) return End::kOrderLimit;
+    if (consumed_size_ >= kTurnSize || (order_count_ > 0 && host.state.output.get_size() >= output_limit))
+      return End::kSizeLimit;
+    const std::size_t size = dispatch_message(host, input);
+    if (size == 0) break;
+    input = input.subspan(size);
+  }
+  if (is_input_stopped(host)) return End::kStopped;
+  handle_exhausted_input(host, input);
+  return End::kNeedsInput;
+}
+
+std::uint64_t InputDispatcher::consume_messages(const SessionHost& host) {
+  record_index_.reset();
+  if (consumed_size_ > 0) {
+    context_.endpoint.consume(host.handle, std::exchange(consumed_size_, 0),
+                              ByteView{payload_}.first(std::exchange(payload_size_, 0)));
+  }
+  return std::exchange(order_count_, 0);
+}
+
+void InputDispatcher::replace_record(ByteView record) {
+  if (!record_index_) throw_invalid_input("replace_record() was called outside handle_input()");
+  is_record_replaced_ = true;
+  payload_.resize(*record_index_);
+  if (context_.endpoint_config.delivery_store != nullptr)
+    payload_.insert(payload_.end(), record.begin(), record.end());
+}
+
+std::size_t InputDispatcher::dispatch_message(SessionHost& host, ByteView input) {
+  const std::size_t record_index = payload_.size();
+  record_index_ = record_index;
+  is_record_replaced_ = false;
+  const std::size_t size = host.session->handle_input(input);
+  if (size > input.size())
+    throw_invalid_input("handle_input() returned {} for an input of {} bytes", size, input.size());
+  if (size > 0) {
+    if (!is_record_replaced_) replace_record(input.first(size));
+    if (payload_.size() > record_index) payload_size_ = payload_.size();
+    consumed_size_ += size;
+    ++order_count_;
+    host.complete_output_size = host.state.output.get_size();
+  }
+  record_index_.reset();
+  return size;
+}
+
+void InputDispatcher::handle_exhausted_input(SessionHost& host, ByteView unread_input) const {
+  if (unread_input.size() >= context_.endpoint_config.receive_buffer_size) {
+    host.session->close({ReasonCode::kProtocolViolation, "the order size exceeds receive_buffer_size"});
+  } else if (context_.endpoint.is_peer_finished(host.handle) &&
+             !std::exchange(host.flags.is_input_ended, true)) {
+    host.session->handle_end_of_input(unread_input);
+  }
+}
+
+}  // namespace hst::server

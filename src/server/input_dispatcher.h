@@ -1,0 +1,44 @@
+#pragma once
+
+#include "server/context.h"
+
+namespace hst::server {
+
+// The most input that one turn consumes, and the most output that it is asked for. One turn per commit must
+// carry 1 Gbit/s: this size allows a commit of 4 ms.
+inline constexpr std::size_t kTurnSize = std::size_t{512} << 10;
+
+// Passes a session's unread messages to its handler, and consumes them with one record.
+class InputDispatcher {
+ public:
+  enum class End : std::uint8_t {
+    kNeedsInput,
+    kStopped,  // The session has paused its input or is closing.
+    kOrderLimit,
+    kSizeLimit,  // Of the turn's input, or of its output.
+  };
+
+  explicit InputDispatcher(const Context& context) : context_(context) {}
+
+  // An exception from a handler propagates. The messages before it still count.
+  End dispatch_messages(SessionHost& host, std::uint64_t max_order_count);
+  // Consumes the messages that were handled since the last call, and returns their number.
+  std::uint64_t consume_messages(const SessionHost& host);
+  void replace_record(ByteView record);
+  void release_buffer() { payload_ = Bytes{}; }
+
+ private:
+  // Returns the size of the message, or 0.
+  std::size_t dispatch_message(SessionHost& host, ByteView input);
+  void handle_exhausted_input(SessionHost& host, ByteView unread_input) const;
+
+  const Context& context_;
+  std::size_t consumed_size_ = 0;
+  std::uint64_t order_count_ = 0;
+  Bytes payload_;
+  std::size_t payload_size_ = 0;  // Up to the last message that was handled and has a record.
+  bool is_record_replaced_ = false;
+  std::optional<std::size_t> record_index_;  // Where the record starts in `payload_`, during handle_input().
+};
+
+}  // namespace hst::server

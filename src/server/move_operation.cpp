@@ -1,0 +1,110 @@
+#include "server/move_operation.h"
+
+namespace hst::server {
+namespace {
+
+// Bounds the work of one loop iteration at any rate.
+constexpr int kMaxStepsPerIteration = 256;
+// Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
+constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
+
+MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_start_time) {
+  return {.cause = cause,
+          .targets = {policy.targets.begin(), policy.targets.end()},
+          .avoided_target = policy.avoided_target,
+          .deadline = last_start_time + policy.timeout,
+          .is_unpaced_drain = cause == MoveCause::kDrain && is_burst(policy)};
+}
+
+}  // namespace
+
+void count_lost_connection(MoveProgress& progress, const SessionHost& host, CloseCause cause) {
+  if (is_failure(cause) && progress.lost_count++ < MoveProgress::kMaxListSize)
+    progress.lost.push_back({host.connection_id, host.state.account, std::string{to_string(cause)}});
+}
+
+MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler,
+                             const std::vector<SessionHost*>& hosts, const MovePolicy& policy,
+                             MoveCause cause)
+    : context_(context),
+      scheduler_(scheduler),
+      steps_(make_move_schedule(context, hosts, policy, cause)),
+      plan_(std::make_shared<MovePlan>(
+          make_plan(policy, cause, steps_.empty() ? context.get_time() : steps_.back().time))) {
+  if (is_burst(policy)) burst_time_ = context.get_time();
+  results_->progress.selected_count = hosts.size();
+  for (SessionHost* host : hosts) host->scheduled_operations.push_back(this);
+  request_due_moves();
+}
+
+MoveOperation::~MoveOperation() {
+  while (next_step_index_ < steps_.size()) take_step();
+}
+
+MoveProgress MoveOperation::get_progress() const {
+  const MoveProgress& progress = results_->progress;
+  if (is_finished()) return progress;
+  return {.selected_count = progress.selected_count, .moved_count = progress.moved_count};
+}
+
+void MoveOperation::Results::add_result(const SessionHost& host, const MovePlan& plan,
+                                        const MoveResult& result) {
+  const auto add_unmoved = [&](const std::string& reason) {
+    if (progress.unmoved_count++ < MoveProgress::kMaxListSize)
+      progress.unmoved.push_back({host.connection_id, host.state.account, reason});
+  };
+  std::visit(Overloaded{[&](const Moved& moved) {
+                          if (!plan.allows_target(moved.target_name))
+                            return add_unmoved("a concurrent request moved it to " + moved.target_name);
+                          ++progress.moved_count;
+                        },
+                        [&](const MoveFailed& failure) { add_unmoved(failure.reason); },
+                        [&](ConnectionEnded ended) { count_lost_connection(progress, host, ended.cause); }},
+             result);
+}
+
+SessionHost* MoveOperation::take_step() {
+  SessionHost* host = context_.sessions.find_host(steps_[next_step_index_++].handle);
+  if (host != nullptr) std::erase(host->scheduled_operations, this);
+  return host;
+}
+
+void MoveOperation::request_due_moves() {
+  const auto record_result = [results = results_, plan = plan_](const SessionHost& host,
+                                                                const MoveResult& result) {
+    --results->pending_count;
+    results->add_result(host, *plan, result);
+  };
+  const TimePoint now = context_.get_time();
+  for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
+    const TimePoint time = steps_[next_step_index_].time;
+    if (time > now || step_count == kMaxStepsPerIteration)
+      return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
+    if (const SessionHost* host = take_step()) {
+      ++results_->pending_count;
+      scheduler_.request_move(*host, plan_, burst_time_.value_or(time), record_result);
+    }
+  }
+}
+
+const MoveOperation& MoveOperations::start_operation(const std::vector<SessionHost*>& hosts,
+                                                     const MovePolicy& policy, MoveCause cause,
+                                                     Server::MoveCallback callback) {
+  entries_.push_back(
+      {std::make_unique<MoveOperation>(context_, scheduler_, hosts, policy, cause), std::move(callback)});
+  if (hosts.empty()) report_timer_.set_timeout({});
+  return *entries_.back().operation;
+}
+
+void MoveOperations::report_finished_operations() {
+  std::list<Entry> finished_entries;
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    if (const auto current = entry++; current->operation->is_finished())
+      finished_entries.splice(finished_entries.end(), entries_, current);
+  }
+  for (const auto& [operation, callback] : finished_entries) {
+    if (callback) callback(operation->get_progress());
+  }
+}
+
+}  // namespace hst::server

@@ -1,0 +1,54 @@
+#include "server/placement_reconciler.h"
+
+namespace hst::server {
+namespace {
+
+// No event reports that a gateway is available again. This is also how long a refusal counts.
+constexpr Duration kPlacementCheckInterval = std::chrono::milliseconds{500};
+
+}  // namespace
+
+void PlacementReconciler::check_placement(SessionHost& host) {
+  if (!host.session) return;
+  const ClusterNode* gateway = context_.directory.find_gateway(host.state.account);
+  const bool is_placed = gateway != nullptr && gateway->name == context_.self.name;
+  if (is_placed) {
+    host.state.is_pinned = false;
+    misplaced_accounts_.erase(host.state.account);
+  } else if (!host.state.is_pinned) {
+    misplaced_accounts_.try_emplace(host.state.account, context_.get_time());
+    timer_.set_timeout(is_gateway() ? kPlacementCheckInterval : Duration{});
+  }
+}
+
+void PlacementReconciler::move_due_sessions() {
+  const TimePoint now = context_.get_time();
+  const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
+  const Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
+  std::vector<SessionHost*> due_hosts;
+  for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
+    std::vector<SessionHost*> hosts = context_.sessions.find_hosts(entry->first);
+    std::erase_if(hosts, [](const SessionHost* host) {
+      return !host->is_owned() || !host->session || host->state.is_pinned;
+    });
+    if (hosts.empty()) {
+      entry = misplaced_accounts_.erase(entry);
+      continue;
+    }
+    std::erase_if(hosts, [this](const SessionHost* host) {
+      return !host->scheduled_operations.empty() || scheduler_.has_request(*host);
+    });
+    auto& [account, start_time] = *entry++;
+    if (hosts.empty() || (is_gateway() && drainer_.is_draining()) ||
+        targets_.find_available(account, plan) == nullptr) {
+      start_time = now;
+    } else if (now - start_time >= delay) {
+      start_time = now;
+      due_hosts.insert(due_hosts.end(), hosts.begin(), hosts.end());
+    }
+  }
+  if (!due_hosts.empty()) operations_.start_operation(due_hosts, {}, plan.cause, {});
+  if (!misplaced_accounts_.empty()) timer_.set_timeout(kPlacementCheckInterval);
+}
+
+}  // namespace hst::server

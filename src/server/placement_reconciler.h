@@ -1,0 +1,38 @@
+#pragma once
+
+#include "server/drainer.h"
+
+namespace hst::server {
+
+// Returns sessions to their account's gateway, once that has been available for convergence_delay. The delay
+// lets a directory change reach every node, and an operator's paced rebalance claim the sessions first.
+//
+// On an admission node, it moves resumed sessions to any gateway at once.
+class PlacementReconciler {
+ public:
+  PlacementReconciler(const Context& context, const TargetSelector& targets,
+                      const HandoffScheduler& scheduler, const Drainer& drainer, MoveOperations& operations)
+      : context_(context),
+        targets_(targets),
+        scheduler_(scheduler),
+        drainer_(drainer),
+        operations_(operations) {}
+
+  // Call it when `host` arrives, and for each owned host when the directory changes.
+  void check_placement(SessionHost& host);
+
+ private:
+  bool is_gateway() const { return context_.self.role == NodeRole::kGateway; }
+  void move_due_sessions();
+
+  const Context& context_;
+  const TargetSelector& targets_;
+  const HandoffScheduler& scheduler_;
+  const Drainer& drainer_;
+  MoveOperations& operations_;
+  // The accounts that belong elsewhere, and since when their sessions could have moved.
+  absl::btree_map<std::string, TimePoint> misplaced_accounts_;
+  Timer timer_{context_.timers, [this] { move_due_sessions(); }};
+};
+
+}  // namespace hst::server

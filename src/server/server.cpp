@@ -1,0 +1,224 @@
+#include "hst/server.h"
+
+#include <bit>
+
+#include "server/event_router.h"
+#include "server/link_opener.h"
+#include "server/shutdown.h"
+#include "support/errors.h"
+
+namespace hst {
+namespace {
+
+using server::SessionHost;
+
+// Bounds the memory that a client can occupy before it has shown a token.
+constexpr std::size_t kAdmissionBufferSize = std::size_t{64} << 10;
+// Beyond max_connections, so that an operator can still drain a full node.
+constexpr std::size_t kReservedConnectionCount = 64;
+
+ClusterNode check_config(const ServerConfig& config, const Directory& directory) {
+  const ClusterNode* node = directory.find_node(config.name);
+  if (node == nullptr) throw_invalid_input("ServerConfig::directory has no member {:?}", config.name);
+  if (!config.clock) throw_invalid_input("ServerConfig::clock is required");
+  if (node->role == NodeRole::kAdmission && config.authenticator == nullptr)
+    throw_invalid_input("ServerConfig::authenticator is required for the admission node {}", config.name);
+  return *node;
+}
+
+std::uint64_t draw_seed(const EndpointConfig& config) {
+  std::array<std::uint8_t, sizeof(std::uint64_t)> bytes{};
+  config.random_source(bytes);
+  return std::bit_cast<std::uint64_t>(bytes);
+}
+
+// The caller may change the state of a session that it has looked up.
+Session* expose_session(SessionHost* host) {
+  if (host == nullptr || !host->is_activated() || !host->is_owned()) return nullptr;
+  if (host->changes) host->session->mark_state_changed();
+  return host->session.get();
+}
+
+std::vector<Session*> expose_sessions(const std::vector<SessionHost*>& hosts) {
+  std::vector<Session*> sessions;
+  for (SessionHost* host : hosts) {
+    if (Session* session = expose_session(host)) sessions.push_back(session);
+  }
+  return sessions;
+}
+
+}  // namespace
+
+// The components, each after those that it uses.
+class Server::Implementation {
+ public:
+  Implementation(ServerConfig server_config, Application& server_application)
+      : config(std::move(server_config)), application(server_application) {}
+
+  EndpointConfig make_endpoint_config() {
+    EndpointConfig result = config.endpoint;
+    const ApplicationProtocol protocol = application.get_protocol();
+    result.application_protocol = protocol.name;
+    result.state_version = protocol.state_version;
+    result.max_connections += kReservedConnectionCount;
+    result.max_application_state_size += config.settings.max_queued_output_size;
+    if (self.role == NodeRole::kAdmission)
+      result.receive_buffer_size = std::min(result.receive_buffer_size, kAdmissionBufferSize);
+    result.state_validator = [this](ConnectionHandle handle, const HandoffActivated& activated) {
+      return router.validate_state(handle, activated);
+    };
+    result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
+    result.recording_filter = [](const PeerIdentity& peer) { return !is_operator(peer); };
+    return result;
+  }
+
+  ServerConfig config;
+  Application& application;
+  Directory directory{std::move(config.directory)};
+  const ClusterNode self = check_config(config, directory);
+  server::TimerQueue timers{config.clock};
+  Endpoint endpoint{make_endpoint_config(), timers.get_time()};
+  std::mt19937_64 random_generator{draw_seed(config.endpoint)};
+  server::ServerMetrics metrics;
+  server::SessionTable sessions;
+  const server::Context context{self,     config.settings, config.endpoint, directory, application,
+                                endpoint, timers,          sessions,        metrics,   random_generator};
+  server::SessionRunner runner{context};
+  server::TargetSelector targets{context};
+  server::LinkOpener link_opener{context};
+  server::HandoffScheduler scheduler{context, targets};
+  server::MoveOperations operations{context, scheduler};
+  server::Admission admission{context, scheduler, config.authenticator};
+  server::Drainer drainer{context, scheduler, targets};
+  server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
+  server::ControlService control{context, config, targets, scheduler, drainer, operations};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control};
+  const server::EventRouter router{context, runner, scheduler, admission, drainer, reconciler, control};
+};
+
+Server& Application::get_server() const {
+  if (server_ == nullptr)
+    throw_invalid_input("Application::get_server() was called without a running Server");
+  return *server_;
+}
+
+Server::Server(ServerConfig config, Application& application) {
+  if (!config.directory_change_callback) {
+    config.directory_change_callback = [this](const DirectoryChange& change,
+                                              const ServerConfig::SaveCallback& callback) {
+      DirectoryState state = get_directory().get_state();
+      state.apply_change(change);
+      set_directory(std::move(state));
+      callback({});
+    };
+  }
+  implementation_ = std::make_unique<Implementation>(std::move(config), application);
+  implementation_->drainer.follow_drain_mark();
+  application.server_ = this;
+  application.handle_start();
+}
+
+Server::~Server() { implementation_->application.server_ = nullptr; }
+
+Session* Server::find_session(SessionId id) const {
+  return expose_session(implementation_->sessions.find_host(id));
+}
+
+std::vector<Session*> Server::find_sessions(std::string_view account) const {
+  return expose_sessions(implementation_->sessions.find_hosts(account));
+}
+
+std::vector<Session*> Server::get_sessions() const {
+  return expose_sessions(implementation_->sessions.select_hosts(&SessionHost::is_activated));
+}
+
+void Server::move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,
+                           MoveCallback callback) {
+  check_move_policy(policy);
+  std::vector<SessionHost*> hosts;
+  for (const SessionId id : std::set(sessions.begin(), sessions.end())) {
+    SessionHost* host = implementation_->sessions.find_host(id);
+    if (host != nullptr && host->is_owned()) hosts.push_back(host);
+  }
+  implementation_->operations.start_operation(hosts, policy, MoveCause::kRequest, std::move(callback));
+}
+
+bool Server::is_moving(SessionId id) const {
+  const SessionHost* host = implementation_->sessions.find_host(id);
+  return host != nullptr && implementation_->scheduler.has_request(*host);
+}
+
+std::size_t Server::get_pending_move_count() const { return implementation_->scheduler.get_request_count(); }
+
+const ClusterNode& Server::get_node() const { return implementation_->self; }
+
+const Directory& Server::get_directory() const { return implementation_->directory; }
+
+NodeState Server::get_state() const { return implementation_->control.get_node_state(); }
+
+std::size_t Server::get_connection_count() const {
+  return implementation_->sessions.select_hosts(&SessionHost::is_owned).size();
+}
+
+TimePoint Server::get_time() const { return implementation_->timers.get_time(); }
+
+Endpoint& Server::get_endpoint() { return implementation_->endpoint; }
+
+void Server::handle_event(const Event& event) { implementation_->router.handle_event(event); }
+
+void Server::run_due_work() {
+  Implementation& parts = *implementation_;
+  parts.timers.run_due_timers();
+  parts.admission.apply_results();
+  parts.runner.run_queued_turns();
+  parts.scheduler.start_attempts();
+  parts.operations.report_finished_operations();
+  parts.control.run_due_work();
+  parts.shutdown.advance_phase();
+}
+
+TimePoint Server::get_next_deadline() const {
+  const Implementation& parts = *implementation_;
+  if (parts.runner.has_queued_turns() || parts.admission.has_results() || parts.scheduler.can_start_attempt())
+    return get_time();
+  return std::min(parts.timers.get_next_deadline(), parts.control.get_next_deadline());
+}
+
+void Server::set_directory(DirectoryState state) {
+  Implementation& parts = *implementation_;
+  parts.directory = Directory{std::move(state)};
+  parts.endpoint.apply_peer_filter();
+  parts.drainer.follow_drain_mark();
+  for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned))
+    parts.reconciler.check_placement(*host);
+}
+
+void Server::start_drain(const MovePolicy& policy) {
+  check_move_policy(policy);
+  implementation_->drainer.start_drain(policy);
+}
+
+void Server::end_drain() { implementation_->drainer.end_drain(); }
+
+void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
+
+void Server::close_connections() { implementation_->shutdown.close_connections(); }
+
+std::optional<std::size_t> Server::get_shutdown_result() const {
+  return implementation_->shutdown.get_result();
+}
+
+void Server::collect_metrics(MetricWriter& writer) const {
+  std::map<std::string_view, std::uint64_t> states;
+  for (const NodeState state : {NodeState::kServing, NodeState::kDraining, NodeState::kDrained})
+    states[to_string(state)] = state == get_state() ? 1 : 0;
+  writer.write_values("hst_node_state", "1 for the node's current state.", "state", states);
+  writer.write_value("hst_connections", "Terminal connections that the node owns.", get_connection_count());
+  writer.write_value("hst_pending_handoff_requests", "Handoff requests in progress.",
+                     get_pending_move_count());
+  implementation_->metrics.collect_metrics(writer);
+  server::collect_transport_metrics(writer, implementation_->endpoint.get_statistics());
+  implementation_->application.collect_metrics(writer);
+}
+
+}  // namespace hst

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "server/rate_meter.h"
+#include "server/session_state.h"
+#include "server/timer.h"
+
+namespace hst::server {
+
+class MoveOperation;
+class SessionRunner;
+
+enum class SessionPhase : std::uint8_t {
+  kLoggingOn,       // Admission: the logon request has not arrived.
+  kAuthenticating,  // Admission: the Authenticator has the request.
+  kOffered,         // A handoff or resume to this node is accepted but not committed.
+  kActive,
+  kFrozen,
+  kHandedOff,  // Committed; the confirmations are outstanding.
+  kClosing,
+};
+
+// Whether the connection failed, as opposed to an end that its client or server chose.
+inline bool is_failure(CloseCause cause) {
+  return cause == CloseCause::kTimedOut || cause == CloseCause::kFenced ||
+         cause == CloseCause::kOutcomeUnknown;
+}
+
+// A terminal's connection on this node, and the Server's side of its Session.
+class SessionHost {
+ public:
+  // What the SessionRunner keeps between turns.
+  struct TurnFlags {
+    bool is_runnable = false;   // In the queue for the next iteration.
+    bool is_throttled = false;  // In the queue for read_rate_limit.
+    bool is_input_paused = false;
+    bool is_input_ended = false;  // handle_end_of_input() has run.
+    bool needs_input = false;     // The last turn left no complete message and no output.
+    bool needs_writable = false;
+    bool has_unrecorded_changes = false;
+    bool needs_checkpoint = false;  // A change cannot describe what happened.
+  };
+
+  bool is_owned() const { return phase == SessionPhase::kActive || phase == SessionPhase::kFrozen; }
+  // From Session::handle_activation() to Session::handle_deactivation().
+  bool is_activated() const { return runner != nullptr; }
+  void attach_session(SessionRunner& session_runner) {
+    runner = &session_runner;
+    session->host_ = this;
+  }
+
+  ConnectionHandle handle;
+  ConnectionId connection_id;
+  Epoch epoch;
+  SessionPhase phase = SessionPhase::kClosing;
+  ActivationCause activation_cause = ActivationCause::kLogon;
+  TurnFlags flags;
+  std::vector<MoveOperation*> scheduled_operations;  // Those that have yet to request its move.
+  TimePoint activation_time;
+  SessionState state;
+  // The size of `state.output` at the freeze, or when the last handler of this turn returned. The later bytes
+  // are discarded if the session leaves, or if the running handler throws.
+  std::size_t complete_output_size = 0;
+  std::unique_ptr<ChangeEncoder> changes;  // Set while an activated session is resumable.
+  SessionRunner* runner = nullptr;
+  RateMeter order_rate;
+  // The logon timeout, the session's next timer or the close timeout. Cancelled before the host is removed.
+  TimerQueue::Key timer;
+  std::unique_ptr<Session> session;  // Null at an admission node before the first handoff, and after a move.
+};
+
+}  // namespace hst::server

@@ -1,0 +1,273 @@
+#include "server/session_runner.h"
+
+#include "hst/logon.h"
+#include "server/session_log.h"
+
+namespace hst::server {
+namespace {
+
+constexpr Duration kMinThrottleInterval = std::chrono::milliseconds{1};
+// How long the buffers that a large turn has grown are kept.
+constexpr Duration kBufferLifetime = std::chrono::seconds{2};
+// The exception's text is only logged, because it may describe the venue's internals.
+constexpr std::string_view kHandlerFailureText = "the application failed";
+
+}  // namespace
+
+SessionRunner::SessionRunner(const Context& context)
+    : context_(context), limiter_(context.settings.read_rate_limit) {}
+
+void SessionRunner::serve_session(SessionHost& host) {
+  if (host.flags.is_runnable) return;
+  run_turn(host, throttled_.empty() ? limiter_.get_allowance(context_.get_time()) : 0);
+}
+
+void SessionRunner::run_queued_turns() {
+  for (std::size_t count = runnable_.size(); count > 0 && has_queued_turns(); --count) {
+    SessionHost* host = context_.sessions.find_host(runnable_.front());
+    runnable_.pop_front();
+    if (host == nullptr) continue;
+    host->flags.is_runnable = false;
+    serve_session(*host);
+  }
+}
+
+std::optional<Bytes> SessionRunner::save_session(SessionHost& host, bool is_pinned) try {
+  const Bytes application_state = host.state.logon ? Bytes{} : host.session->save_state();
+  host.complete_output_size = host.state.output.get_size();
+  std::swap(host.state.is_pinned, is_pinned);
+  Bytes state = encode_session_state(host.state, application_state, context_.get_time());
+  host.state.is_pinned = is_pinned;
+  return state;
+} catch (const std::exception& error) {
+  log_session_problem(context_, host, "cannot save the session", error.what());
+  return std::nullopt;
+}
+
+void SessionRunner::end_session(SessionHost& host, bool was_frozen, const SessionEnd& end) {
+  context_.timers.cancel_timer(host.timer);
+  const OutputQueue output = std::exchange(host.state.output, {});
+  const auto call_handler = [&](const auto& handler) {
+    try {
+      if (host.is_activated()) handler();
+    } catch (const std::exception& error) {
+      log_session_problem(context_, host, "session handler failed", error.what());
+    }
+  };
+  const ByteView undelivered = output.get_bytes().subspan(was_frozen ? host.complete_output_size : 0);
+  if (!undelivered.empty() && !host.is_activated()) {
+    context_.metrics.undelivered_output_size += undelivered.size();
+    log_session_problem(context_, host, "written bytes were not delivered", "it ended before its activation");
+  }
+  call_handler([&] { return_output(host, undelivered); });
+  call_handler([&] { host.session->handle_deactivation(end); });
+  host.session.reset();
+  host.changes.reset();
+  host.runner = nullptr;
+}
+
+std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
+  if (host.state.is_finished || host.state.close_reason) return 0;
+  const std::size_t capacity = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
+  return capacity - std::min(capacity, host.state.output.get_size());
+}
+
+void SessionRunner::request_close(SessionHost& host, const Reason& reason) {
+  if (host.state.close_reason) return;
+  host.state.close_reason = std::make_unique<Reason>(reason);
+  host.flags.needs_checkpoint = true;
+  context_.timers.cancel_timer(host.timer);
+  mark_changed(host);
+}
+
+void SessionRunner::replace_record(const SessionHost& host, ByteView record) {
+  if (&host != running_host_)
+    throw Error(ErrorKind::kInvalidArgument, "replace_record() was called outside the session's handlers");
+  dispatcher_.replace_record(record);
+}
+
+void SessionRunner::return_output(const SessionHost& host, ByteView output) {
+  if (output.empty()) return;
+  context_.metrics.undelivered_output_size += output.size();
+  host.session->handle_undelivered_output(output);
+}
+
+void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
+  if (host.phase != SessionPhase::kActive || !host.session) return;
+  if (context_.endpoint.is_delivery_stalled()) return queue_runnable(host);
+  flush_output(host);
+  host.state.output.borrow_memory(spare_output_);
+  running_host_ = &host;
+  End end = End::kStopped;
+  try {
+    end = run_handlers(host, max_order_count);
+  } catch (const std::exception& error) {
+    log_session_problem(context_, host, "session handler failed", error.what());
+    host.state.output.truncate_to(host.complete_output_size);
+    request_close(host, kHandlerFailureText);
+  }
+  count_orders(host, dispatcher_.consume_messages(host));
+  flush_output(host);
+  host.state.output.return_memory(spare_output_);
+  if (host.state.is_finished && !host.state.close_reason && host.state.output.is_empty())
+    context_.endpoint.finish(host.handle);
+  record_state(host);
+  running_host_ = nullptr;
+  release_timer_.set_timeout(kBufferLifetime);
+  if (host.state.close_reason) return continue_close(host);
+  schedule_next_turn(host, end);
+}
+
+SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t max_order_count) {
+  SessionState& state = host.state;
+  const bool is_output_waiting = !state.output.is_empty();
+  const auto prepare_next_handler = [&] {
+    host.complete_output_size = state.output.get_size();
+    return state.close_reason == nullptr;
+  };
+  if (!host.is_activated()) activate_session(host);
+  while (prepare_next_handler() && state.timers.get_next_deadline() <= context_.get_time()) {
+    const std::uint64_t key = state.timers.get_next_key();
+    host.session->cancel_timer(key);
+    host.session->handle_timer(key);
+  }
+  if (prepare_next_handler() && host.flags.needs_writable && get_send_capacity(host) > 0) {
+    host.flags.needs_writable = false;
+    mark_changed(host);
+    host.session->handle_writable();
+  }
+  if (!prepare_next_handler()) return End::kStopped;
+  if (is_output_waiting) return End::kSizeLimit;
+  mark_changed(host);
+  return dispatcher_.dispatch_messages(host, max_order_count);
+}
+
+void SessionRunner::activate_session(SessionHost& host) {
+  host.attach_session(*this);
+  if (context_.endpoint.get_info(host.handle).value_or(ConnectionInfo{}).is_resumable)
+    host.changes = std::make_unique<ChangeEncoder>();
+  // The state that arrived may be a logon, or have another state_version than this node's changes.
+  host.flags.needs_checkpoint = true;
+  mark_changed(host);
+  if (std::exchange(host.state.logon, nullptr)) {
+    host.activation_cause = ActivationCause::kLogon;
+    Bytes reply;
+    append_logon_reply(reply, {});
+    host.state.output.append_bytes(reply);
+  }
+  host.complete_output_size = host.state.output.get_size();
+  host.session->handle_activation(host.activation_cause);
+}
+
+void SessionRunner::count_orders(SessionHost& host, std::uint64_t order_count) {
+  if (order_count == 0) return;
+  const TimePoint now = context_.get_time();
+  limiter_.record_orders(now, order_count);
+  host.order_rate.add_events(now, order_count);
+  context_.metrics.order_rate.add_events(now, order_count);
+  context_.metrics.order_count += order_count;
+  watchdog_.record_progress(host);
+}
+
+void SessionRunner::flush_output(SessionHost& host) {
+  OutputQueue& output = host.state.output;
+  if (output.is_empty()) return;
+  const std::size_t size = context_.endpoint.write(host.handle, output.get_bytes()).size;
+  if (size == 0) return;
+  output.remove_prefix(size);
+  host.flags.has_unrecorded_changes = true;
+  if (host.changes) host.changes->add_output_removal(size);
+}
+
+// A plain Session's state is an item of a change, so that queued output and timers are not logged again.
+void SessionRunner::record_state(SessionHost& host) try {
+  if (!std::exchange(host.flags.has_unrecorded_changes, false) || !host.changes) return;
+  Endpoint& endpoint = context_.endpoint;
+  Status status = Status::kOk;
+  if (std::exchange(host.flags.needs_checkpoint, false) || endpoint.is_checkpoint_due(host.handle)) {
+    status = endpoint.record_checkpoint(
+        host.handle, encode_session_state(host.state, host.session->save_state(), context_.get_time()));
+  } else {
+    if (dynamic_cast<IncrementalSession*>(host.session.get()) == nullptr)
+      host.changes->add_application_state(host.session->save_state());
+    status = endpoint.record_change(host.handle, host.changes->finish_change(host.state.output));
+  }
+  host.changes->reset_changes(host.state.output);
+  if (status == Status::kInvalidArgument)
+    throw Error(ErrorKind::kInvalidArgument, "the state exceeds max_application_state_size");
+} catch (const std::exception& error) {
+  // Otherwise the client would rely on a resume that cannot succeed.
+  log_session_problem(context_, host, "cannot save the session", error.what());
+  request_close(host, kHandlerFailureText);
+  host.flags.needs_checkpoint = true;
+}
+
+// Like Endpoint::close(), it gives the client one liveness timeout to read.
+void SessionRunner::continue_close(SessionHost& host) {
+  const auto close_connection = [this, &host] {
+    const Reason& reason = *host.state.close_reason;
+    if (reason.code == ReasonCode::kProtocolViolation) {
+      ++context_.metrics.malformed_order_count;
+      log_session_problem(context_, host, "order rejected", reason.text);
+    }
+    if (host.phase == SessionPhase::kActive) host.phase = SessionPhase::kClosing;
+    context_.timers.cancel_timer(host.timer);
+    context_.endpoint.close(host.handle, reason);
+  };
+  if (host.state.output.is_empty()) return close_connection();
+  if (host.timer.deadline != kNever) return;
+  host.timer = context_.timers.add_timer(context_.get_time() + context_.endpoint_config.liveness_timeout,
+                                         close_connection);
+}
+
+// If output is queued, the Endpoint's Writable event starts the next turn.
+void SessionRunner::schedule_next_turn(SessionHost& host, End end) {
+  const bool has_output = !host.state.output.is_empty();
+  host.flags.needs_input = end == End::kNeedsInput && !has_output && !host.flags.needs_writable;
+  if (end == End::kOrderLimit) {
+    if (!std::exchange(host.flags.is_throttled, true)) throttled_.push_back(host.handle);
+    schedule_throttled_turns();
+  }
+  if (!has_output && (end == End::kSizeLimit || (host.flags.needs_writable && get_send_capacity(host) > 0))) {
+    queue_runnable(host);
+  } else if (host.flags.needs_writable) {
+    context_.endpoint.request_writable(host.handle);
+  }
+  if (const TimePoint deadline = host.state.timers.get_next_deadline(); deadline < host.timer.deadline) {
+    context_.timers.cancel_timer(host.timer);
+    host.timer = context_.timers.add_timer(deadline, [this, &host] {
+      host.timer = {};
+      serve_session(host);
+    });
+  }
+}
+
+void SessionRunner::queue_runnable(SessionHost& host) {
+  if (!std::exchange(host.flags.is_runnable, true)) runnable_.push_back(host.handle);
+}
+
+void SessionRunner::schedule_throttled_turns() {
+  throttle_timer_.set_deadline(
+      std::max(limiter_.get_next_read_time(), context_.get_time() + kMinThrottleInterval));
+}
+
+// The throttled sessions get equal shares of the allowance.
+void SessionRunner::run_throttled_turns() {
+  for (std::size_t count = throttled_.size(); count > 0; --count) {
+    const std::uint64_t allowance = limiter_.get_allowance(context_.get_time());
+    if (allowance == 0) break;
+    SessionHost* host = context_.sessions.find_host(throttled_.front());
+    throttled_.pop_front();
+    if (host == nullptr) continue;
+    host->flags.is_throttled = false;
+    run_turn(*host, (allowance + count - 1) / count);
+  }
+  if (!throttled_.empty()) schedule_throttled_turns();
+}
+
+void SessionRunner::release_buffers() {
+  spare_output_ = Bytes{};
+  dispatcher_.release_buffer();
+}
+
+}  // namespace hst::server

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "server/budget_watchdog.h"
+#include "server/input_dispatcher.h"
+#include "server/read_limiter.h"
+
+namespace hst::server {
+
+// Runs the sessions' handlers in turns of bounded size, so that a bulk connection does not delay the others.
+// A turn's input, output and state reach the Endpoint together, and so they are in one batch of the log.
+class SessionRunner {
+ public:
+  explicit SessionRunner(const Context& context);
+
+  const Context& get_context() const { return context_; }
+  // `host` may have input, send capacity or a due timer. It runs handlers, so no handler may call it.
+  void serve_session(SessionHost& host);
+  // Gives one turn to each session that is waiting for one.
+  void run_queued_turns();
+  bool has_queued_turns() const { return !runnable_.empty() && !context_.endpoint.is_delivery_stalled(); }
+  // Returns the state for Endpoint::freeze(), or nothing if the session cannot save it.
+  std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
+  // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
+  void end_session(SessionHost& host, bool was_frozen, const SessionEnd& end);
+
+  // For Session.
+  void mark_changed(SessionHost& host) {
+    host.flags.has_unrecorded_changes = true;
+    if (&host != running_host_) queue_runnable(host);
+  }
+  std::size_t get_send_capacity(const SessionHost& host) const;
+  void request_close(SessionHost& host, const Reason& reason);
+  void replace_record(const SessionHost& host, ByteView record);
+  void return_output(const SessionHost& host, ByteView output);
+
+ private:
+  using End = InputDispatcher::End;
+
+  void run_turn(SessionHost& host, std::uint64_t max_order_count);
+  End run_handlers(SessionHost& host, std::uint64_t max_order_count);
+  void activate_session(SessionHost& host);
+  void count_orders(SessionHost& host, std::uint64_t order_count);
+  void flush_output(SessionHost& host);
+  void record_state(SessionHost& host);
+  void continue_close(SessionHost& host);
+  void schedule_next_turn(SessionHost& host, End end);
+  void queue_runnable(SessionHost& host);
+  void schedule_throttled_turns();
+  void run_throttled_turns();
+  void release_buffers();
+
+  const Context& context_;
+  InputDispatcher dispatcher_{context_};
+  ReadLimiter limiter_;
+  BudgetWatchdog watchdog_{context_};
+  const SessionHost* running_host_ = nullptr;
+  std::deque<ConnectionHandle> runnable_;
+  std::deque<ConnectionHandle> throttled_;
+  Bytes spare_output_;
+  Timer throttle_timer_{context_.timers, [this] { run_throttled_turns(); }};
+  Timer release_timer_{context_.timers, [this] { release_buffers(); }};
+};
+
+}  // namespace hst::server

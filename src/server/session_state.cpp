@@ -1,0 +1,136 @@
+#include "server/session_state.h"
+
+#include "hst/directory.h"
+#include "hst/state_codec.h"
+#include "support/errors.h"
+
+namespace hst::server {
+namespace {
+
+// Version 1 was the state of the `orders` application alone.
+constexpr std::uint8_t kFormatVersion = 2;
+
+// A state is the version, the account and a sequence of items. A change is further items.
+enum class Item : std::uint8_t {
+  kLogon,
+  kPin,
+  kFinish,
+  kClose,
+  kOutput,
+  kOutputRemoval,
+  kTimer,
+  kTimerRemoval,
+  kApplicationState,
+  kApplicationChange,
+};
+
+void remove_output(OutputQueue& output, std::uint64_t size) {
+  if (size > output.get_size())
+    throw_invalid_input("the state removes {} bytes from {} bytes of output", size, output.get_size());
+  output.remove_prefix(size);
+}
+
+void read_item(StateReader& reader, TimePoint now, DecodedState& decoded) {
+  SessionState& state = decoded.state;
+  const auto item = reader.read_field<Item>();
+  switch (item) {
+    case Item::kLogon:
+      state.logon = std::make_unique<Logon>(Logon{.account = state.account});
+      return reader.read_fields(state.logon->parameters, state.logon->attributes);
+    case Item::kPin:
+      state.is_pinned = true;
+      return;
+    case Item::kFinish:
+      state.is_finished = true;
+      return;
+    case Item::kClose: {
+      Reason& reason = *(state.close_reason = std::make_unique<Reason>());
+      return reader.read_fields(reason.code, reason.text, reason.retry_delay);
+    }
+    case Item::kOutput:
+      return state.output.append_bytes(reader.read_field<ByteView>());
+    case Item::kOutputRemoval:
+      return remove_output(state.output, reader.read_field<std::uint64_t>());
+    case Item::kTimer: {
+      const auto key = reader.read_field<std::uint64_t>();
+      return state.timers.set_timer(key, now, reader.read_field<Duration>());
+    }
+    case Item::kTimerRemoval:
+      return state.timers.cancel_timer(reader.read_field<std::uint64_t>());
+    case Item::kApplicationState:
+      return reader.read_fields(decoded.application_state);
+    case Item::kApplicationChange:
+      return decoded.application_changes.push_back(reader.read_field<ByteView>());
+  }
+  throw_invalid_input("the state has the unknown item type {}", static_cast<int>(item));
+}
+
+}  // namespace
+
+Bytes encode_session_state(const SessionState& state, ByteView application_state, TimePoint now) {
+  Bytes output;
+  output.reserve(sizeof(state) + state.output.get_size() + application_state.size());
+  StateWriter writer(output);
+  writer.write_fields(kFormatVersion, state.account, Item::kApplicationState, application_state);
+  if (state.logon) writer.write_fields(Item::kLogon, state.logon->parameters, state.logon->attributes);
+  if (state.is_pinned) writer.write_fields(Item::kPin);
+  if (state.is_finished) writer.write_fields(Item::kFinish);
+  if (const auto& reason = state.close_reason)
+    writer.write_fields(Item::kClose, reason->code, reason->text, reason->retry_delay);
+  if (!state.output.is_empty()) writer.write_fields(Item::kOutput, state.output.get_bytes());
+  for (const auto& [key, deadline] : state.timers.get_deadlines())
+    writer.write_fields(Item::kTimer, key, deadline - now);
+  return output;
+}
+
+DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now) {
+  StateReader reader(activated.application_state);
+  if (const auto version = reader.read_field<std::uint8_t>(); version != kFormatVersion)
+    throw_invalid_input("the state has format {}, expected {}", version, kFormatVersion);
+  DecodedState decoded;
+  reader.read_fields(decoded.state.account);
+  if (!is_valid_account(decoded.state.account)) throw_invalid_input("the state has an invalid account name");
+  while (!reader.is_at_end()) read_item(reader, now, decoded);
+  for (const Bytes& change : activated.state_changes) {
+    for (reader = StateReader(change); !reader.is_at_end();) read_item(reader, now, decoded);
+  }
+  return decoded;
+}
+
+void ChangeEncoder::add_timer(std::uint64_t key, Duration delay) {
+  StateWriter(change_).write_fields(Item::kTimer, key, delay);
+}
+
+void ChangeEncoder::add_timer_removal(std::uint64_t key) {
+  StateWriter(change_).write_fields(Item::kTimerRemoval, key);
+}
+
+void ChangeEncoder::add_application_state(ByteView state) {
+  StateWriter(change_).write_fields(Item::kApplicationState, state);
+}
+
+void ChangeEncoder::add_application_change(ByteView change) {
+  StateWriter(change_).write_fields(Item::kApplicationChange, change);
+}
+
+void ChangeEncoder::add_output_removal(std::size_t size) {
+  const std::uint64_t recorded_size = std::min(size, recorded_output_size_);
+  if (recorded_size > 0) StateWriter(change_).write_fields(Item::kOutputRemoval, recorded_size);
+  recorded_output_size_ -= recorded_size;
+}
+
+ByteView ChangeEncoder::finish_change(const OutputQueue& output) {
+  const ByteView new_output = output.get_bytes().subspan(recorded_output_size_);
+  if (!new_output.empty()) StateWriter(change_).write_fields(Item::kOutput, new_output);
+  return change_;
+}
+
+void ChangeEncoder::reset_changes(const OutputQueue& output) {
+  // A buffer of this size serves ordinary orders without allocation, and is small beside an idle connection.
+  constexpr std::size_t kMaxRetainedSize = 256;
+  change_.clear();
+  if (change_.capacity() > kMaxRetainedSize) change_.shrink_to_fit();
+  recorded_output_size_ = output.get_size();
+}
+
+}  // namespace hst::server

@@ -1,0 +1,59 @@
+// The state that the Server gives its Endpoint: for a handoff, as a checkpoint, and as changes to a
+// checkpoint.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "hst/application.h"
+#include "server/output_queue.h"
+#include "server/session_timers.h"
+
+namespace hst::server {
+
+// What moves with a connection, besides the result of Session::save_state(). The rare parts are pointers, to
+// keep idle connections small.
+struct SessionState {
+  std::string account;
+  std::unique_ptr<Logon> logon;          // Until a gateway has answered it.
+  bool is_pinned = false;                // A deliberate move took it away from its account's gateway.
+  bool is_finished = false;              // The stream ends after `output`.
+  std::unique_ptr<Reason> close_reason;  // The connection closes after `output`.
+  OutputQueue output;
+  SessionTimers timers;
+};
+
+// The views refer to the HandoffActivated.
+struct DecodedState {
+  SessionState state;
+  ByteView application_state;
+  std::vector<ByteView> application_changes;
+};
+
+// Timers are encoded as the time that remains at `now`, because nodes share no clock.
+Bytes encode_session_state(const SessionState& state, ByteView application_state, TimePoint now);
+// Applies the Server's own changes to the checkpoint. Throws Error if either is malformed.
+DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now);
+
+// Collects how a resumable session differs from what its log holds.
+class ChangeEncoder {
+ public:
+  void add_timer(std::uint64_t key, Duration delay);
+  void add_timer_removal(std::uint64_t key);
+  void add_application_state(ByteView state);
+  void add_application_change(ByteView change);
+  // The first `size` bytes of the OutputQueue were removed. Bytes that never waited there cost nothing.
+  void add_output_removal(std::size_t size);
+
+  // Completes the change. The result is valid until reset_changes().
+  ByteView finish_change(const OutputQueue& output);
+  // The log now holds the current state, with `output`.
+  void reset_changes(const OutputQueue& output);
+
+ private:
+  Bytes change_;
+  std::size_t recorded_output_size_ = 0;  // The log has this prefix of the OutputQueue.
+};
+
+}  // namespace hst::server

@@ -1,0 +1,59 @@
+#include "server/shutdown.h"
+
+namespace hst::server {
+namespace {
+
+// A node waits this long even if every other gateway has a drain mark or is shutting down.
+constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
+// How long an exiting node waits for its peers to confirm that their connections are closed.
+constexpr Duration kCloseTimeout = std::chrono::seconds{1};
+
+}  // namespace
+
+void Shutdown::start_drain() {
+  if (phase_ != Phase::kRunning) return;
+  drainer_.start_shutdown();
+  enter_phase(Phase::kDraining, MovePolicy{}.timeout);
+  context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
+}
+
+void Shutdown::close_connections() {
+  if (phase_ > Phase::kDraining) return;
+  start_drain();
+  const Reason reason = drainer_.get_refusal().value();
+  for (SessionHost& host : context_.sessions.get_hosts()) {
+    if (host.is_owned()) ++closed_count_;
+    if (host.phase == SessionPhase::kActive) host.phase = SessionPhase::kClosing;
+    // The close of a frozen connection would also end it at the target.
+    if (host.phase != SessionPhase::kFrozen && host.phase != SessionPhase::kHandedOff)
+      context_.endpoint.close(host.handle, reason);
+  }
+  control_.close_connections(reason);
+  enter_phase(Phase::kClosingConnections, kCloseTimeout);
+}
+
+void Shutdown::advance_phase() {
+  const auto is_expired = [this] { return context_.get_time() >= phase_deadline_; };
+  if (phase_ == Phase::kDraining && (is_expired() || is_drain_finished())) close_connections();
+  if (phase_ == Phase::kClosingConnections && (is_expired() || context_.endpoint.is_quiescent())) {
+    phase_ = Phase::kFinished;
+    context_.application.handle_stop();
+  }
+}
+
+void Shutdown::enter_phase(Phase phase, Duration timeout) {
+  phase_ = phase;
+  phase_start_time_ = context_.get_time();
+  phase_deadline_ = phase_start_time_ + timeout;
+  for (const TimePoint time : {phase_start_time_, phase_deadline_})
+    context_.timers.add_timer(time, [this] { advance_phase(); });
+}
+
+bool Shutdown::is_drain_finished() const {
+  if (context_.sessions.is_empty()) return true;
+  // A silent gateway may return, but gateways that are shutting down would only wait for each other.
+  return context_.get_time() >= phase_start_time_ + kMinShutdownDrainTime && !scheduler_.has_attempts() &&
+         targets_.find_available({}, {}) == nullptr && targets_.are_all_shutting_down(phase_start_time_);
+}
+
+}  // namespace hst::server

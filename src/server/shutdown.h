@@ -1,0 +1,39 @@
+#pragma once
+
+#include "server/control_service.h"
+
+namespace hst::server {
+
+// Takes a node from serving to the point at which its process can exit.
+class Shutdown {
+ public:
+  Shutdown(const Context& context, const TargetSelector& targets, const HandoffScheduler& scheduler,
+           Drainer& drainer, ControlService& control)
+      : context_(context), targets_(targets), scheduler_(scheduler), drainer_(drainer), control_(control) {}
+
+  void start_drain();
+  void close_connections();
+  // Call it once in each iteration.
+  void advance_phase();
+  std::optional<std::size_t> get_result() const {
+    return phase_ == Phase::kFinished ? std::optional{closed_count_} : std::nullopt;
+  }
+
+ private:
+  enum class Phase : std::uint8_t { kRunning, kDraining, kClosingConnections, kFinished };
+
+  void enter_phase(Phase phase, Duration timeout);
+  bool is_drain_finished() const;
+
+  const Context& context_;
+  const TargetSelector& targets_;
+  const HandoffScheduler& scheduler_;
+  Drainer& drainer_;
+  ControlService& control_;
+  Phase phase_ = Phase::kRunning;
+  TimePoint phase_start_time_;
+  TimePoint phase_deadline_ = kNever;
+  std::size_t closed_count_ = 0;
+};
+
+}  // namespace hst::server

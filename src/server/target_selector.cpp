@@ -1,0 +1,69 @@
+#include "server/target_selector.h"
+
+namespace hst::server {
+namespace {
+
+constexpr Duration kMaxPeerSilence = std::chrono::milliseconds{400};
+constexpr Duration kRefusalLifetime = std::chrono::milliseconds{500};
+
+}  // namespace
+
+const ClusterNode* TargetSelector::find_eligible(std::string_view account, const MovePlan& plan) const {
+  return find_target(account, plan, [](const ClusterNode&) { return true; });
+}
+
+const ClusterNode* TargetSelector::find_available(std::string_view account, const MovePlan& plan) const {
+  const auto is_available = [this](const ClusterNode& gateway) {
+    return find_refusal(gateway.name) == nullptr && !is_silent(gateway.to_handoff_target());
+  };
+  if (!plan.avoided_target.empty()) {
+    const auto is_preferred = [&](const ClusterNode& gateway) {
+      return gateway.name != plan.avoided_target && is_available(gateway);
+    };
+    if (const ClusterNode* gateway = find_target(account, plan, is_preferred)) return gateway;
+  }
+  return find_target(account, plan, is_available);
+}
+
+bool TargetSelector::are_all_shutting_down(TimePoint start_time) const {
+  const auto may_accept = [&](const ClusterNode& gateway) {
+    const auto entry = refusals_.find(gateway.name);
+    return entry == refusals_.end() || entry->second.reason.code != ReasonCode::kShuttingDown ||
+           entry->second.time < start_time;
+  };
+  return find_target({}, {}, may_accept) == nullptr;
+}
+
+bool TargetSelector::is_silent(const HandoffTarget& target) const {
+  return context_.endpoint.get_peer_silence(target) >= kMaxPeerSilence;
+}
+
+std::string TargetSelector::describe_unavailability(const ClusterNode& gateway) const {
+  const Refusal* refusal = find_refusal(gateway.name);
+  return gateway.name + ": " + (refusal != nullptr ? refusal->reason.text : "the node does not answer");
+}
+
+void TargetSelector::record_refusal(const std::string& name, const Reason& reason) {
+  refusals_[name] = {context_.get_time(), reason};
+}
+
+const ClusterNode* TargetSelector::find_target(std::string_view account, const MovePlan& plan,
+                                               const Directory::GatewayFilter& filter) const {
+  const auto is_eligible = [&](const ClusterNode& gateway) {
+    return gateway.name != context_.self.name && plan.allows_target(gateway.name) && filter(gateway);
+  };
+  const Directory& directory = context_.directory;
+  if (plan.allows_fallback()) return directory.find_gateway(account, is_eligible);
+  const ClusterNode* gateway = directory.find_gateway(account);
+  return gateway != nullptr && is_eligible(*gateway) ? gateway : nullptr;
+}
+
+const TargetSelector::Refusal* TargetSelector::find_refusal(const std::string& name) const {
+  const auto entry = refusals_.find(name);
+  if (entry == refusals_.end()) return nullptr;
+  const Refusal& refusal = entry->second;
+  const Duration lifetime = std::max(kRefusalLifetime, refusal.reason.retry_delay);
+  return context_.get_time() - refusal.time < lifetime ? &refusal : nullptr;
+}
+
+}  // namespace hst::server

@@ -1,0 +1,1 @@
+hst_add_test(server_test hst_test_support hst_venue)
