@@ -26,11 +26,11 @@ hst_add_layer(handoff hst_stream)
 hst_add_layer(connection hst_handoff hst_crypto)
 hst_add_layer(peer hst_connection)
 hst_add_layer(endpoint hst_peer)
-hst_add_layer(io hst_endpoint Threads::Threads)
+hst_add_layer(client hst_endpoint)
+hst_add_layer(io hst_client Threads::Threads)
 hst_add_layer(storage hst_wire Threads::Threads)
 hst_add_layer(feed hst_endpoint hst_storage)
-hst_add_layer(client hst_endpoint)
-hst_add_layer(c_api hst_client hst_io hst_storage)
+hst_add_layer(c_api hst_io hst_storage)
 
 # libhst.a and libhst.so consist of the same objects. Programs that link them cannot include the headers under
 # src/. A new dependency must also be added to packaging/hst.pc.in and packaging/hst-config.cmake.
@@ -44,7 +44,7 @@ foreach(linkage static shared)
   target_link_libraries(hst_${linkage} PRIVATE absl::btree absl::flat_hash_map absl::inlined_vector fmt::fmt
                                                OpenSSL::SSL Threads::Threads)
 endforeach()
-set_target_properties(hst_shared PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION 0)
+set_target_properties(hst_shared PROPERTIES SOVERSION 1)
 target_link_options(hst_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
 add_library(hst::hst ALIAS hst_static)

@@ -167,7 +167,7 @@ void Node::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) {
   } else if (self_.role == NodeRole::kGateway) {
     endpoint_.abort(handle, "this node is a gateway; log on at an admission node");
   } else if (drainer_.is_draining()) {
-    endpoint_.abort(handle, venue::kDrainingReason);
+    endpoint_.abort(handle, {ReasonCode::kDraining, venue::kDrainingReason});
   } else if (is_full()) {
     endpoint_.abort(handle, kFullReason);
   } else {

@@ -1,0 +1,135 @@
+// A Connector until its logon is accepted or has failed.
+#include <fmt/core.h>
+
+#include <bit>
+
+#include "client/logon_attempts.h"
+#include "client/outage.h"
+#include "client/retained_input.h"
+#include "client/retry_policy.h"
+#include "hst/client.h"
+
+namespace hst {
+namespace {
+
+void validate_logon_options(const LogonOptions& options) {
+  const auto require = [](bool condition, const std::string& message) {
+    if (!condition) throw Error(ErrorKind::kInvalidArgument, message);
+  };
+  constexpr std::size_t kMaxTokenSize = kMaxLogonRequestSize - kLogonHeaderSize;
+  constexpr std::uint64_t kMaxInitialOffset = std::uint64_t{1} << 62;
+  require(!options.servers.empty(), "servers must contain an admission node");
+  require(
+      options.token.size() <= kMaxTokenSize,
+      fmt::format("the token has {} bytes, but at most {} are allowed", options.token.size(), kMaxTokenSize));
+  require(options.initial_offset.get_value() <= kMaxInitialOffset,
+          fmt::format("initial_offset={} exceeds 2^62", options.initial_offset.get_value()));
+  require(options.attempt_interval > Duration::zero() && options.attempt_interval <= std::chrono::hours{24},
+          "attempt_interval must be positive and at most 24 h");
+  require(options.retry_timeout >= Duration::zero(), "retry_timeout must not be negative");
+}
+
+std::size_t generate_random_index() {
+  std::array<std::uint8_t, sizeof(std::size_t)> bytes{};
+  fill_random(bytes);
+  return std::bit_cast<std::size_t>(bytes);
+}
+
+}  // namespace
+
+Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventHandler handler)
+    : client_(client),
+      handler_(std::move(handler)),
+      initial_offset_(options.initial_offset),
+      phase_(Phase::kLoggingOn) {
+  validate_logon_options(options);
+  if (!options.first_server_index) options.first_server_index = generate_random_index();
+  server_index_ = static_cast<std::uint32_t>(*options.first_server_index % options.servers.size());
+  const auto start_handshake = [this,
+                                failover_timeout = options.failover_timeout](const ServerAddress& server) {
+    const ConnectionHandle handle = get_endpoint().connect(server.address, server.name, {failover_timeout});
+    client_.add_route(handle, *this);
+    if (id_ == ConnectionHandle{}) id_ = handle;
+    return handle;
+  };
+  const auto abandon_connection = [this](ConnectionHandle handle) { client_.abandon_connection(handle); };
+  logon_ = std::make_unique<core::PendingLogon>(
+      core::PendingLogon{.attempts = {options, now, {start_handshake, abandon_connection}},
+                         .is_pipelined = options.is_pipelined});
+  append_logon_request(logon_->request, {options.token, options.parameters});
+  logon_request_size_ = static_cast<std::uint16_t>(logon_->request.size());
+  logon_->attempts.start_due_attempt(now);
+  client_.set_timer(*this, logon_->attempts.get_deadline());
+}
+
+void Connector::send_logon_request(ConnectionHandle handle) {
+  const WriteResult result = get_endpoint().write(handle, logon_->request);
+  if (result.status != Status::kOk) return;  // Closed follows.
+  if (result.size < logon_->request.size()) {
+    get_endpoint().abort(handle, "the logon request exceeds send_buffer_size");
+    return;
+  }
+  handle_ = handle;
+  server_index_ = static_cast<std::uint32_t>(logon_->attempts.select_attempt(handle));
+  client_.set_timer(*this, kNever);
+  if (!logon_->is_pipelined) return;
+  emit_event(LogonSent{});
+  open_stream(Phase::kOpen);
+}
+
+std::size_t Connector::read_logon_reply(ByteView input) {
+  if (!logon_->rejection_reason.empty()) return 0;
+  const ParsedLogon<LogonReply> parsed = parse_logon_reply(input);
+  const auto* reply = std::get_if<LogonReply>(&parsed.message);
+  if (reply == nullptr) {
+    if (std::holds_alternative<MalformedMessage>(parsed.message) ||
+        get_endpoint().is_peer_finished(handle_)) {
+      get_endpoint().abort(
+          handle_, {ReasonCode::kProtocolViolation, "the server's first message is not a logon reply"});
+    }
+  } else if (!reply->is_accepted()) {
+    logon_->rejection_reason = reply->rejection_reason;  // The server's close follows, with the ReasonCode.
+  } else {
+    logon_.reset();
+    is_resume_allowed_ = true;
+    emit_event(Connected{});
+    if (phase_ == Phase::kLoggingOn) open_stream(Phase::kOpen);
+  }
+  return parsed.size;
+}
+
+void Connector::handle_attempt_close(ConnectionHandle handle, Closed& closed) {
+  if (handle == handle_) {
+    Bytes& input = closed.unread_bytes;
+    input.erase(input.begin(), input.begin() + static_cast<std::ptrdiff_t>(read_logon_reply(input)));
+    if (logon_) input.clear();
+  }
+  if (has_stream()) {
+    if (logon_) end_logon(closed);
+    return handle_close(closed);
+  }
+  server_index_ =
+      static_cast<std::uint32_t>(logon_->attempts.fail_attempt(client_.now_, handle, closed.retry_delay));
+  // A rejection without a code gives no reason to expect another answer.
+  const bool is_plain_rejection =
+      !logon_->rejection_reason.empty() && closed.reason_code == ReasonCode::kUnspecified;
+  if (is_plain_rejection || !core::is_transient_failure(closed) || logon_->attempts.is_exhausted()) {
+    end_logon(closed);
+    return end_without_stream(std::move(closed));
+  }
+  logon_->rejection_reason.clear();
+  handle_timer();
+}
+
+void Connector::end_logon(const Closed& closed) {
+  const std::unique_ptr<core::PendingLogon> logon = std::move(logon_);
+  // A pipelined connection has yet to resolve its final offset.
+  logon->attempts.abandon_attempts(has_stream() ? handle_ : ConnectionHandle{});
+  if (!logon->rejection_reason.empty()) {
+    emit_event(LogonRejected{logon->rejection_reason});
+  } else if (closed.cause == CloseCause::kClosedByPeer && closed.reason_code == ReasonCode::kUnauthorized) {
+    emit_event(LogonRejected{closed.reason});
+  }
+}
+
+}  // namespace hst

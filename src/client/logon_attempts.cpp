@@ -1,0 +1,73 @@
+#include "client/logon_attempts.h"
+
+#include <algorithm>
+
+namespace hst::core {
+namespace {
+
+// Bounds the TLS state of one logon. At the default interval, each handshake has at least 2 s, which is four
+// times what one needs at an RTT of 250 ms.
+constexpr std::size_t kMaxConcurrentAttempts = 4;
+// Keeps the shift from overflowing.
+constexpr std::size_t kMaxIntervalDoublings = 10;
+
+}  // namespace
+
+LogonAttempts::LogonAttempts(const LogonOptions& options, TimePoint now, Callbacks callbacks)
+    : servers_(options.servers),
+      retry_times_(servers_.size(), now),
+      callbacks_(std::move(callbacks)),
+      next_server_index_(options.first_server_index.value() % servers_.size()),
+      attempt_interval_(options.attempt_interval),
+      next_attempt_time_(now),
+      retry_deadline_(now + std::min(options.retry_timeout, kNever - now)) {}
+
+TimePoint LogonAttempts::get_deadline() const {
+  const TimePoint deadline = std::max(next_attempt_time_, std::ranges::min(retry_times_));
+  return deadline <= retry_deadline_ ? deadline : kNever;
+}
+
+void LogonAttempts::start_due_attempt(TimePoint now) {
+  if (get_deadline() > now) return;
+  std::size_t index = next_server_index_;
+  while (retry_times_[index] > now) index = (index + 1) % servers_.size();
+  next_server_index_ = (index + 1) % servers_.size();
+  if (attempts_.size() == kMaxConcurrentAttempts) {
+    abandon_attempts_if(
+        [oldest = attempts_.front().handle](const Attempt& attempt) { return attempt.handle == oldest; });
+  }
+  attempts_.push_back({callbacks_.start_handshake(servers_[index]), index});
+  const std::size_t round_count = ++started_count_ / servers_.size();
+  next_attempt_time_ = now + attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
+}
+
+std::size_t LogonAttempts::select_attempt(ConnectionHandle handle) {
+  abandon_attempts(handle);
+  next_attempt_time_ = kNever;
+  return get_server_index(handle);
+}
+
+std::size_t LogonAttempts::fail_attempt(TimePoint now, ConnectionHandle handle, Duration retry_delay) {
+  const std::size_t index = get_server_index(handle);
+  retry_times_[index] = retry_delay > Duration::zero() ? now + retry_delay : kNever;
+  abandon_attempts_if([&](const Attempt& attempt) { return attempt.server_index == index; });
+  next_attempt_time_ = now;
+  return index;
+}
+
+void LogonAttempts::abandon_attempts(ConnectionHandle kept_handle) {
+  abandon_attempts_if([&](const Attempt& attempt) { return attempt.handle != kept_handle; });
+}
+
+std::size_t LogonAttempts::get_server_index(ConnectionHandle handle) const {
+  return std::ranges::find(attempts_, handle, &Attempt::handle)->server_index;
+}
+
+void LogonAttempts::abandon_attempts_if(const std::function<bool(const Attempt&)>& predicate) {
+  for (const Attempt& attempt : attempts_) {
+    if (predicate(attempt)) callbacks_.abandon_connection(attempt.handle);
+  }
+  std::erase_if(attempts_, predicate);
+}
+
+}  // namespace hst::core

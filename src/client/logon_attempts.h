@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "hst/connector.h"
+
+namespace hst::core {
+
+// Decides when to start a handshake with which admission node. Handshakes overlap, so that a dead node costs
+// no timeout, but only one connection at a time is selected to carry the logon request.
+class LogonAttempts {
+ public:
+  struct Callbacks {
+    std::function<ConnectionHandle(const ServerAddress&)> start_handshake;
+    std::function<void(ConnectionHandle)> abandon_connection;
+  };
+
+  // Requires `options.first_server_index`.
+  LogonAttempts(const LogonOptions& options, TimePoint now, Callbacks callbacks);
+
+  // When start_due_attempt() has work, or kNever.
+  TimePoint get_deadline() const;
+  void start_due_attempt(TimePoint now);
+  // Abandons the other attempts, and starts none while this one lasts. Returns its server's index.
+  std::size_t select_attempt(ConnectionHandle handle);
+  // The attempt's server is tried again after `retry_delay`, or never if that is zero. Returns its index.
+  std::size_t fail_attempt(TimePoint now, ConnectionHandle handle, Duration retry_delay);
+  // Abandons all attempts except `kept_handle`.
+  void abandon_attempts(ConnectionHandle kept_handle = {});
+  bool is_exhausted() const { return attempts_.empty() && get_deadline() == kNever; }
+
+ private:
+  struct Attempt {
+    ConnectionHandle handle;
+    std::size_t server_index;
+  };
+
+  std::size_t get_server_index(ConnectionHandle handle) const;
+  void abandon_attempts_if(const std::function<bool(const Attempt&)>& predicate);
+
+  std::vector<ServerAddress> servers_;
+  std::vector<TimePoint> retry_times_;  // For each server, the earliest start of an attempt.
+  Callbacks callbacks_;
+  std::vector<Attempt> attempts_;  // The oldest is first.
+  std::size_t next_server_index_;
+  std::size_t started_count_ = 0;
+  Duration attempt_interval_;
+  TimePoint next_attempt_time_;
+  TimePoint retry_deadline_;
+};
+
+// What a Connector keeps until its logon is accepted or has failed.
+struct PendingLogon {
+  LogonAttempts attempts;
+  Bytes request;
+  bool is_pipelined = false;
+  std::string rejection_reason;  // Of the last logon reply.
+};
+
+}  // namespace hst::core
