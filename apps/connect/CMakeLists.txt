@@ -1,1 +1,1 @@
-hst_add_module(hst_connect hst::hst hst_cluster hst_support hst_venue)
+hst_add_module(hst_connect hst::hst hst_cluster hst_support)

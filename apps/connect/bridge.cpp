@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "support/errors.h"
+#include "apps/connect/tcp_peer.h"
 #include "support/logging.h"
 
 namespace hst {
@@ -12,115 +12,162 @@ namespace {
 
 constexpr std::size_t kMaxReadSize = 256 << 10;
 
-void set_reset_on_close(const OwnedDescriptor& socket, bool is_enabled) {
-  const linger option{.l_onoff = is_enabled, .l_linger = 0};
-  if (setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option) != 0) {
-    throw_from_errno("cannot set SO_LINGER");
-  }
+OwnedDescriptor enable_reset_on_close(OwnedDescriptor socket) {
+  set_reset_on_close(socket, true);
+  return socket;
+}
+
+std::string describe_close(std::string_view subject, const Closed& closed) {
+  const std::string cause = fmt::format("{} failed ({})", subject, to_string(closed.cause));
+  return closed.reason.empty() ? cause : fmt::format("{}: {:?}", cause, closed.reason);
 }
 
 }  // namespace
 
 std::string format_failure(const BridgeResult& result) {
   return fmt::format("{}: saved_offset={} sent_offset={} final_offset={}", result.failure.value(),
-                     result.saved_offset, result.sent_offset,
-                     result.final_offset ? std::to_string(*result.final_offset) : "unknown");
+                     result.saved_offset.get_value(), result.sent_offset.get_value(),
+                     result.final_offset ? std::to_string(result.final_offset->get_value()) : "unknown");
 }
 
-Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, ResultCallback callback)
+Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, Callbacks callbacks)
     : client_(client),
       loop_(client.get_loop()),
-      endpoint_(client.get_endpoint()),
-      socket_(std::move(socket)),
-      callback_(std::move(callback)) {
-  set_reset_on_close(socket_, true);
-  connector_.emplace(client, [this](const LogonConnector::Result& result) {
-    std::visit(Overloaded{[this](ConnectionHandle handle) { start_copying(handle); },
-                          [this](const std::string& failure) { abort(failure); }},
-               result);
-  });
-}
+      socket_(enable_reset_on_close(std::move(socket))),
+      callbacks_(std::move(callbacks)),
+      connector_(client.start_logon([this](const ConnectorEvent& event) { handle_event(event); })),
+      written_offset_(client.get_logon_options().initial_offset),
+      result_{.saved_offset = written_offset_, .sent_offset = written_offset_} {}
 
 Bridge::~Bridge() {
-  loop_.cancel_timer(result_timer_);
-  client_.release_connection(handle_);
-  close_socket();
+  loop_.cancel_timer(end_timer_);
+  loop_.unwatch_descriptor(socket_.get());
 }
 
 void Bridge::abort(const std::string& reason) {
-  if (phase_ == Phase::kEnded) return;
-  result_.failure = reason;
-  if (phase_ == Phase::kLoggingOn) {
-    connector_->cancel_logon();
-    report_result(StreamOffset{0});
-  } else {
-    endpoint_.abort(handle_, reason);
+  if (!is_copying()) return;
+  if (!result_.failure) result_.failure = reason;
+  close_socket(SocketCloser::Ending::kReset);
+  connector_.abort(reason);
+}
+
+void Bridge::discard_output() {
+  closer_.reset();
+  report_end_if_due();
+}
+
+// --- The connection ---
+
+void Bridge::handle_event(const ConnectorEvent& event) {
+  const Overloaded handle_details{
+      [&](const Connected&) {
+        is_logged_on_ = true;
+        should_read_input_first_ = is_copying() && has_peer_finished(socket_);
+      },
+      [&](const LogonRejected& rejected) {
+        connection_failure_ = fmt::format("the logon was rejected: {:?}", rejected.reason);
+      },
+      [&](const Closed& closed) { handle_close(closed); },
+      [&](const FinalOffsetResolved& resolved) { handle_final_offset(resolved.final_offset); },
+      [&](const Resumed& resumed) {
+        callbacks_.handle_resume(fmt::format("resumed after {}: final_offset={}",
+                                             std::exchange(connection_failure_, {}),
+                                             resumed.final_offset.get_value()));
+      },
+      [](const HandoffFinished& handoff) {
+        log_debug("handoff finished", {{"epoch", handoff.epoch}, {"outcome", to_string(handoff.outcome)}});
+      },
+      [](const auto&) {}};
+  std::visit(handle_details, event);
+  copy_bytes(Flow::kAwaitingConnection);
+}
+
+void Bridge::handle_close(const Closed& closed) {
+  result_.saved_offset = closed.saved_offset;
+  result_.sent_offset = closed.sent_offset;
+  if (closed.cause == CloseCause::kCompleted) {
+    close_socket(SocketCloser::Ending::kEof);
+    connection_failure_.clear();
+    return handle_final_offset(closed.saved_offset);
   }
-  close_socket();
+  const LogonOptions& options = client_.get_logon_options();
+  if (is_logged_on_) {
+    connection_failure_ =
+        describe_close(connection_failure_.empty() ? "the connection" : "an attempt to resume", closed);
+    log_info("connection ended; resolving the final offset", {{"cause", to_string(closed.cause)}});
+  } else if (connection_failure_.empty()) {
+    const auto& [name, address] = options.servers[connector_.get_server_index()];
+    connection_failure_ = describe_close(
+        fmt::format("cannot log on through {} at {}: the connection", name, to_string(address)), closed);
+  }
+  if (!options.failover_timeout) close_socket(SocketCloser::Ending::kReset);
 }
 
-void Bridge::start_copying(ConnectionHandle handle) {
-  phase_ = Phase::kCopying;
-  handle_ = handle;
-  input_start_offset_ = endpoint_.get_info(handle).value().written_offset;
-  client_.set_event_handler(handle, [this](Event& event) { handle_event(event); });
-  resume_flows(Flow::kAwaitingConnection);
+void Bridge::handle_final_offset(std::optional<StreamOffset> final_offset) {
+  if (connector_.resume() == Status::kOk) {
+    result_.sent_offset = written_offset_;  // An upper bound until Closed.
+    return;
+  }
+  close_socket(SocketCloser::Ending::kReset);
+  if (!result_.failure && !connection_failure_.empty()) result_.failure = connection_failure_;
+  result_.final_offset = final_offset;
+  has_result_ = true;
+  callbacks_.handle_result(result_);
+  report_end_if_due();
 }
 
-void Bridge::handle_event(Event& event) {
-  std::visit(Overloaded{[&](const Closed& closed) { handle_close(closed); },
-                        [&](const FinalOffsetResolved& resolved) { report_result(resolved.final_offset); },
-                        [](const HandoffFinished& handoff) {
-                          log_debug("handoff finished",
-                                    {{"epoch", handoff.epoch}, {"outcome", to_string(handoff.outcome)}});
-                        },
-                        [](const auto&) {}},
-             event.details);
-  resume_flows(Flow::kAwaitingConnection);
-}
+// --- The socket ---
 
-void Bridge::resume_flows(Flow state) {
-  if (phase_ == Phase::kCopying && output_ == state) output_ = copy_output();
-  if (phase_ == Phase::kCopying && input_ == state) input_ = copy_input();
-  if (phase_ == Phase::kCopying) update_watch();
+void Bridge::copy_bytes(Flow awaited) {
+  if (!is_copying()) return;
+  if (input_ == awaited) input_ = copy_input();
+  if (output_ == awaited || output_ == Flow::kAwaitingConnection) output_ = copy_output();
+  update_watch();
 }
 
 Bridge::Flow Bridge::copy_input() {
-  const std::size_t capacity = std::min(kMaxReadSize, endpoint_.get_send_capacity(handle_));
+  const std::size_t capacity = std::min(kMaxReadSize, connector_.get_send_capacity());
   if (capacity == 0) {
-    endpoint_.request_writable(handle_);
+    connector_.request_writable();
     return Flow::kAwaitingConnection;
   }
   std::array<std::uint8_t, kMaxReadSize> buffer;
   const ssize_t size = recv(socket_.get(), buffer.data(), capacity, 0);
-  if (size == 0) {
-    endpoint_.finish(handle_);
-    return Flow::kFinished;
-  }
   if (size > 0) {
-    result_.sent_offset += size;  // An upper bound until Closed.
-    // The bytes are within the send capacity, and Closed follows any error.
-    std::ignore = endpoint_.write(handle_, ByteView{buffer}.first(size));
-  } else if (errno != EAGAIN) {
-    abort(fmt::format("cannot read from the local socket: {}", std::strerror(errno)));
+    written_offset_ += connector_.write(ByteView{buffer}.first(size)).size;
+    result_.sent_offset = written_offset_;  // An upper bound until Closed.
+    return Flow::kAwaitingSocket;
   }
-  return Flow::kAwaitingSocket;
+  if (size < 0 && errno == EAGAIN) return Flow::kAwaitingSocket;
+  if (size < 0) record_socket_error("read from");
+  // After an error the input may be truncated. The venue gets all that was read, but no end of stream.
+  result_.failure ? connector_.close(*result_.failure) : connector_.finish();
+  return Flow::kFinished;
 }
 
 Bridge::Flow Bridge::copy_output() {
-  if (const ByteView unread = endpoint_.peek(handle_); !unread.empty()) {
+  // A byte for a closed socket makes its kernel reset the connection, and discard the input that it still
+  // has.
+  if (should_read_input_first_ && input_ == Flow::kAwaitingSocket) return Flow::kAwaitingConnection;
+  if (const ByteView unread = connector_.peek(); !unread.empty()) {
     const ssize_t size = send(socket_.get(), unread.data(), unread.size(), MSG_NOSIGNAL);
-    if (size > 0) {
-      endpoint_.consume(handle_, size);
-    } else if (errno != EAGAIN) {
-      abort(fmt::format("cannot write to the local socket: {}", std::strerror(errno)));
+    if (size < 0 && errno != EAGAIN) {
+      record_socket_error("write to");
+      if (input_ == Flow::kFinished) connector_.close(*result_.failure);
+      return Flow::kFinished;
     }
+    if (size > 0) connector_.consume(size);
     if (size < std::ssize(unread)) return Flow::kAwaitingSocket;
   }
-  if (!endpoint_.is_peer_finished(handle_)) return Flow::kAwaitingConnection;
+  if (!connector_.is_peer_finished()) return Flow::kAwaitingConnection;
   // After the end of the input, an EOF would imply that all of it is saved, which only Closed establishes.
   if (input_ != Flow::kFinished) shutdown(socket_.get(), SHUT_WR);
   return Flow::kFinished;
+}
+
+void Bridge::record_socket_error(const char* operation) {
+  if (!result_.failure)
+    result_.failure = fmt::format("cannot {} the local socket: {}", operation, std::strerror(errno));
 }
 
 void Bridge::update_watch() {
@@ -130,38 +177,20 @@ void Bridge::update_watch() {
   if (interest == Readiness{}) {
     loop_.unwatch_descriptor(socket_.get());  // A hang-up would be reported in every iteration.
   } else {
-    loop_.watch_descriptor(socket_.get(), interest,
-                           [this](Readiness) { resume_flows(Flow::kAwaitingSocket); });
+    loop_.watch_descriptor(socket_.get(), interest, [this](Readiness) { copy_bytes(Flow::kAwaitingSocket); });
   }
 }
 
-void Bridge::handle_close(const Closed& closed) {
-  result_.saved_offset = to_input_offset(closed.saved_offset);
-  result_.sent_offset = to_input_offset(closed.sent_offset);
-  if (closed.cause == CloseCause::kCompleted) {
-    if (phase_ == Phase::kCopying) set_reset_on_close(socket_, false);
-    report_result(closed.saved_offset);
-  } else {
-    if (!result_.failure) result_.failure = describe_close(closed);
-    log_info("connection ended; resolving the final offset", {{"cause", to_string(closed.cause)}});
-  }
-  close_socket();
-}
-
-void Bridge::close_socket() {
-  phase_ = Phase::kEnded;
+void Bridge::close_socket(SocketCloser::Ending ending) {
+  if (!is_copying()) return;
   loop_.unwatch_descriptor(socket_.get());
-  socket_ = OwnedDescriptor{};
+  closer_.emplace(loop_, std::move(socket_), connector_.peek(), ending, [this] { discard_output(); });
 }
 
-void Bridge::report_result(std::optional<StreamOffset> final_offset) {
-  if (final_offset) result_.final_offset = to_input_offset(*final_offset);
-  result_timer_ =
-      loop_.add_timer(loop_.get_time(), [callback = callback_, result = result_] { callback(result); });
-}
-
-std::uint64_t Bridge::to_input_offset(StreamOffset offset) const {
-  return std::max(offset, input_start_offset_) - input_start_offset_;
+void Bridge::report_end_if_due() {
+  if (!has_result_ || closer_) return;
+  loop_.cancel_timer(end_timer_);
+  end_timer_ = loop_.add_timer(loop_.get_time(), callbacks_.handle_end);
 }
 
 }  // namespace hst

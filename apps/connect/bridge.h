@@ -1,16 +1,16 @@
 #pragma once
 
-#include "apps/connect/logon_connector.h"
-#include "support/files.h"
+#include "apps/connect/socket_closer.h"
+#include "apps/connect/venue_client.h"
 
 namespace hst {
 
-// Offsets count the bytes that were read from the local socket, so they exclude the logon request.
+// Offsets count the bytes of the local socket's input, so they exclude the logon request.
 struct BridgeResult {
   std::optional<std::string> failure;
-  std::uint64_t saved_offset = 0;
-  std::uint64_t sent_offset = 0;
-  std::optional<std::uint64_t> final_offset;
+  StreamOffset saved_offset;
+  StreamOffset sent_offset;
+  std::optional<StreamOffset> final_offset;
 };
 
 // "FAILURE: saved_offset=N sent_offset=N final_offset=N". Requires `result.failure`.
@@ -21,51 +21,61 @@ std::string format_failure(const BridgeResult& result);
 // no input before the logon reply, so a logon can be retried at another admission node.
 class Bridge {
  public:
-  // Runs once, never inside the constructor or abort(), and may destroy the Bridge.
-  using ResultCallback = std::function<void(const BridgeResult&)>;
+  // None runs inside a call of the Bridge.
+  struct Callbacks {
+    // Receives a line with "resumed" and "final_offset=N".
+    std::function<void(const std::string&)> handle_resume;
+    std::function<void(const BridgeResult&)> handle_result;
+    // Follows the result once the socket has taken every received byte and is closed. May destroy the Bridge.
+    std::function<void()> handle_end;
+  };
 
   // Unless both directions complete, closing `socket` resets it, even if the process is killed.
-  Bridge(VenueClient& client, OwnedDescriptor socket, ResultCallback callback);
+  Bridge(VenueClient& client, OwnedDescriptor socket, Callbacks callbacks);
   ~Bridge();
   Bridge(const Bridge&) = delete;
   Bridge& operator=(const Bridge&) = delete;
 
   // The result follows when the final offset is resolved.
   void abort(const std::string& reason);
+  // After abort(): resets the socket without waiting for its peer to read.
+  void discard_output();
   // What is known so far.
   const BridgeResult& get_result() const { return result_; }
 
  private:
-  enum class Phase : std::uint8_t { kLoggingOn, kCopying, kEnded };
   // What one direction waits for.
   enum class Flow : std::uint8_t { kAwaitingSocket, kAwaitingConnection, kFinished };
 
-  void start_copying(ConnectionHandle handle);
-  void handle_event(Event& event);
-  // Continues each direction that is in `state`.
-  void resume_flows(Flow state);
+  bool is_copying() const { return socket_.get() >= 0; }
+  void handle_event(const ConnectorEvent& event);
+  void handle_close(const Closed& closed);
+  void handle_final_offset(std::optional<StreamOffset> final_offset);
+  // `awaited` is what has become ready.
+  void copy_bytes(Flow awaited);
   Flow copy_input();
   Flow copy_output();
+  void record_socket_error(const char* operation);
   void update_watch();
-  void handle_close(const Closed& closed);
-  void close_socket();
-  void report_result(std::optional<StreamOffset> final_offset);
-  std::uint64_t to_input_offset(StreamOffset offset) const;
+  void close_socket(SocketCloser::Ending ending);
+  void report_end_if_due();
 
   VenueClient& client_;
   EventLoop& loop_;
-  Endpoint& endpoint_;
   OwnedDescriptor socket_;
-  ResultCallback callback_;
-  std::optional<LogonConnector> connector_;
-  ConnectionHandle handle_;
-  StreamOffset input_start_offset_;
-  Phase phase_ = Phase::kLoggingOn;
+  Callbacks callbacks_;
+  Connector connector_;
   Flow input_ = Flow::kAwaitingConnection;   // From the socket to the venue.
   Flow output_ = Flow::kAwaitingConnection;  // From the venue to the socket.
   Readiness watched_interest_;
+  bool is_logged_on_ = false;
+  bool should_read_input_first_ = false;
+  bool has_result_ = false;
+  std::string connection_failure_;  // Why the last connection ended, until a resume succeeds.
+  StreamOffset written_offset_;
   BridgeResult result_;
-  TimerId result_timer_;
+  std::optional<SocketCloser> closer_;
+  TimerId end_timer_;
 };
 
 }  // namespace hst

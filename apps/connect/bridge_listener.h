@@ -18,15 +18,15 @@ class BridgeListener {
   BridgeListener& operator=(const BridgeListener&) = delete;
 
   SocketAddress get_local_address() const;
-  // Stops accepting, aborts every bridge, and stops the loop when all have their results.
+  // Stops accepting, aborts every bridge, and stops the loop when all have ended.
   void shut_down(const std::string& reason);
 
  private:
   void watch_socket();
   void close_socket();
   void accept_connection();
-  void finish_bridge(std::uint64_t bridge_id, const std::string& peer, const BridgeResult& result);
-  void print_failures();
+  void start_bridge(OwnedDescriptor connection, const SocketAddress& peer_address);
+  void print_lines();
   void stop_loop_if_finished();
 
   VenueClient& client_;
@@ -34,9 +34,10 @@ class BridgeListener {
   bool allows_other_users_;
   TimerId retry_timer_;
   TimerId print_timer_;
+  TimerId discard_timer_;
   // These bypass the log, which drops lines: a gateway crash fails many connections whose offsets are all
   // needed.
-  std::deque<std::string> unprinted_failures_;
+  std::deque<std::string> unprinted_lines_;
   std::uint64_t last_bridge_id_ = 0;
   std::map<std::uint64_t, Bridge> bridges_;
 };

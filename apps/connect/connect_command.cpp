@@ -1,12 +1,12 @@
 #include "apps/connect/connect_command.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
 #include <cstring>
 
 #include "apps/connect/bridge_listener.h"
 #include "apps/connect/standard_streams.h"
-#include "apps/venue/messages.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/files.h"
@@ -16,14 +16,18 @@
 namespace hst {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::chrono::hours kTokenValidity{1};
 constexpr std::chrono::milliseconds kSignalPollInterval{50};
+constexpr std::chrono::seconds kDefaultFailoverTimeout{1};
 constexpr const char* kDetails =
     R"(The end of stdin half-closes the connection. Exit status 0 means that both directions completed.
 After a failure, the last line of stderr has these offsets, counted in stdin bytes:
   saved_offset   the venue has at least this many bytes
   sent_offset    it has at most this many
-  final_offset   it has exactly this many, so resend from here; or "unknown"
+  final_offset   it has exactly this many, so resend with --input-offset; or "unknown"
+With --resume, each resume prints a line with "resumed" and its final_offset, and both streams continue.
 
 Examples:
   echo hello | hst connect --cluster demo/cluster.toml --account alice
@@ -37,6 +41,9 @@ struct ConnectArguments {
   bool allows_other_users = false;
   bool allows_remote_peers = false;
   std::optional<Duration> final_offset_timeout;
+  bool should_resume = false;
+  std::optional<Duration> failover_timeout;
+  std::uint64_t input_offset = 0;
 };
 
 // Omits SIGHUP if it is ignored, as under nohup.
@@ -80,8 +87,15 @@ int run_on_standard_streams(VenueClient& client) {
   EventLoop& loop = client.get_loop();
   std::function<void(const std::string&)> abort_bridge;
   set_termination_signal_mask(SIG_BLOCK);  // The threads of `streams` inherit the mask.
-  StandardStreams streams([&](const std::string& error) { loop.post([&, error] { abort_bridge(error); }); });
-  Bridge bridge(client, streams.take_socket(), [&](const BridgeResult&) { loop.stop(); });
+  StandardStreams streams(client.get_logon_options().initial_offset.get_value(),
+                          [&](const std::string& error) { loop.post([&, error] { abort_bridge(error); }); });
+  // fmt::print would throw on a write error.
+  const auto print_line = [](const std::string& text) {
+    std::fprintf(stderr, "hst connect: %s\n", text.c_str());
+  };
+  bool has_bridge_ended = false;
+  Bridge bridge(client, streams.take_socket(),
+                {print_line, [&](const BridgeResult&) { loop.stop(); }, [&] { has_bridge_ended = true; }});
   abort_bridge = [&](const std::string& reason) { bridge.abort(reason); };
   const TerminationHandler termination(loop, abort_bridge);
   loop.run();
@@ -91,12 +105,12 @@ int run_on_standard_streams(VenueClient& client) {
   const auto report_first_failure = [&](const std::optional<std::string>& failure) {
     if (result.failure || !failure) return;
     result.failure = failure;
-    fmt::print(stderr, "hst connect: {}\n", format_failure(result));
+    print_line(format_failure(result));
   };
   report_first_failure(std::exchange(result.failure, std::nullopt));
   const int earlier_signal_count = termination.get_signal_count();
-  while (!streams.wait_for_output(kSignalPollInterval)) {
-    loop.run_once(read_clock());
+  while (!streams.wait_for_output(has_bridge_ended ? kSignalPollInterval : 0ms)) {
+    loop.run_once(read_clock() + (has_bridge_ended ? 0ms : kSignalPollInterval));
     if (termination.get_signal_count() == earlier_signal_count) continue;
     report_first_failure("the client received a signal before stdout took every byte");
     std::_Exit(kExitFailure);  // The output thread cannot be joined while it is blocked.
@@ -118,12 +132,18 @@ int run_listener(VenueClient& client, const SocketAddress& address, bool allows_
 
 // Returns the first line. Other whitespace stays, because an account name may end in a space.
 std::string read_token_file(const std::filesystem::path& path) {
-  const std::string content = read_file(path, kMaxLogonRequestSize - venue::kHeaderSize);
+  const std::string content = read_file(path, kMaxLogonRequestSize - kLogonHeaderSize);
   const auto text = absl::StripLeadingAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF"));
   return std::string{text.substr(0, text.find_first_of("\r\n"))};
 }
 
-int run_connect(const ConnectArguments& options) {
+void validate_arguments(const ConnectArguments& options) {
+  if (options.failover_timeout && !options.should_resume)
+    throw_invalid_input("--failover-timeout requires --resume");
+  if (options.failover_timeout == Duration::zero())
+    throw_invalid_input("--failover-timeout must be positive");
+  if (options.input_offset > 0 && options.listen_address)
+    throw_invalid_input("--input-offset applies to stdin, not to --listen");
   if (options.account.empty() == options.token_path.empty())
     throw_invalid_input("exactly one of --account and --token-file is required");
   if (options.listen_address && !options.listen_address->is_loopback() && !options.allows_remote_peers) {
@@ -132,11 +152,18 @@ int run_connect(const ConnectArguments& options) {
         "loopback address, or add --allow-remote-peers",
         to_string(*options.listen_address));
   }
+}
+
+int run_connect(const ConnectArguments& options) {
+  validate_arguments(options);
   ClusterConfig cluster = load_cluster_file(options.cluster_path);
   if (options.final_offset_timeout)
     cluster.settings.endpoint.final_offset_timeout = *options.final_offset_timeout;
+  LogonOptions logon_options{.initial_offset = StreamOffset{options.input_offset}};
+  if (options.should_resume)
+    logon_options.failover_timeout = options.failover_timeout.value_or(kDefaultFailoverTimeout);
   EventLoop loop;
-  VenueClient client(loop, cluster, [&] {
+  VenueClient client(loop, cluster, logon_options, [&] {
     return options.token_path.empty() ? issue_token(cluster, options.account, kTokenValidity)
                                       : read_token_file(options.token_path);
   });
@@ -152,6 +179,11 @@ Command make_connect_command() {
   const auto parse_listen_address = [options](const std::string& text) {
     options->listen_address = resolve_address(text);
   };
+  // An empty or "unknown" final offset must not start at 0.
+  const auto parse_input_offset = [options](const std::string& text) {
+    if (!absl::SimpleAtoi(text, &options->input_offset))
+      throw_invalid_input("{:?} is not a number of bytes", text);
+  };
   return {
       .name = "connect",
       .summary = "Carry stdin and stdout, or local TCP connections, to an account's gateway",
@@ -165,6 +197,12 @@ Command make_connect_command() {
                    "Let every local user trade as this account through --listen"},
                   {"--allow-remote-peers", &options->allows_remote_peers,
                    "Let --listen use an address that is not loopback; implies --allow-other-users"},
+                  {"--resume", &options->should_resume,
+                   "After losing the gateway, continue both streams at another node"},
+                  {"--failover-timeout", &options->failover_timeout,
+                   "With --resume: the silence after which the gateway counts as lost (default: 1s)"},
+                  {"--input-offset", parse_input_offset,
+                   "Skip this many bytes of stdin, and still count them in the reported offsets"},
                   {"--final-offset-timeout", &options->final_offset_timeout,
                    "How long to ask for the final offset after a failure (default: the cluster file's "
                    "setting, or 60s)"}},

@@ -32,7 +32,7 @@ bool write_all(int descriptor, ByteView bytes) {
   return true;
 }
 
-void copy_standard_input(int socket) {
+void copy_standard_input(int socket, std::uint64_t skip_size) {
   Bytes buffer(kCopySize);
   while (true) {
     pollfd watches[] = {{.fd = STDIN_FILENO, .events = POLLIN}, {.fd = socket}};
@@ -41,8 +41,12 @@ void copy_standard_input(int socket) {
     const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
     if (size == 0) break;
     if (size < 0 && !is_retryable(errno)) throw_from_errno("cannot read stdin");
-    if (size > 0 && !write_all(socket, ByteView{buffer}.first(size))) return;
+    if (size < 0) continue;
+    const std::size_t skipped_size = std::min<std::uint64_t>(skip_size, size);
+    skip_size -= skipped_size;
+    if (!write_all(socket, ByteView{buffer}.first(size).subspan(skipped_size))) return;
   }
+  if (skip_size > 0) throw_invalid_input("stdin ends {} bytes before --input-offset", skip_size);
   shutdown(socket, SHUT_WR);
 }
 
@@ -61,7 +65,8 @@ void copy_standard_output(int socket) {
 
 }  // namespace
 
-StandardStreams::StandardStreams(const std::function<void(const std::string&)>& error_callback) {
+StandardStreams::StandardStreams(std::uint64_t skip_size,
+                                 const std::function<void(const std::string&)>& error_callback) {
   int sockets[2];
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, sockets) != 0) {
     throw_from_errno("cannot create a socket pair");
@@ -72,7 +77,7 @@ StandardStreams::StandardStreams(const std::function<void(const std::string&)>& 
     setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &kSocketBufferSize, sizeof kSocketBufferSize);
 
   const auto run_copy = [error_callback, socket = thread_socket_.get()](
-                            void (*copy_stream)(int)) -> std::optional<std::string> {
+                            const std::function<void(int)>& copy_stream) -> std::optional<std::string> {
     try {
       copy_stream(socket);
       return std::nullopt;
@@ -81,7 +86,8 @@ StandardStreams::StandardStreams(const std::function<void(const std::string&)>& 
       return error.what();
     }
   };
-  input_error_ = std::async(std::launch::async, run_copy, copy_standard_input);
+  input_error_ = std::async(std::launch::async, run_copy,
+                            [skip_size](int socket) { copy_standard_input(socket, skip_size); });
   output_error_ = std::async(std::launch::async, run_copy, copy_standard_output);
 }
 

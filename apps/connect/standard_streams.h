@@ -13,8 +13,9 @@ namespace hst {
 // terminal or pipe.
 class StandardStreams {
  public:
-  // `error_callback` runs on either thread. A read error is never passed on as an EOF.
-  explicit StandardStreams(const std::function<void(const std::string&)>& error_callback);
+  // Omits the first `skip_size` bytes of stdin. `error_callback` runs on either thread. A read error is never
+  // passed on as an EOF.
+  StandardStreams(std::uint64_t skip_size, const std::function<void(const std::string&)>& error_callback);
 
   // Call it once. The threads end after the socket is closed, and the destructor waits for them.
   OwnedDescriptor take_socket() { return std::move(loop_socket_); }

@@ -1,9 +1,7 @@
 #include "apps/connect/venue_client.h"
 
 #include <algorithm>
-#include <random>
 
-#include "apps/venue/messages.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -16,7 +14,7 @@ constexpr std::chrono::seconds kFlushTimeout{1};
 EndpointConfig create_endpoint_config(const ClusterConfig& cluster) {
   EndpointConfig config = cluster.settings.endpoint;
   config.credentials = load_terminal_credentials(cluster);
-  config.send_buffer_size = std::max<std::size_t>(config.send_buffer_size, kMaxLogonRequestSize);
+  config.send_buffer_size = std::max(config.send_buffer_size, kMaxLogonRequestSize);
   return config;
 }
 
@@ -24,51 +22,30 @@ void log_socket_warning(std::string_view text) { log_warning("socket warning", {
 
 }  // namespace
 
-VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, TokenSource get_token)
+VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOptions logon_options,
+                         TokenSource get_token)
     : loop_(loop),
-      cluster_(cluster),
+      logon_options_(std::move(logon_options)),
       get_token_(std::move(get_token)),
       endpoint_(create_endpoint_config(cluster), read_clock()),
-      driver_(loop, endpoint_,
-              {.buffer_size = cluster.settings.socket_buffer_size, .warning_callback = log_socket_warning},
-              [this](Event& event) { dispatch_event(event); }) {
-  if (list_admission_nodes().empty())
+      driver_(loop, client_,
+              {.buffer_size = cluster.settings.socket_buffer_size, .warning_callback = log_socket_warning}) {
+  for (const ClusterNode& node : cluster.get_nodes(NodeRole::kAdmission)) {
+    logon_options_.servers.push_back({node.name, node.public_address});
+  }
+  if (logon_options_.servers.empty())
     throw_invalid_input("{} lists no admission node", cluster.path.string());
-  create_logon_request();  // Reports an invalid account or an unreadable file before the first connection.
+  get_token_();  // Reports an invalid account or an unreadable file before the first connection.
 }
 
-std::vector<ClusterNode> VenueClient::list_admission_nodes() const {
-  std::vector<ClusterNode> nodes = cluster_.get_nodes(NodeRole::kAdmission);
-  std::ranges::shuffle(nodes, std::random_device{});
-  return nodes;
-}
-
-Bytes VenueClient::create_logon_request() const {
-  const std::string token = get_token_();
-  Bytes request;
-  venue::append_message(request, venue::LogonRequest{.token = token});
-  return request;
-}
-
-void VenueClient::set_event_handler(ConnectionHandle handle, UdpDriver::EventHandler handler) {
-  handlers_[handle] = std::move(handler);
-}
-
-void VenueClient::release_connection(ConnectionHandle handle) {
-  handlers_.erase(handle);
-  endpoint_.abort(handle, "the client no longer needs the connection");
+Connector VenueClient::start_logon(Connector::EventHandler handler) {
+  logon_options_.token = get_token_();
+  return {client_, logon_options_, read_clock(), std::move(handler)};
 }
 
 void VenueClient::flush_packets() {
   const TimePoint deadline = read_clock() + kFlushTimeout;
   while (!endpoint_.is_quiescent() && read_clock() < deadline) loop_.run_once(deadline);
-}
-
-void VenueClient::dispatch_event(Event& event) {
-  const auto entry = handlers_.find(event.handle);
-  if (entry == handlers_.end()) return;
-  const UdpDriver::EventHandler handler = entry->second;  // The handler may replace or remove itself.
-  handler(event);
 }
 
 }  // namespace hst

@@ -4,60 +4,16 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <future>
+#include <thread>
 
-#include "support/files.h"
+#include "apps/connect/tcp_peer.h"
 #include "tests/connect/echo_cluster.h"
+#include "tests/connect/tcp_client.h"
 
 namespace hst {
 namespace {
 
 using testing::HasSubstr;
-
-class TcpClient {
- public:
-  explicit TcpClient(const SocketAddress& address) : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-    const timeval timeout{.tv_sec = kTestTimeout / std::chrono::seconds{1}};
-    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
-      setsockopt(socket_.get(), SOL_SOCKET, option, &timeout, sizeof timeout);
-    sockaddr_storage storage;
-    EXPECT_EQ(connect(socket_.get(), reinterpret_cast<sockaddr*>(&storage), to_sockaddr(address, storage)),
-              0);
-  }
-
-  // Sends `text` and returns as many bytes of the response.
-  std::string exchange_text(std::string_view text) {
-    const auto sender =
-        std::async(std::launch::async, send, socket_.get(), text.data(), text.size(), MSG_NOSIGNAL);
-    std::string response(text.size(), 0);
-    EXPECT_EQ(recv(socket_.get(), response.data(), response.size(), MSG_WAITALL), std::ssize(text));
-    return response;
-  }
-  void send_text(std::string_view text) { send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL); }
-  void finish_sending() { shutdown(socket_.get(), SHUT_WR); }
-  void reset_connection() {
-    const linger option{.l_onoff = 1, .l_linger = 0};
-    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
-    socket_ = OwnedDescriptor{};
-  }
-  // Returns zero for an EOF, and otherwise errno.
-  int wait_for_end() {
-    char byte = 0;
-    const ssize_t size = recv(socket_.get(), &byte, 1, 0);
-    EXPECT_LE(size, 0);
-    return size == 0 ? 0 : errno;
-  }
-
- private:
-  OwnedDescriptor socket_;
-};
-
-SocketAddress wait_for_address(const RunningProgram& bridge) {
-  EXPECT_TRUE(wait_until([&] { return bridge.read_output().ends_with('\n'); })) << bridge.read_errors();
-  const std::string output = bridge.read_output();
-  const std::string line = output.substr(0, output.find('\n'));
-  return parse_address(line.substr(line.rfind(' ') + 1));
-}
 
 // Requires root. A socket belongs to the file system user of the thread that creates it.
 TcpClient connect_as_other_user(const SocketAddress& address) {
@@ -74,8 +30,22 @@ struct ListenTest : testing::Test {
     ASSERT_EQ(waitid(P_PID, bridge.get_process().get_pid(), &info, WSTOPPED), 0);
   }
 
+  bool wait_for_error_text(std::string_view text) {
+    return wait_until([&] { return bridge.read_errors().find(text) != std::string::npos; });
+  }
+
+  // Returns the input, whose echo has reached the bridge but exceeds the buffers of the TCP sockets.
+  std::string send_without_reading(TcpClient& client) {
+    std::string input = generate_input(12 << 20);
+    client.send_text(input);
+    EXPECT_TRUE(wait_until([&] { return cluster.read_log("gateway-0").size() == input.size(); }));
+    // A second connection shares the path, and needs longer for as many bytes.
+    EXPECT_TRUE(TcpClient(address).exchange_text(input) == input);
+    return input;
+  }
+
   void expect_refusal(const std::string& reason) {
-    EXPECT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
+    EXPECT_TRUE(wait_for_error_text("final_offset="));
     EXPECT_THAT(bridge.read_errors(), testing::AllOf(HasSubstr(reason), HasSubstr("final_offset=0")));
     EXPECT_EQ(cluster.read_log("gateway-0"), "");
   }
@@ -121,11 +91,96 @@ TEST_F(ListenTest, OtherUserIsResetUnlessAllowed) {
   }
 }
 
-TEST_F(ListenTest, PeerThatClosedBeforeTheAcceptIsRefused) {
+TEST_F(ListenTest, OtherUserThatClosedBeforeTheAcceptIsRefused) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can create another user's socket";
   pause_bridge();
-  TcpClient(address).send_text("order");
+  connect_as_other_user(address).send_text("order");
   bridge.get_process().send_signal(SIGCONT);
-  expect_refusal("its user is unknown");
+  expect_refusal("refused without --allow-other-users");
+}
+
+TEST_F(ListenTest, PeerThatClosedBeforeTheAcceptIsServedIfTheKernelKnowsItsUser) {
+  pause_bridge();
+  const std::string input = generate_input(5000);
+  {
+    TcpClient client(address);  // Nagle's algorithm holds the later writes back until the FIN.
+    for (std::size_t offset = 0; offset < input.size(); offset += 50)
+      client.send_text(input.substr(offset, 50));
+  }
+  bridge.get_process().send_signal(SIGCONT);
+  if (!is_closed_socket_user_known()) return expect_refusal("its user is unknown");
+  EXPECT_TRUE(wait_until([&] { return cluster.read_log("gateway-0") == input; })) << bridge.read_errors();
+}
+
+TEST_F(ListenTest, EveryPeerThatWritesAndClosesIsServed) {
+  if (!is_closed_socket_user_known()) GTEST_SKIP() << "the kernel forgets a closed socket's user";
+  for (int count = 0; count < 100; ++count) TcpClient(address).send_text("x");
+  EXPECT_TRUE(wait_until([&] { return cluster.read_log("gateway-0").size() == 100; }))
+      << bridge.read_errors();
+}
+
+TEST_F(ListenTest, InputBeforeATcpResetIsDelivered) {
+  TcpClient client(address);
+  EXPECT_EQ(client.exchange_text("first"), "first");
+  pause_bridge();
+  const std::string input = generate_input(30'000);
+  client.send_text(input);
+  client.reset_connection();
+  bridge.get_process().send_signal(SIGCONT);
+  ASSERT_TRUE(wait_for_error_text("final_offset="));
+  EXPECT_THAT(bridge.read_errors(), HasSubstr("final_offset=30005"));
+}
+
+TEST_F(ListenTest, UnreadBytesPrecedeTheResetOfAGatewayCrash) {
+  TcpClient client(address);
+  const std::string input = send_without_reading(client);
+  cluster.kill_node("gateway-0");
+  ASSERT_TRUE(wait_for_error_text("resolving the final offset"));
+  errno = 0;
+  const std::string output = client.read_until_end();
+  EXPECT_EQ(errno, ECONNRESET);
+  EXPECT_TRUE(output == input) << output.size();
+}
+
+TEST_F(ListenTest, SendAfterAGatewayCrashLosesNoUnreadByte) {
+  TcpClient client(address);
+  const std::string input = send_without_reading(client);
+  cluster.kill_node("gateway-0");
+  ASSERT_TRUE(wait_for_error_text("resolving the final offset"));
+  client.send_text(input);
+  const std::string output = client.read_until_end();
+  EXPECT_TRUE(output == input) << output.size();
+}
+
+TEST_F(ListenTest, UnreadBytesPrecedeTheResetOfATermination) {
+  TcpClient client(address);
+  const std::string input = send_without_reading(client);
+  bridge.get_process().send_signal(SIGTERM);
+  ASSERT_TRUE(wait_for_error_text("final_offset="));
+  const std::string output = client.read_until_end();
+  EXPECT_TRUE(output == input) << output.size();
+  EXPECT_EQ(bridge.wait_for_result().exit_status, 0);
+}
+
+// The kernel discards the send queue of a closed socket after some minutes, but never that of an open one.
+TEST_F(ListenTest, SocketStaysOpenAfterANormalEndUntilThePeerHasEveryByte) {
+  const auto count_descriptors = [&] {
+    const std::filesystem::directory_iterator entries{"/proc/" +
+                                                      std::to_string(bridge.get_process().get_pid()) + "/fd"};
+    return std::distance(begin(entries), end(entries));
+  };
+  const auto initial_count = count_descriptors();
+  TcpClient client(address);
+  const std::string input = generate_input(400 << 10);  // Exceeds the client's receive buffer.
+  client.send_text(input);
+  client.finish_sending();
+  ASSERT_TRUE(wait_for_error_text("TCP connection completed"));
+  std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  EXPECT_EQ(count_descriptors(), initial_count + 1);
+  errno = 0;
+  EXPECT_TRUE(client.read_until_end() == input);
+  EXPECT_EQ(errno, 0);
+  EXPECT_TRUE(wait_until([&] { return count_descriptors() == initial_count; }));
 }
 
 TEST_F(ListenTest, PeerThatHalfClosedBeforeTheAcceptIsServed) {

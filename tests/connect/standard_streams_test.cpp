@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -6,7 +5,7 @@
 
 #include "hst/cluster_credentials.h"
 #include "support/files.h"
-#include "tests/connect/echo_cluster.h"
+#include "tests/connect/piped_client.h"
 
 namespace hst {
 namespace {
@@ -32,43 +31,6 @@ Offsets parse_offsets(const ProgramResult& result) {
   return {std::stoul(get_field("saved_offset=")), std::stoul(get_field("sent_offset=")),
           get_field("final_offset=")};
 }
-
-// `hst connect` with a pipe as stdin, which stays open until finish_input().
-class PipedClient {
- public:
-  explicit PipedClient(const EchoCluster& cluster, std::vector<std::string> options = {}) {
-    int descriptors[2];
-    EXPECT_EQ(pipe2(descriptors, O_CLOEXEC), 0);
-    const OwnedDescriptor read_end{descriptors[0]};
-    write_end_ = OwnedDescriptor{descriptors[1]};
-    std::vector<std::string> arguments = cluster.make_connect_arguments(std::move(options));
-    arguments.insert(arguments.begin(), HST_PROGRAM_PATH);
-    process_.emplace(
-        ProcessOptions{arguments, "/dev/fd/" + std::to_string(read_end.get()), output_path_, error_path_});
-    std::signal(SIGPIPE, SIG_IGN);
-  }
-
-  bool try_write_input(std::string_view text) {
-    return write(write_end_.get(), text.data(), text.size()) == std::ssize(text);
-  }
-  void write_input(std::string_view text) { EXPECT_TRUE(try_write_input(text)); }
-  void finish_input() { write_end_ = OwnedDescriptor{}; }
-  void send_signal(int signal) { process_->send_signal(signal); }
-  bool wait_for_output(std::size_t size) {
-    return wait_until([&] { return file_size(output_path_) >= size; });
-  }
-  ProgramResult wait_for_result() {
-    return {process_->wait_for_exit(kTestTimeout).value_or(-1), read_file(output_path_),
-            read_file(error_path_)};
-  }
-
- private:
-  TemporaryDirectory directory_;
-  std::filesystem::path output_path_ = directory_.write_file("output", "");
-  std::filesystem::path error_path_ = directory_.write_file("errors", "");
-  OwnedDescriptor write_end_;
-  std::optional<ChildProcess> process_;
-};
 
 TEST(ConnectTest, EchoesAFileAPipeAndEmptyInput) {
   const EchoCluster cluster;
@@ -161,6 +123,31 @@ TEST(ConnectTest, InterruptReportsTheFinalOffset) {
   ASSERT_TRUE(client.wait_for_output(5));
   client.send_signal(SIGINT);
   EXPECT_THAT(parse_offsets(client.wait_for_result()), testing::FieldsAre(5, 5, "5"));
+}
+
+TEST(ConnectTest, ResendingFromEachFinalOffsetDeliversTheInputExactlyOnce) {
+  const EchoCluster cluster;
+  const std::string input = generate_input(4000);
+  std::string final_offset = "0";
+  for (const std::size_t end_offset : {1000, 2500}) {
+    PipedClient client(cluster, {"--input-offset", final_offset});
+    client.write_input(input.substr(0, end_offset));
+    ASSERT_TRUE(client.wait_for_output(end_offset - std::stoul(final_offset)));
+    client.send_signal(SIGINT);
+    final_offset = parse_offsets(client.wait_for_result()).final;
+    EXPECT_EQ(final_offset, std::to_string(end_offset));
+  }
+  EXPECT_EQ(run_program(cluster.make_connect_arguments({"--input-offset", final_offset}), input).exit_status,
+            0);
+  for (const char* invalid_offset : {"", "unknown", "-1"}) {
+    EXPECT_EQ(
+        run_program(cluster.make_connect_arguments({"--input-offset", invalid_offset}), input).exit_status,
+        2);
+  }
+  const ProgramResult result = run_program(cluster.make_connect_arguments({"--input-offset", "4001"}), input);
+  EXPECT_THAT(result.errors, HasSubstr("stdin ends 1 bytes before --input-offset"));
+  EXPECT_EQ(parse_offsets(result).final, "4001");
+  EXPECT_TRUE(cluster.read_log("gateway-0") == input);
 }
 
 TEST(ConnectTest, RepeatedHangupReportsTheFinalOffset) {
