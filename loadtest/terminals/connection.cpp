@@ -2,15 +2,9 @@
 
 #include <algorithm>
 
-#include "hst/token.h"
 #include "support/logging.h"
 
 namespace hst::terminals {
-namespace {
-
-constexpr std::chrono::hours kTokenValidity{1};
-
-}  // namespace
 
 bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
                     const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,
@@ -34,40 +28,28 @@ bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
   return false;
 }
 
-Connection::Connection(ShardContext& context, const TerminalIdentity& terminal, Endpoint& endpoint,
-                       ConnectionHandle handle, TimePoint logon_begin_time)
+Connection::Connection(ShardContext& context, const TerminalIdentity& terminal,
+                       std::unique_ptr<Connector> connector, FailoverMeter& failover_meter,
+                       TimePoint logon_begin_time)
     : context_(context),
       terminal_(terminal),
       result_(context.result.classes[terminal.profile.class_index]),
-      endpoint_(endpoint),
-      handle_(handle),
-      stream_(terminal.index, endpoint.get_info(handle).value().id,
+      connector_(std::move(connector)),
+      failover_meter_(failover_meter),
+      stream_(terminal.index, connector_->get_info().value().id,
               venue::hash_account(context.scenario.get_account_name(terminal.index)),
-              terminal.has_valid_token),
+              terminal.has_valid_token, connector_->get_info().value().written_offset),
       latencies_(result_, read_clock(),
                  [this](TimePoint begin_time, Duration delay) {
                    if (report::Interval* interval = context_.find_interval(begin_time))
                      interval->record_handoff_delay(delay);
                  }),
       logon_begin_time_(logon_begin_time),
-      owner_(endpoint.get_info(handle).value().peer_address) {
-  const scenario::TerminalClass& terminal_class = context.scenario.classes[terminal.profile.class_index];
-  // The invalid token is a correctly signed one that has expired.
-  const auto expiry =
-      std::chrono::system_clock::now() + (terminal.has_valid_token ? kTokenValidity : -kTokenValidity);
-  const std::string token =
-      sign_token(context.token_key, context.scenario.get_account_name(terminal.index), expiry);
-  stream_.append_logon({.token = token,
-                        .report_rate = terminal_class.report_rate / terminal_class.count,
-                        .min_report_size = terminal_class.report_size.min,
-                        .max_report_size = terminal_class.report_size.max},
-                       context.message_buffer);
-  write_message_buffer(context.message_buffer.size());
-}
+      owner_(connector_->get_info().value().peer_address) {}
 
 void Connection::write_orders(OrderQueue& queue, bool should_split) {
   if (!write_remainder()) return;
-  if (phase_ == Phase::kFinishing) endpoint_.finish(handle_);
+  if (phase_ == Phase::kFinishing) connector_->finish();
   for (; is_open() && remainder_.empty() && !queue.empty(); queue.pop_front()) {
     stream_.append_order(queue.front(), context_.message_buffer);
     const std::size_t size = context_.message_buffer.size();
@@ -77,7 +59,7 @@ void Connection::write_orders(OrderQueue& queue, bool should_split) {
 
 void Connection::write_message_buffer(std::size_t size_limit) {
   const ByteView message = context_.message_buffer;
-  const ByteView unwritten = message.subspan(endpoint_.write(handle_, message.first(size_limit)).size);
+  const ByteView unwritten = message.subspan(connector_->write(message.first(size_limit)).size);
   remainder_storage_.assign(unwritten.begin(), unwritten.end());
   remainder_ = remainder_storage_;
   result_.payload_bytes += message.size();
@@ -86,7 +68,7 @@ void Connection::write_message_buffer(std::size_t size_limit) {
 
 bool Connection::write_remainder() {
   if (remainder_.empty()) return true;
-  remainder_ = remainder_.subspan(endpoint_.write(handle_, remainder_).size);
+  remainder_ = remainder_.subspan(connector_->write(remainder_).size);
   if (remainder_.empty()) remainder_storage_ = Bytes{};
   return remainder_.empty();
 }
@@ -94,25 +76,12 @@ bool Connection::write_remainder() {
 void Connection::read_messages() {
   if (phase_ == Phase::kAbortedOnError) return;
   const TimePoint now = read_clock();
-  const ByteView input = endpoint_.peek(handle_);
+  const ByteView input = connector_->peek();
   std::size_t read_size = 0;
   const Overloaded handle_outcome{
       [&](const OrderAnswered& answer) { record_answer(answer.scheduled_time, now); },
-      [&](const OrderPartlyAnswered&) {},
-      [&](const ReportReceived&) { ++result_.report_count; },
-      [&](const LogonAccepted&) {
-        ++result_.connections.established;
-        result_.logon_time.record(now - logon_begin_time_);
-      },
-      [&](const LogonRejected&) { ++result_.connections.rejected; },
-      [&](const InvalidMessage& invalid) {
-        context_.history.violations.add_violation(
-            history::ViolationKind::kInvalidReply,
-            fmt::format("account {}, connection {:016x}: {}",
-                        context_.scenario.get_account_name(terminal_.index),
-                        stream_.get_history().id.get_value(), invalid.reason));
-        phase_ = Phase::kAbortedOnError;
-      }};
+      [&](const OrderPartlyAnswered&) {}, [&](const ReportReceived&) { ++result_.report_count; },
+      [&](const InvalidMessage& invalid) { abort_on_error(invalid); }};
   while (phase_ != Phase::kAbortedOnError) {
     const venue::ParsedMessage parsed =
         venue::parse_message(input.subspan(read_size), context_.settings.max_message_size);
@@ -121,14 +90,37 @@ void Connection::read_messages() {
     read_size += parsed.size;
   }
   result_.payload_bytes += read_size;
-  endpoint_.consume(handle_, read_size);
-  if (phase_ == Phase::kAbortedOnError) endpoint_.abort(handle_, "the terminal received an invalid message");
+  connector_->consume(read_size);
+}
+
+void Connection::abort_on_error(const InvalidMessage& invalid) {
+  context_.history.violations.add_violation(
+      history::ViolationKind::kInvalidReply,
+      fmt::format("account {}, connection {:016x}: {}", context_.scenario.get_account_name(terminal_.index),
+                  stream_.get_history().id.get_value(), invalid.reason));
+  phase_ = Phase::kAbortedOnError;
+  connector_->abort("the terminal received an invalid message");
+}
+
+void Connection::handle_logon_acceptance() {
+  if (const std::optional<InvalidMessage> invalid = stream_.handle_logon_acceptance())
+    return abort_on_error(*invalid);
+  ++result_.connections.established;
+  result_.payload_bytes += stream_.get_history().answered_offset.get_value() + kLogonHeaderSize;
+  result_.logon_time.record(read_clock() - logon_begin_time_);
+  failover_meter_.handle_recovery(read_clock());
+}
+
+void Connection::handle_logon_rejection() {
+  stream_.handle_logon_rejection();
+  ++result_.connections.rejected;
 }
 
 void Connection::record_answer(TimePoint scheduled_time, TimePoint now) {
   const Duration base_rtt = get_base_rtt(scheduled_time);
   const Duration excess_latency = now - scheduled_time - base_rtt;
   ++result_.orders.answered;
+  failover_meter_.add_answer(scheduled_time, excess_latency);
   latencies_.add_order(scheduled_time, excess_latency, now, base_rtt);
   if (report::Interval* interval = context_.find_interval(scheduled_time))
     interval->record_latency(excess_latency);
@@ -141,7 +133,7 @@ void Connection::record_answer(TimePoint scheduled_time, TimePoint now) {
 void Connection::finish() {
   if (!is_open()) return;
   phase_ = Phase::kFinishing;
-  if (write_remainder()) endpoint_.finish(handle_);
+  if (write_remainder()) connector_->finish();
 }
 
 void Connection::disconnect(bool is_graceful) {
@@ -150,13 +142,12 @@ void Connection::disconnect(bool is_graceful) {
   is_end_injected_ = true;
   if (is_graceful) return finish();
   phase_ = Phase::kAbortedByEvent;
-  endpoint_.abort(handle_, "the scenario disconnects the terminal");
+  connector_->abort("the scenario disconnects the terminal");
 }
 
 Closed Connection::abandon() {
-  const ConnectionInfo info = endpoint_.get_info(handle_).value();
-  const Closed closed{CloseCause::kClosedLocally, "the run ended first", info.saved_offset, info.sent_offset};
-  endpoint_.abort(handle_, closed.reason);
+  const Closed closed{CloseCause::kClosedLocally, "the run ended first"};
+  connector_->abort(closed.reason);
   return closed;
 }
 
@@ -165,7 +156,7 @@ void Connection::handle_handoff(const HandoffPreparing& handoff) {
   latencies_.begin_handoff(handoff.epoch, is_owner_admission_, now, get_base_rtt(now));
   handoff_targets_[handoff.epoch] = handoff.target_address;
   if (is_owner_admission_) return;
-  if (const std::optional<ConnectionInfo> info = endpoint_.get_info(handle_)) {
+  if (const std::optional<ConnectionInfo> info = connector_->get_info()) {
     const std::uint64_t size = stream_.compute_outstanding_size(info->sent_offset);
     result_.outstanding_sizes.merge({size, size});
   }
@@ -181,21 +172,44 @@ void Connection::handle_handoff(const HandoffFinished& handoff) {
   handoff_targets_.erase(handoff.epoch);
 }
 
-OrderQueue Connection::handle_close(const Closed& closed) {
+void Connection::record_close(const Closed& closed) {
+  if (is_interrupted_ && closed.cause != CloseCause::kCompleted) return;  // An attempt to resume has failed.
+  is_interrupted_ = false;
   if (closed.cause == CloseCause::kCompleted) {
     phase_ = Phase::kCompleted;
-  } else if (stream_.is_rejected() || (is_owner_admission_ && closed.reason == venue::kDrainingReason)) {
+  } else if (stream_.is_rejected() || (is_owner_admission_ && is_refusal(closed))) {
     phase_ = Phase::kLogonRefused;
   } else if (phase_ != Phase::kAbortedByEvent) {
     std::vector<SocketAddress> possible_owners{owner_};
     for (const auto& [epoch, target] : handoff_targets_) possible_owners.push_back(target);
     is_end_injected_ = record_failure(context_, terminal_, possible_owners, logon_begin_time_,
                                       fmt::format("{}: {}", to_string(closed.cause), closed.reason));
+    if (!is_logged_on()) return;
+    is_interrupted_ = context_.scenario.classes[terminal_.profile.class_index].failover_timeout.has_value();
+    if (!stream_.has_unanswered_orders()) return failover_meter_.handle_failure(std::nullopt);
+    const TimePoint scheduled_time = stream_.get_oldest_scheduled_time();
+    failover_meter_.handle_failure(scheduled_time + get_base_rtt(scheduled_time));
   }
-  return stream_.handle_close(closed.saved_offset, closed.sent_offset);
 }
 
-OrderQueue Connection::handle_final_offset(std::optional<StreamOffset> final_offset) {
+void Connection::handle_resume(const Resumed& resumed) {
+  const ConnectionInfo info = connector_->get_info().value();
+  is_interrupted_ = is_end_injected_ = false;
+  owner_ = info.peer_address;
+  handoff_targets_.clear();
+  ++result_.connections.final_offset_resolved;
+  ++result_.connections.resumed;
+  stream_.record_resume({resumed.final_offset, info.epoch});
+  failover_meter_.handle_recovery(read_clock());
+}
+
+OrderQueue Connection::take_unsent_orders() {
+  const LoggedOffsets offsets = connector_->get_logged_offsets();
+  return stream_.handle_close(offsets.saved_offset, offsets.sent_offset);
+}
+
+OrderQueue Connection::handle_final_offset() {
+  const std::optional<StreamOffset> final_offset = connector_->get_logged_offsets().final_offset;
   const bool is_completed = phase_ == Phase::kCompleted;
   if (!is_completed && phase_ != Phase::kLogonRefused) {
     if (final_offset) {

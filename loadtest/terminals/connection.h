@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "loadtest/terminals/failover_meter.h"
 #include "loadtest/terminals/latency_classifier.h"
 #include "loadtest/terminals/order_stream.h"
 #include "loadtest/terminals/shard_context.h"
@@ -21,22 +22,26 @@ bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
                     const std::vector<SocketAddress>& possible_owners, TimePoint begin_time,
                     std::string_view reason);
 
-// One connection of a terminal, from the end of the handshake until its final offset is known. It runs an
-// OrderStream on the transport and records the connection's measurements.
+// Whether an admission node that is out of service has turned the connection away, which is not a failure.
+inline bool is_refusal(const Closed& closed) {
+  return closed.reason_code == ReasonCode::kDraining || closed.reason_code == ReasonCode::kShuttingDown;
+}
+
+// One connection of a terminal, from the end of the handshake and across resumes until its last final offset
+// is known. It runs an OrderStream on a Connector and records the connection's measurements.
 class Connection {
  public:
-  // Writes the logon request. `logon_begin_time` is the start of the first handshake for this logon.
-  Connection(ShardContext& context, const TerminalIdentity& terminal, Endpoint& endpoint,
-             ConnectionHandle handle, TimePoint logon_begin_time);
+  // `connector` has reported LogonSent. `logon_begin_time` is the start of its first handshake.
+  Connection(ShardContext& context, const TerminalIdentity& terminal, std::unique_ptr<Connector> connector,
+             FailoverMeter& failover_meter, TimePoint logon_begin_time);
 
-  ConnectionHandle get_handle() const { return handle_; }
   bool is_logged_on() const { return stream_.is_logged_on(); }
   bool is_open() const { return phase_ == Phase::kOpen; }
   // Whether nothing is outstanding: no logon, order or handoff.
   bool is_idle() const {
     return is_logged_on() && !stream_.has_unanswered_orders() && handoff_targets_.empty();
   }
-  // After handle_close(): whether a scenario event ended the connection.
+  // After record_close(): whether a scenario event ended the connection.
   bool is_end_injected() const { return is_end_injected_; }
 
   // Moves orders from `queue` to the transport until it applies backpressure. With `should_split`, a part of
@@ -50,9 +55,16 @@ class Connection {
 
   void handle_handoff(const HandoffPreparing& handoff);
   void handle_handoff(const HandoffFinished& handoff);
-  // Both return orders that no server has or will get.
-  OrderQueue handle_close(const Closed& closed);
-  OrderQueue handle_final_offset(std::optional<StreamOffset> final_offset);
+  void handle_logon_acceptance();
+  void handle_logon_rejection();
+  void record_close(const Closed& closed);
+  // After record_close(): whether the terminal waits for the final offset in order to resume.
+  bool is_interrupted() const { return is_interrupted_; }
+  bool try_resume() { return connector_->resume() == Status::kOk; }
+  void handle_resume(const Resumed& resumed);
+  // Once the connection will not be resumed, both return orders that no server has or will get.
+  OrderQueue take_unsent_orders();
+  OrderQueue handle_final_offset();
 
  private:
   enum class Phase : std::uint8_t {
@@ -66,6 +78,7 @@ class Connection {
 
   void write_message_buffer(std::size_t size_limit);
   bool write_remainder();
+  void abort_on_error(const InvalidMessage& invalid);
   void record_answer(TimePoint scheduled_time, TimePoint now);
   void record_unanswered(const OrderQueue& orders, std::uint64_t& outcome_count);
   Duration get_base_rtt(TimePoint time) const;
@@ -73,10 +86,11 @@ class Connection {
   ShardContext& context_;
   TerminalIdentity terminal_;
   report::ClassResult& result_;
-  Endpoint& endpoint_;
-  ConnectionHandle handle_;
+  std::unique_ptr<Connector> connector_;
+  FailoverMeter& failover_meter_;
   Phase phase_ = Phase::kOpen;
   bool is_end_injected_ = false;
+  bool is_interrupted_ = false;
   OrderStream stream_;
   LatencyClassifier latencies_;
   // The end of a message that the transport has not taken yet.

@@ -7,16 +7,13 @@
 namespace hst::terminals {
 
 OrderStream::OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account,
-                         bool has_valid_token)
+                         bool has_valid_token, StreamOffset logon_end_offset)
     : account_(account),
-      history_{.terminal_index = terminal_index, .id = id, .is_rejected = !has_valid_token} {}
-
-void OrderStream::append_logon(const venue::LogonRequest& request, Bytes& output) {
-  const std::size_t initial_size = output.size();
-  venue::append_message(output, request);
-  end_offset_ += output.size() - initial_size;
-  history_.answered_offset = end_offset_;
-}
+      end_offset_(logon_end_offset),
+      history_{.terminal_index = terminal_index,
+               .id = id,
+               .is_rejected = !has_valid_token,
+               .answered_offset = logon_end_offset} {}
 
 void OrderStream::append_order(const ScheduledOrder& order, Bytes& output) {
   venue::append_message(output, account_, order.order);
@@ -31,24 +28,20 @@ MessageOutcome OrderStream::handle_message(const venue::ParsedMessage& parsed) {
   if (const auto* report = std::get_if<venue::Report>(&parsed.message); report != nullptr && is_logged_on()) {
     return handle_report(*report, parsed.body);
   }
-  if (const auto* reply = std::get_if<venue::LogonReply>(&parsed.message);
-      reply != nullptr && logon_ == Logon::kPending) {
-    return handle_logon_reply(*reply);
-  }
   const auto* malformed = std::get_if<venue::Malformed>(&parsed.message);
   return InvalidMessage{
       std::string{malformed != nullptr ? malformed->reason : "the message type is unexpected"}};
 }
 
-MessageOutcome OrderStream::handle_logon_reply(const venue::LogonReply& reply) {
-  if (!reply.is_accepted()) {
-    logon_ = Logon::kRejected;
-    history_.is_rejected = true;
-    return LogonRejected{};
-  }
+std::optional<InvalidMessage> OrderStream::handle_logon_acceptance() {
   if (history_.is_rejected) return InvalidMessage{"a logon with an invalid token was accepted"};
   logon_ = Logon::kAccepted;
-  return LogonAccepted{};
+  return std::nullopt;
+}
+
+void OrderStream::handle_logon_rejection() {
+  logon_ = Logon::kRejected;
+  history_.is_rejected = true;
 }
 
 MessageOutcome OrderStream::handle_reply(const venue::Reply& reply, ByteView body) {

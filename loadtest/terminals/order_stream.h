@@ -17,8 +17,6 @@ struct ScheduledOrder {
 using OrderQueue = std::deque<ScheduledOrder>;
 
 // What a received message means.
-struct LogonAccepted {};
-struct LogonRejected {};
 struct OrderAnswered {
   TimePoint scheduled_time;
 };
@@ -27,8 +25,7 @@ struct ReportReceived {};
 struct InvalidMessage {
   std::string reason;
 };
-using MessageOutcome = std::variant<OrderAnswered, OrderPartlyAnswered, ReportReceived, LogonAccepted,
-                                    LogonRejected, InvalidMessage>;
+using MessageOutcome = std::variant<OrderAnswered, OrderPartlyAnswered, ReportReceived, InvalidMessage>;
 
 // What became of the orders that were sent but not answered when a connection ended.
 struct UnansweredOrders {
@@ -41,14 +38,17 @@ struct UnansweredOrders {
 // verifies every received byte, and builds the connection's history.
 class OrderStream {
  public:
-  OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account,
-              bool has_valid_token);
+  // The first order follows the logon request, which ends at `logon_end_offset`.
+  OrderStream(std::uint32_t terminal_index, ConnectionId id, venue::AccountHash account, bool has_valid_token,
+              StreamOffset logon_end_offset);
 
-  // Both append the next bytes of the stream to `output`. The logon request comes first.
-  void append_logon(const venue::LogonRequest& request, Bytes& output);
+  // Appends the next bytes of the stream to `output`.
   void append_order(const ScheduledOrder& order, Bytes& output);
+  std::optional<InvalidMessage> handle_logon_acceptance();
+  void handle_logon_rejection();
   // Requires a message that is not Incomplete.
   MessageOutcome handle_message(const venue::ParsedMessage& parsed);
+  void record_resume(const history::Resume& resume) { history_.resumes.push_back(resume); }
   // Returns the orders of which no byte was sent.
   OrderQueue handle_close(StreamOffset saved_offset, StreamOffset sent_offset);
   UnansweredOrders handle_final_offset(std::optional<StreamOffset> final_offset);
@@ -56,6 +56,8 @@ class OrderStream {
   bool is_logged_on() const { return logon_ == Logon::kAccepted; }
   bool is_rejected() const { return logon_ == Logon::kRejected; }
   bool has_unanswered_orders() const { return !unanswered_.empty(); }
+  // Requires has_unanswered_orders().
+  TimePoint get_oldest_scheduled_time() const { return unanswered_.front().scheduled_time; }
   // The bytes of the unanswered orders before `sent_offset`, plus those of their unread replies.
   std::uint64_t compute_outstanding_size(StreamOffset sent_offset) const;
   StreamOffset get_end_offset() const { return end_offset_; }
@@ -65,7 +67,6 @@ class OrderStream {
  private:
   enum class Logon : std::uint8_t { kPending, kAccepted, kRejected };
 
-  MessageOutcome handle_logon_reply(const venue::LogonReply& reply);
   MessageOutcome handle_reply(const venue::Reply& reply, ByteView body);
   MessageOutcome handle_report(const venue::Report& report, ByteView body);
 

@@ -28,12 +28,14 @@ ShardContext make_context(EventLoop& loop, const ClusterConfig& cluster, const s
       .loop = loop,
       .scenario = scenario,
       .settings = cluster.settings,
-      .admission_nodes = cluster.get_nodes(NodeRole::kAdmission),
       .token_key = load_token_keys(cluster).front(),
       .faults = {scenario, cluster.settings.endpoint.liveness_timeout},
       .random = make_random_engine({scenario.seed, config.shard_index}),
       .result = {
           .shard_index = config.shard_index, .shard_count = config.shard_count, .seed = scenario.seed}};
+  for (const ClusterNode& node : cluster.get_nodes(NodeRole::kAdmission)) {
+    context.admission_nodes.push_back({node.name, node.public_address});
+  }
   if (context.admission_nodes.empty()) throw_invalid_input("{} has no admission node", cluster.path.string());
   context.result.classes.resize(scenario.classes.size());
   context.result.intervals.resize(report::kIntervalCount);
@@ -61,7 +63,7 @@ Shard::Shard(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scen
       logon_rate_(config.logon_rate * static_cast<double>(context_.admission_nodes.size()) /
                   static_cast<double>(config.shard_count)),
       sockets_(loop, {.endpoint = make_endpoint_config(cluster),
-                      .server_address = context_.admission_nodes.front().public_address,
+                      .server_address = context_.admission_nodes.front().address,
                       .class_count = scenario.classes.size(),
                       .terminal_count =
                           (scenario.get_terminal_count() + config.shard_count - 1) / config.shard_count,

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "hst/cluster_file.h"
+#include "hst/connector.h"
 #include "hst/event_loop.h"
 #include "loadtest/history/history.h"
 #include "loadtest/report/terminal_result.h"
@@ -17,7 +18,7 @@ struct ShardContext {
   EventLoop& loop;
   const scenario::Scenario& scenario;
   const NodeSettings& settings;
-  std::vector<ClusterNode> admission_nodes;
+  std::vector<ServerAddress> admission_nodes;
   std::map<SocketAddress, scenario::NodeIndex> node_indices;    // By public address.
   std::vector<std::vector<scenario::LinkPeriod>> link_periods;  // By class.
   Secret token_key;

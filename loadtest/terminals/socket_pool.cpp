@@ -35,34 +35,45 @@ SocketAddress choose_source_address(const SocketAddress& server_address) {
 
 TerminalSocket::TerminalSocket(EventLoop& loop, const EndpointConfig& config, const SocketAddress& source,
                                proxy::TerminalProfile profile, std::size_t class_count)
-    : endpoint_(config, read_clock()), address_(source), profile_(profile), class_count_(class_count) {
-  bind_free_port([&](const SocketAddress& address) {
-    driver_.emplace(loop, endpoint_, SocketConfig{.bind_address = address}, [this](const Event& event) {
-      const auto receiver = receivers_.find(event.handle.get_value());
-      if (receiver != receivers_.end()) receiver->second->handle_event(event);
-    });
-  });
-}
-
-ConnectionHandle TerminalSocket::connect(const SocketAddress& address, const std::string& server_name,
-                                         EventReceiver& receiver) {
-  const ConnectionHandle handle = endpoint_.connect(address, server_name);
-  receivers_[handle.get_value()] = &receiver;
-  return handle;
+    : loop_(loop),
+      endpoint_(config, read_clock()),
+      address_(source),
+      profile_(profile),
+      class_count_(class_count) {
+  bind_free_port();
 }
 
 void TerminalSocket::rebind() {
-  bind_free_port([this](const SocketAddress& address) { driver_->rebind(address); });
+  if (!is_suspended()) bind_free_port();
 }
 
-void TerminalSocket::bind_free_port(const std::function<void(const SocketAddress&)>& bind) {
+void TerminalSocket::begin_suspension() {
+  ++suspension_count_;
+  driver_.reset();
+}
+
+void TerminalSocket::end_suspension() {
+  if (--suspension_count_ > 0) return;
+  try {
+    bind_socket();
+  } catch (const Error&) {
+    bind_free_port();  // Another socket has taken the port.
+  }
+}
+
+void TerminalSocket::bind_socket() {
+  if (driver_) return driver_->get_udp_driver().rebind(address_);
+  driver_.emplace(loop_, client_, SocketConfig{.bind_address = address_});
+}
+
+void TerminalSocket::bind_free_port() {
   std::array<std::uint8_t, 4> first_attempt{};
   fill_random(first_attempt);
   for (std::size_t remaining = count_profile_ports(class_count_);; --remaining) {
     address_.port = proxy::get_terminal_port(profile_, class_count_,
                                              std::bit_cast<std::uint32_t>(first_attempt) + remaining);
     try {
-      return bind(address_);
+      return bind_socket();
     } catch (const Error&) {
       if (remaining == 1) throw;
     }

@@ -1,23 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <memory>
 #include <vector>
 
-#include "hst/event_loop.h"
+#include "hst/client_driver.h"
 #include "loadtest/proxy/terminal_port.h"
 
 namespace hst::terminals {
-
-class EventReceiver {
- public:
-  virtual void handle_event(const Event& event) = 0;
-
- protected:
-  ~EventReceiver() = default;
-};
 
 // A client Endpoint on a port that tells the proxy its terminals' profile.
 class TerminalSocket {
@@ -27,22 +17,26 @@ class TerminalSocket {
                  proxy::TerminalProfile profile, std::size_t class_count);
 
   Endpoint& get_endpoint() { return endpoint_; }
-  // `receiver` gets the connection's events until release().
-  ConnectionHandle connect(const SocketAddress& address, const std::string& server_name,
-                           EventReceiver& receiver);
-  void release(ConnectionHandle handle) { receivers_.erase(handle.get_value()); }
+  Client& get_client() { return client_; }
   // Moves to another port of the same profile.
   void rebind();
+  // While any suspension lasts, nothing is sent, no timer runs and arriving datagrams are lost.
+  void begin_suspension();
+  void end_suspension();
+  bool is_suspended() const { return suspension_count_ > 0; }
 
  private:
-  void bind_free_port(const std::function<void(const SocketAddress&)>& bind);
+  void bind_free_port();
+  void bind_socket();
 
+  EventLoop& loop_;
   Endpoint endpoint_;
-  absl::flat_hash_map<std::uint64_t, EventReceiver*> receivers_;
-  std::optional<UdpDriver> driver_;
+  Client client_{endpoint_};
+  std::optional<ClientDriver> driver_;
   SocketAddress address_;
   proxy::TerminalProfile profile_;
   std::size_t class_count_;
+  unsigned suspension_count_ = 0;
 };
 
 struct SocketPoolConfig {

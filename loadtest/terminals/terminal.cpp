@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "hst/token.h"
+
 namespace hst::terminals {
 namespace {
 
-// After this time and 8 RTTs, doubled for each round over the admission nodes, the next node is tried.
-constexpr Duration kHandshakeTimeout = std::chrono::seconds{2};
+constexpr std::chrono::hours kTokenValidity{1};
+// After this time and 8 RTTs, a terminal adds a handshake with the next admission node. It exceeds the
+// default, because a handshake also waits for those of the other terminals in this process.
+constexpr Duration kAttemptInterval = std::chrono::seconds{2};
 // A reconnect waits at most this long for the final offset, so that resent orders can precede newer ones.
 constexpr Duration kReconnectDelay = std::chrono::seconds{1};
 // The second part of a split order follows with the next order, or after this time.
@@ -38,7 +42,7 @@ bool Terminal::is_logon_pending() const {
 // --- Orders ---
 
 void Terminal::submit_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time) {
-  if (is_trading_) queue_orders(order_count, reply_count, scheduled_time);
+  if (is_trading_ && !socket_.is_suspended()) queue_orders(order_count, reply_count, scheduled_time);
 }
 
 void Terminal::queue_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time) {
@@ -71,9 +75,7 @@ void Terminal::queue_orders(std::uint32_t order_count, std::uint32_t reply_count
 
 void Terminal::read_messages() {
   Connection* connection = find_connection();
-  if (connection == nullptr || (reader_pause_count_ > 0 && connection->is_logged_on())) return;
-  connection->read_messages();
-  is_trading_ = is_trading_ || connection->is_logged_on();
+  if (connection != nullptr && reader_pause_count_ == 0) connection->read_messages();
 }
 
 void Terminal::resume_reader() {
@@ -82,11 +84,17 @@ void Terminal::resume_reader() {
   finish_if_idle();
 }
 
-// Every event but FinalOffsetResolved belongs to the handle in `state_`.
-void Terminal::handle_event(const Event& event) {
+// Every event but FinalOffsetResolved belongs to the Connector in `state_`.
+void Terminal::handle_event(std::uint32_t logon_index, const ConnectorEvent& event) {
   std::visit(Overloaded{[&](const Readable&) { read_messages(); },
                         [&](const Writable&) { find_connection()->write_orders(queue_, false); },
-                        [&](const Connected&) { handle_connected(); },
+                        [&](const LogonSent&) { handle_logon_sent(); },
+                        [&](const LogonRejected&) { find_connection()->handle_logon_rejection(); },
+                        [&](const Connected&) {
+                          find_connection()->handle_logon_acceptance();
+                          is_trading_ = identity_.has_valid_token;
+                        },
+                        [&](const Resumed& resumed) { find_connection()->handle_resume(resumed); },
                         [&](const HandoffPreparing& handoff) {
                           find_connection()->handle_handoff(handoff);
                           // The probe order gives an idle connection a sample of the handoff's delay.
@@ -94,11 +102,14 @@ void Terminal::handle_event(const Event& event) {
                         },
                         [&](const HandoffFinished& handoff) { find_connection()->handle_handoff(handoff); },
                         [&](const Closed& closed) { handle_close(closed); },
-                        [&](const FinalOffsetResolved& resolved) {
-                          handle_final_offset(event.handle, resolved.final_offset);
-                        },
-                        [](const auto& /*server_event*/) {}},
-             event.details);
+                        [&](const FinalOffsetResolved&) {
+                          if (logon_index == logon_index_ && find_connection() != nullptr) {
+                            if (find_connection()->try_resume()) return;
+                            retire_connection();
+                          }
+                          handle_final_offset(logon_index);
+                        }},
+             event);
   finish_if_idle();
 }
 
@@ -109,68 +120,48 @@ void Terminal::start_logon() {
   if (class_.connect_at) {
     queue_handshake();
   } else {
-    start_handshake(read_clock(), 0);
+    start_handshake(read_clock());
   }
 }
 
 void Terminal::queue_handshake() {
   state_ = HandshakeQueued{};
-  context_.handshake_pacer.schedule_start(
-      [this, begin_time = read_clock()] { start_handshake(begin_time, 0); });
+  context_.handshake_pacer.schedule_start([this, begin_time = read_clock()] { start_handshake(begin_time); });
 }
 
-// Nothing is written before Connected, so a cancelled handshake leaves no order in doubt.
-void Terminal::start_handshake(TimePoint logon_begin_time, unsigned attempt) {
-  const ClusterNode& node = context_.admission_nodes[admission_index_];
-  const Duration timeout =
-      (kHandshakeTimeout + 8 * class_.link.rtt.max) * (1 << attempt / context_.admission_nodes.size());
-  state_ =
-      Handshaking{socket_.connect(node.public_address, node.name, *this),
-                  context_.loop.add_timer(read_clock() + timeout, [this] { handle_handshake_timeout(); }),
-                  logon_begin_time, attempt};
+void Terminal::start_handshake(TimePoint logon_begin_time) {
+  const auto handler = [this, index = ++logon_index_](const ConnectorEvent& event) {
+    handle_event(index, event);
+  };
+  state_ = Handshaking{
+      std::make_unique<Connector>(socket_.get_client(), create_logon_options(), read_clock(), handler),
+      logon_begin_time};
 }
 
-Terminal::Handshaking Terminal::cancel_handshake() {
-  const auto handshake = std::get<Handshaking>(state_);
-  context_.loop.cancel_timer(handshake.timeout);
-  socket_.get_endpoint().abort(handshake.handle);
-  socket_.release(handshake.handle);
-  select_next_admission_node();
-  return handshake;
+LogonOptions Terminal::create_logon_options() const {
+  // The invalid token is a correctly signed one that has expired.
+  const auto expiry =
+      std::chrono::system_clock::now() + (identity_.has_valid_token ? kTokenValidity : -kTokenValidity);
+  const std::string token =
+      sign_token(context_.token_key, context_.scenario.get_account_name(identity_.index), expiry);
+  return {.servers = context_.admission_nodes,
+          .first_server_index = admission_index_,
+          .token = token,
+          .parameters = venue::encode_logon_parameters({.report_rate = class_.report_rate / class_.count,
+                                                        .min_report_size = class_.report_size.min,
+                                                        .max_report_size = class_.report_size.max}),
+          .failover_timeout = class_.failover_timeout,
+          .initial_offset = StreamOffset{kLogonHeaderSize + token.size()},  // As in the servers' logs.
+          .is_pipelined = true,
+          .attempt_interval = kAttemptInterval + 8 * class_.link.rtt.max,
+          .retry_timeout = context_.settings.endpoint.liveness_timeout};
 }
 
-void Terminal::select_next_admission_node() {
-  admission_index_ = (admission_index_ + 1) % context_.admission_nodes.size();
-}
-
-void Terminal::handle_handshake_timeout() {
-  if (read_clock() - std::get<Handshaking>(state_).logon_begin_time >
-      context_.settings.endpoint.liveness_timeout) {
-    return fail_handshake("no admission node answered within liveness_timeout");
-  }
-  const Handshaking handshake = cancel_handshake();
-  start_handshake(handshake.logon_begin_time, handshake.attempt + 1);
-}
-
-void Terminal::fail_handshake(std::string_view reason) {
-  const SocketAddress address = context_.admission_nodes[admission_index_].public_address;
-  is_outage_injected_ =
-      record_failure(context_, identity_, {address}, cancel_handshake().logon_begin_time, reason);
-  schedule_reconnect(false);
-}
-
-void Terminal::handle_draining_node() {
-  const Handshaking handshake = cancel_handshake();
-  if (handshake.attempt + 1 < context_.admission_nodes.size())
-    return start_handshake(handshake.logon_begin_time, handshake.attempt + 1);
-  schedule_reconnect(false);
-}
-
-void Terminal::handle_connected() {
-  const auto handshake = std::get<Handshaking>(state_);
-  context_.loop.cancel_timer(handshake.timeout);
-  state_ = Online{std::make_unique<Connection>(context_, identity_, socket_.get_endpoint(), handshake.handle,
-                                               handshake.logon_begin_time)};
+void Terminal::handle_logon_sent() {
+  Handshaking handshake = std::move(std::get<Handshaking>(state_));
+  admission_index_ = handshake.connector->get_server_index() + 1;
+  state_ = Online{std::make_unique<Connection>(context_, identity_, std::move(handshake.connector),
+                                               failover_meter_, handshake.logon_begin_time)};
   queue_orders(class_.pipelined_order_count, 1, read_clock());
 }
 
@@ -194,35 +185,48 @@ void Terminal::finish_if_idle() {
 
 void Terminal::abandon() {
   is_stopping_ = true;
-  if (std::holds_alternative<Handshaking>(state_)) fail_handshake("the run ended first");
-  if (Connection* connection = find_connection()) handle_close(connection->abandon());
+  if (std::holds_alternative<Handshaking>(state_)) {
+    handle_handshake_failure({CloseCause::kClosedLocally, "the run ended first"});
+  } else if (Connection* connection = find_connection()) {
+    connection->record_close(connection->abandon());
+    retire_connection();
+  }
   end_trading();
-  while (!closed_connections_.empty()) handle_final_offset(closed_connections_.back()->get_handle(), {});
+  while (!closed_connections_.empty()) handle_final_offset(closed_connections_.begin()->first);
+  failover_meter_.flush();
 }
 
 void Terminal::handle_close(const Closed& closed) {
-  if (std::holds_alternative<Handshaking>(state_)) {
-    if (closed.reason == venue::kDrainingReason) return handle_draining_node();
-    return fail_handshake(closed.reason);
-  }
-  Connection& connection = *closed_connections_.emplace_back(std::move(std::get<Online>(state_).connection));
-  const OrderQueue unsent = connection.handle_close(closed);
+  Connection* connection = find_connection();
+  if (connection == nullptr) return handle_handshake_failure(closed);
+  connection->record_close(closed);
+  if (!connection->is_interrupted()) retire_connection(closed.retry_delay);
+  if (closed.cause == CloseCause::kCompleted) handle_final_offset(logon_index_);
+}
+
+void Terminal::handle_handshake_failure(const Closed& closed) {
+  const auto& [connector, begin_time] = std::get<Handshaking>(state_);
+  const SocketAddress address = context_.admission_nodes[connector->get_server_index()].address;
+  if (!is_refusal(closed))
+    is_outage_injected_ = record_failure(context_, identity_, {address}, begin_time, closed.reason);
+  admission_index_ = connector->get_server_index() + 1;
+  schedule_reconnect(/*was_logged_on=*/false, closed.retry_delay);
+}
+
+void Terminal::retire_connection(Duration retry_delay) {
+  Connection& connection = *find_connection();
+  closed_connections_[logon_index_] = std::move(std::get<Online>(state_).connection);
+  const OrderQueue unsent = connection.take_unsent_orders();
   queue_.insert(queue_.begin(), unsent.begin(), unsent.end());
   // A logon that is rejected after a crash is part of the same outage.
   is_outage_injected_ = connection.is_end_injected() || (is_outage_injected_ && !connection.is_logged_on());
   failed_logon_count_ = connection.is_logged_on() ? 0 : failed_logon_count_ + 1;
-  select_next_admission_node();
-  schedule_reconnect(connection.is_logged_on());
-  if (closed.cause == CloseCause::kCompleted) handle_final_offset(connection.get_handle(), {});
+  schedule_reconnect(connection.is_logged_on(), retry_delay);
 }
 
-void Terminal::handle_final_offset(ConnectionHandle handle, std::optional<StreamOffset> final_offset) {
-  const auto position = std::ranges::find(closed_connections_, handle, &Connection::get_handle);
-  const std::unique_ptr<Connection> connection = std::move(*position);
-  closed_connections_.erase(position);
-  socket_.release(handle);
-
-  const OrderQueue undelivered = connection->handle_final_offset(final_offset);
+void Terminal::handle_final_offset(std::uint32_t logon_index) {
+  const std::unique_ptr<Connection> connection = std::move(closed_connections_.extract(logon_index).mapped());
+  const OrderQueue undelivered = connection->handle_final_offset();
   queue_.insert(queue_.begin(), undelivered.begin(), undelivered.end());
   if (!class_.reconnect) return end_trading();
   result_.orders.resent += undelivered.size();
@@ -233,10 +237,11 @@ void Terminal::handle_final_offset(ConnectionHandle handle, std::optional<Stream
   if (is_waiting || (std::holds_alternative<Ended>(state_) && !queue_.empty())) reconnect();
 }
 
-void Terminal::schedule_reconnect(bool was_logged_on) {
+void Terminal::schedule_reconnect(bool was_logged_on, Duration retry_delay) {
   if (!class_.reconnect || !identity_.has_valid_token || (is_stopping_ && !was_logged_on))
     return end_trading();
-  state_ = Reconnecting{context_.loop.add_timer(read_clock() + kReconnectDelay, [this] { reconnect(); })};
+  state_ = Reconnecting{context_.loop.add_timer(read_clock() + std::max(kReconnectDelay, retry_delay),
+                                                [this] { reconnect(); })};
 }
 
 void Terminal::reconnect() {
@@ -250,6 +255,7 @@ void Terminal::end_trading() {
   is_trading_ = false;
   const std::size_t order_count = identity_.has_valid_token ? queue_.size() : 0;
   queue_.clear();
+  if (order_count > 0) failover_meter_.flush(/*has_waiting_orders=*/true);
   if (is_outage_injected_) {
     result_.orders.undelivered += order_count;
   } else {

@@ -1,22 +1,23 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <variant>
-#include <vector>
 
 #include "loadtest/terminals/connection.h"
 
 namespace hst::terminals {
 
 // One simulated trader: an account, its orders, and the successive connections that carry them.
-class Terminal final : public EventReceiver {
+class Terminal {
  public:
   Terminal(ShardContext& context, const TerminalIdentity& identity, TerminalSocket& socket);
   Terminal(const Terminal&) = delete;
   Terminal& operator=(const Terminal&) = delete;
 
   void start_logon();
-  // Has no effect if the terminal is not trading: before its connect_at logon, or after its last connection.
+  // Has no effect if the terminal is not trading: before its connect_at logon, while it is suspended, or
+  // after its last connection.
   void submit_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time);
   void pause_reader() { ++reader_pause_count_; }
   void resume_reader();
@@ -34,15 +35,11 @@ class Terminal final : public EventReceiver {
   bool is_logon_pending() const;
   bool is_finished() const { return std::holds_alternative<Ended>(state_) && closed_connections_.empty(); }
 
-  void handle_event(const Event& event) override;
-
  private:
   struct NotStarted {};
   struct Handshaking {
-    ConnectionHandle handle;
-    TimerId timeout;
+    std::unique_ptr<Connector> connector;
     TimePoint logon_begin_time;
-    unsigned attempt;
   };
   struct Online {
     std::unique_ptr<Connection> connection;
@@ -55,16 +52,15 @@ class Terminal final : public EventReceiver {
 
   Connection* find_connection() const;
   void queue_handshake();
-  void start_handshake(TimePoint logon_begin_time, unsigned attempt);
-  Handshaking cancel_handshake();
-  void select_next_admission_node();
-  void handle_handshake_timeout();
-  void fail_handshake(std::string_view reason);
-  void handle_draining_node();
-  void handle_connected();
+  void start_handshake(TimePoint logon_begin_time);
+  LogonOptions create_logon_options() const;
+  void handle_event(std::uint32_t logon_index, const ConnectorEvent& event);
+  void handle_logon_sent();
   void handle_close(const Closed& closed);
-  void handle_final_offset(ConnectionHandle handle, std::optional<StreamOffset> final_offset);
-  void schedule_reconnect(bool was_logged_on);
+  void handle_handshake_failure(const Closed& closed);
+  void retire_connection(Duration retry_delay = {});
+  void handle_final_offset(std::uint32_t logon_index);
+  void schedule_reconnect(bool was_logged_on, Duration retry_delay);
   void reconnect();
   void end_trading();
 
@@ -80,7 +76,10 @@ class Terminal final : public EventReceiver {
   std::variant<NotStarted, Handshaking, Online, Reconnecting, HandshakeQueued, Ended> state_;
   OrderQueue queue_;  // Orders that wait for a connection or for send capacity. Their bytes do not exist yet.
   std::uint64_t next_sequence_ = 0;
-  std::vector<std::unique_ptr<Connection>> closed_connections_;  // Waiting for their final offset.
+  // Waiting for their final offset, by logon index.
+  std::map<std::uint32_t, std::unique_ptr<Connection>> closed_connections_;
+  FailoverMeter failover_meter_{result_.failover_delay};
+  std::uint32_t logon_index_ = 0;  // Of the latest Connector.
   std::size_t admission_index_;
   unsigned failed_logon_count_ = 0;  // Consecutive connections that ended before their logon was accepted.
   unsigned reader_pause_count_ = 0;

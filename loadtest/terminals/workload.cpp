@@ -17,6 +17,12 @@ std::vector<std::uint32_t> list_ranks(const std::vector<Terminal*>& terminals) {
   return ranks;
 }
 
+std::set<TerminalSocket*> list_sockets(const std::vector<Terminal*>& terminals) {
+  std::set<TerminalSocket*> sockets;
+  for (const Terminal* terminal : terminals) sockets.insert(&terminal->get_socket());
+  return sockets;
+}
+
 }  // namespace
 
 bool is_selected(std::uint64_t index, double fraction) {
@@ -60,10 +66,16 @@ void Workload::schedule_event(const scenario::Event& event, std::size_t event_in
   };
   const auto schedule_rebind = [&](const scenario::Rebind& rebind) {
     if (rebind.class_index != class_index_) return;
-    std::set<TerminalSocket*> sockets;
-    for (Terminal* terminal : select_terminals(rebind.fraction, event_index))
-      sockets.insert(&terminal->get_socket());
+    const std::set<TerminalSocket*> sockets = list_sockets(select_terminals(rebind.fraction, event_index));
     context_.loop.add_timer(time, [sockets] { std::ranges::for_each(sockets, &TerminalSocket::rebind); });
+  };
+  const auto schedule_suspension = [&](const scenario::PauseTerminals& pause) {
+    if (pause.class_index != class_index_) return;
+    const std::set<TerminalSocket*> sockets = list_sockets(select_terminals(pause.fraction, event_index));
+    context_.loop.add_timer(time,
+                            [sockets] { std::ranges::for_each(sockets, &TerminalSocket::begin_suspension); });
+    context_.loop.add_timer(time + pause.duration,
+                            [sockets] { std::ranges::for_each(sockets, &TerminalSocket::end_suspension); });
   };
   const auto schedule_disconnect = [&](const scenario::Disconnect& disconnect) {
     if (disconnect.class_index != class_index_) return;
@@ -73,9 +85,9 @@ void Workload::schedule_event(const scenario::Event& event, std::size_t event_in
       }
     });
   };
-  std::visit(
-      Overloaded{schedule_burst, schedule_pause, schedule_rebind, schedule_disconnect, [](const auto&) {}},
-      event.action);
+  std::visit(Overloaded{schedule_burst, schedule_pause, schedule_rebind, schedule_suspension,
+                        schedule_disconnect, [](const auto&) {}},
+             event.action);
 }
 
 // Every shard computes the same permutation, so together they select exactly `fraction` of the class.

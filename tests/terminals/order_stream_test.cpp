@@ -13,9 +13,8 @@ constexpr std::uint32_t kSize = 100;  // Of every message, the logon request inc
 
 // Has written the orders 0 to 4, of which the first asks for two replies.
 OrderStream make_stream(bool has_valid_token = true) {
-  OrderStream stream(0, ConnectionId{1}, kAccount, has_valid_token);
+  OrderStream stream(0, ConnectionId{1}, kAccount, has_valid_token, StreamOffset{kSize});
   Bytes output;
-  stream.append_logon({.token = std::string(kSize - venue::kHeaderSize, 'x')}, output);
   for (std::uint64_t sequence = 0; sequence < 5; ++sequence) {
     stream.append_order({{kSize, sequence, kSize, sequence == 0 ? 2U : 1U}}, output);
   }
@@ -43,7 +42,7 @@ std::vector<std::uint64_t> list_sequences(const OrderQueue& orders) {
 
 TEST(OrderStreamTest, AnOrderIsAnsweredByItsLastReply) {
   OrderStream stream = make_stream();
-  stream.handle_message(venue::parse_message(encode_acceptance()));
+  EXPECT_FALSE(stream.handle_logon_acceptance());
   const auto receive_reply = [&](std::uint32_t reply_index) {
     return stream.handle_message(
         venue::parse_message(encode_message(venue::Reply{kSize, 0, 0, reply_index})));
@@ -75,6 +74,10 @@ TEST(OrderStreamTest, DetectsTheFirstInvalidMessage) {
   for (const auto& [name, messages] : test_cases) {
     OrderStream stream = make_stream();
     for (const Bytes& message : messages) {
+      if (message == acceptance && !stream.is_logged_on()) {  // The Connector consumes it.
+        EXPECT_FALSE(stream.handle_logon_acceptance());
+        continue;
+      }
       const MessageOutcome outcome = stream.handle_message(venue::parse_message(message));
       EXPECT_EQ(std::holds_alternative<InvalidMessage>(outcome), &message == &messages.back()) << name;
     }
@@ -82,8 +85,7 @@ TEST(OrderStreamTest, DetectsTheFirstInvalidMessage) {
 }
 
 TEST(OrderStreamTest, DetectsTheAcceptanceOfAnInvalidToken) {
-  const MessageOutcome outcome = make_stream(false).handle_message(venue::parse_message(encode_acceptance()));
-  EXPECT_TRUE(std::holds_alternative<InvalidMessage>(outcome));
+  EXPECT_TRUE(make_stream(false).handle_logon_acceptance());
 }
 
 TEST(OrderStreamTest, OnlyAFinalOffsetPermitsAResend) {

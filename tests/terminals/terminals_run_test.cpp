@@ -64,6 +64,7 @@ nodes = "gateway-0"
 TEST(TerminalsRunTest, ResendsFromTheFinalOffsetAfterARestart) {
   nlohmann::json report = run_scenario(std::string{kCrashScenario} + R"(action = "restart")");
   EXPECT_GT(report["orders"]["resent"], 0);
+  EXPECT_GT(report["connections"]["failover_delay_ms"]["count"], 0);
   EXPECT_EQ(report["orders"]["in_doubt"], 0);
   EXPECT_EQ(report["connections"]["final_offset_resolved"], report["connections"]["failed"]);
   EXPECT_EQ(report["history"]["logged_orders"], report["orders"]["sent"]);
