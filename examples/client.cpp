@@ -30,12 +30,17 @@ int main(int argc, char** argv) try {
   const hst::Overloaded handle_event{
       [&](const hst::Readable&) {
         const std::string_view input = hst::to_text(endpoint.peek(handle));
-        if (!input.ends_with('\n')) return;
+        if (!input.ends_with('\n') && !endpoint.is_peer_finished(handle)) return;
         std::cout << input;
         endpoint.consume(handle, input.size());
-        send_next_line();
+        if (endpoint.is_peer_finished(handle) && !lines.empty()) {
+          endpoint.abort(handle, "the server has ended its direction before the last line");
+        } else {
+          send_next_line();
+        }
       },
       [&](const hst::Closed& closed) {
+        std::cout << hst::to_text(closed.unread_bytes);
         if (closed.cause == hst::CloseCause::kCompleted) {
           exit_status = 0;
         } else {

@@ -11,10 +11,16 @@ from hst import venue
 async def place_orders(cluster_file: str, token_file: str) -> None:
     addresses, config = venue.read_cluster_file(cluster_file)
     try:
-        reader, writer = await venue.log_on(addresses, config, pathlib.Path(token_file).read_text())
+        reader, writer = await venue.log_on(
+            addresses,
+            config,
+            pathlib.Path(token_file).read_text(),
+            failover_timeout=1,
+            resume_callback=lambda interruption: print(f"resuming after {interruption}", file=sys.stderr),
+        )
+        # Nothing is awaited before the reads, because only they return the received replies before a failure.
         for sequence in (1, 2, 3):
             writer.write(venue.encode_order(sequence, b"buy 100"))
-            await writer.drain()
         writer.write_eof()
         while reply := await venue.read_message(reader):
             print(f"order {reply.sequence} is placed")

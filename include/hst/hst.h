@@ -15,7 +15,8 @@ extern "C" {
 // NOLINTBEGIN(readability-identifier-naming): the names follow C conventions.
 
 typedef struct hst_endpoint hst_endpoint;
-// Names a client connection, or one ownership of a server connection. Never 0 and never reused.
+// Names a client connection with all its resumes, or one ownership of a server connection. Never 0 and never
+// reused.
 typedef uint64_t hst_connection;
 
 typedef enum hst_status {
@@ -32,6 +33,39 @@ typedef enum hst_status {
 // Describes this thread's last result other than HST_OK. Valid until the next one.
 const char* hst_get_error_message(void);
 
+// --- Reasons ---
+
+// hst::ReasonCode in hst/reason.h describes each value. A peer may send others.
+enum {
+  HST_REASON_UNSPECIFIED,
+  HST_REASON_DRAINING,
+  HST_REASON_SHUTTING_DOWN,
+  HST_REASON_CONNECTION_LIMIT,
+  HST_REASON_BUFFER_LIMIT,
+  HST_REASON_OVERLOADED,
+  HST_REASON_STORAGE_UNAVAILABLE,
+  HST_REASON_WRONG_ROLE,
+  HST_REASON_UNAUTHORIZED,
+  HST_REASON_PROTOCOL_VIOLATION,
+  HST_REASON_INCOMPATIBLE_APPLICATION,
+  HST_REASON_INVALID_STATE,
+  HST_REASON_TIMEOUT,
+  HST_REASON_NO_TARGET,
+  HST_REASON_NOT_RESUMABLE,
+  HST_REASON_FIRST_APPLICATION_CODE = 1000,
+};
+typedef uint16_t hst_reason_code;
+
+// A static string such as "draining".
+const char* hst_get_reason_code_name(hst_reason_code code);
+
+// Programs act on `code` and `retry_delay_ms`. `text` is for people.
+typedef struct hst_reason {
+  hst_reason_code code;
+  const char* text;         // May be NULL. The peer receives its first 256 bytes.
+  uint32_t retry_delay_ms;  // How long the peer should wait before it tries this server again.
+} hst_reason;
+
 // --- Events ---
 
 typedef enum hst_event_type {
@@ -39,26 +73,33 @@ typedef enum hst_event_type {
   HST_EVENT_READABLE,
   // The send buffer has capacity again after a partial hst_write(), or after hst_request_writable().
   HST_EVENT_WRITABLE,
-  // Client: the handshake is complete.
+  // Client: the handshake is complete or, after hst_log_on(), the logon is accepted.
   HST_EVENT_CONNECTED,
   // Server: a client has completed its handshake. `text` is its certificate's name; empty if it has none.
   HST_EVENT_ACCEPTED,
-  // Target: call hst_accept_handoff() or hst_refuse_handoff(). `text` is the source's name.
+  // Target: call hst_accept_handoff() or hst_refuse_handoff(). `text` is the source's name. Has
+  // `state_version`.
   HST_EVENT_HANDOFF_OFFERED,
-  // Source: delivery has stopped. Write the remaining replies, then call hst_freeze().
+  // Source: delivery has stopped. Write the remaining replies, then pass `epoch` to hst_freeze().
   HST_EVENT_FREEZE_REQUESTED,
-  // Target: this endpoint now owns the connection. Has `application_state`.
+  // Target: this endpoint now owns the connection. Has `application_state` and `state_version`.
   HST_EVENT_HANDOFF_ACTIVATED,
   // Client: the owner has started a handoff; no action is required. Has `epoch`. `text` is the target's
   // address.
   HST_EVENT_HANDOFF_PREPARING,
-  // Source and client: exactly one for each attempt. Has `epoch` and `outcome`. `text` is the reason.
+  // Source and client: exactly one for each attempt. Has `epoch`, `outcome` and a reason.
   HST_EVENT_HANDOFF_FINISHED,
-  // The connection is invalid from here on. Has `cause`, `saved_offset` and `sent_offset`. `text` is the
-  // reason.
+  // The connection has ended. Has `cause`, `saved_offset`, `sent_offset` and a reason. A client can still
+  // read
+  // the bytes that had arrived, until its next event's callback returns.
   HST_EVENT_CLOSED,
-  // Client: follows each HST_EVENT_CLOSED whose cause is not HST_CLOSE_COMPLETED. Has `final_offset`.
+  // Client: follows each HST_EVENT_CLOSED whose cause is not HST_CLOSE_COMPLETED. Has `final_offset` and
+  // `can_resume`. It is the connection's last event, unless the callback calls hst_resume().
   HST_EVENT_FINAL_OFFSET_RESOLVED,
+  // After hst_log_on(): `text` is why the cluster has rejected the logon. HST_EVENT_CLOSED follows.
+  HST_EVENT_LOGON_REJECTED,
+  // After hst_resume(): a new owner continues both directions. Has the failure's `final_offset`.
+  HST_EVENT_RESUMED,
 } hst_event_type;
 
 typedef enum hst_peer_role { HST_PEER_ANONYMOUS, HST_PEER_CLIENT, HST_PEER_SERVER } hst_peer_role;
@@ -104,6 +145,11 @@ typedef struct hst_event {
   uint64_t saved_offset;  // The peer's application has the written bytes before this offset.
   uint64_t sent_offset;   // It has none from this offset on.
   uint64_t final_offset;  // It has exactly those before this offset; or HST_UNKNOWN_OFFSET.
+  // With `text`, these two are the reason.
+  hst_reason_code reason_code;
+  uint32_t retry_delay_ms;
+  uint32_t state_version;  // The hst_config::state_version of the source.
+  bool can_resume;
 } hst_event;
 
 // --- Endpoint ---
@@ -141,6 +187,20 @@ typedef struct hst_config {
   size_t max_application_state_size;
   size_t max_connections;
   size_t max_mtu;
+  size_t max_uncommitted_bytes;
+
+  // If true, hst_run_once() never waits for the disk, so keepalives and votes continue while a sync hangs.
+  // Acknowledgements and written bytes still wait for their records. Leave it false only if the program acts
+  // on consumed bytes outside the connection after hst_run_once() returns (journal/language-bindings.md).
+  bool commit_in_background;
+
+  // Server: a target refuses a connection whose source has another value. At most 64 bytes.
+  const char* application_protocol;
+  uint32_t state_version;  // The format of what this program passes to hst_freeze().
+  // Target: receives the HST_EVENT_HANDOFF_ACTIVATED of a handoff before the vote. To refuse the state, it
+  // returns false, and may change `*reason`. It must not call the endpoint. By default every state is
+  // accepted.
+  bool (*state_validator)(const hst_event* event, hst_reason* reason, void* context);
 } hst_config;
 
 // Reads the files, recovers the log and binds the socket. On failure, sets `*endpoint` to NULL.
@@ -164,6 +224,35 @@ bool hst_is_quiescent(const hst_endpoint* endpoint);
 // Reads the PEM files again, for later handshakes. On failure, the earlier credentials stay.
 hst_status hst_reload_credentials(hst_endpoint* endpoint);
 
+// --- Logon and resume ---
+
+typedef struct hst_server {
+  const char* address;
+  const char* name;  // The name in the server's certificate; NULL accepts any cluster server.
+} hst_server;
+
+#define HST_LOGON_PARAMETERS_SIZE 16
+
+// hst::LogonOptions in hst/connector.h has the details. Zero or NULL selects a field's default.
+typedef struct hst_logon_options {
+  const hst_server* servers;  // Required: the admission nodes.
+  size_t server_count;
+  const char* token;          // Required.
+  const uint8_t* parameters;  // HST_LOGON_PARAMETERS_SIZE bytes for the gateway's application.
+  uint64_t initial_offset;    // The offset of the first written byte, such as an earlier final offset.
+  uint32_t
+      failover_timeout_ms;  // hst_resume() requires it: the silence after which the owner counts as lost.
+  bool is_ordered;          // Start with the first server instead of a random one.
+} hst_logon_options;
+
+// Logs on to a cluster through the first admission node that answers. The connection's streams and offsets
+// exclude the logon messages. hst_write() accepts bytes from HST_EVENT_CONNECTED on.
+hst_status hst_log_on(hst_endpoint* endpoint, const hst_logon_options* options, hst_connection* connection);
+// Call it inside the callback of an HST_EVENT_FINAL_OFFSET_RESOLVED with `can_resume`. The library sends the
+// written bytes again from the final offset, and receives from the first byte that has not arrived.
+// HST_EVENT_RESUMED or HST_EVENT_CLOSED follows.
+hst_status hst_resume(hst_endpoint* endpoint, hst_connection connection);
+
 // --- Stream ---
 
 // Starts a connection, which can be written to at once. A NULL `server_name` accepts any cluster server.
@@ -184,7 +273,7 @@ typedef struct hst_input {
   bool is_finished;  // The peer has ended its direction, so no byte will follow these.
 } hst_input;
 
-// All unread bytes, without a copy. They are valid until they are consumed, the event callback returns, or
+// All unread bytes, without a copy. They are valid until the event callback returns or
 // hst_run_once() is called. Empty while delivery is stopped.
 hst_input hst_peek(const hst_endpoint* endpoint, hst_connection connection);
 // Delivers the first `size` bytes of hst_peek(). Bytes that are not consumed move with the connection. With a
@@ -200,6 +289,9 @@ hst_status hst_finish(hst_endpoint* endpoint, hst_connection connection);
 hst_status hst_close(hst_endpoint* endpoint, hst_connection connection, const char* reason);
 // Ends the connection without waiting. The peer receives the first 256 bytes of `reason`, which may be NULL.
 hst_status hst_abort(hst_endpoint* endpoint, hst_connection connection, const char* reason);
+// The same two calls with a reason code and a retry delay.
+hst_status hst_close_with_reason(hst_endpoint* endpoint, hst_connection connection, hst_reason reason);
+hst_status hst_abort_with_reason(hst_endpoint* endpoint, hst_connection connection, hst_reason reason);
 
 // hst::ConnectionInfo in hst/endpoint.h describes each field.
 typedef struct hst_connection_info {
@@ -234,6 +326,8 @@ hst_status hst_freeze(hst_endpoint* endpoint, hst_connection connection, uint64_
 hst_status hst_cancel_handoff(hst_endpoint* endpoint, hst_connection connection);
 hst_status hst_accept_handoff(hst_endpoint* endpoint, hst_connection connection);
 hst_status hst_refuse_handoff(hst_endpoint* endpoint, hst_connection connection, const char* reason);
+hst_status hst_refuse_handoff_with_reason(hst_endpoint* endpoint, hst_connection connection,
+                                          hst_reason reason);
 // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
 hst_status hst_open_peer_link(hst_endpoint* endpoint, const hst_handoff_target* target);
 

@@ -1,6 +1,15 @@
 """asyncio client for the Handoff Stream Transport. See docs/python.md."""
 
-from ._errors import ConnectionFailedError
+from ._errors import ConnectionFailedError, Interruption, LogonRejectedError
+from ._logon import log_on
 from ._streams import Config, StreamWriter, open_connection
 
-__all__ = ["Config", "ConnectionFailedError", "StreamWriter", "open_connection"]
+__all__ = [
+    "Config",
+    "ConnectionFailedError",
+    "Interruption",
+    "LogonRejectedError",
+    "StreamWriter",
+    "log_on",
+    "open_connection",
+]

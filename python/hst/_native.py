@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Callable
-from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from typing import Any
 
 HST_OK = 0
@@ -14,8 +14,11 @@ HST_EVENT_WRITABLE = 1
 HST_EVENT_CONNECTED = 2
 HST_EVENT_CLOSED = 9
 HST_EVENT_FINAL_OFFSET_RESOLVED = 10
+HST_EVENT_LOGON_REJECTED = 11
+HST_EVENT_RESUMED = 12
 HST_CLOSE_COMPLETED = 0
 HST_CLOSE_CLOSED_LOCALLY = 1
+HST_LOGON_PARAMETERS_SIZE = 16
 HST_UNKNOWN_OFFSET = 2**64 - 1
 
 
@@ -33,6 +36,10 @@ class Event(ctypes.Structure):
         ("saved_offset", c_uint64),
         ("sent_offset", c_uint64),
         ("final_offset", c_uint64),
+        ("reason_code", c_uint16),
+        ("retry_delay_ms", c_uint32),
+        ("state_version", c_uint32),
+        ("can_resume", c_bool),
     ]
 
 
@@ -63,6 +70,27 @@ class Config(ctypes.Structure):
         ("max_application_state_size", c_size_t),
         ("max_connections", c_size_t),
         ("max_mtu", c_size_t),
+        ("max_uncommitted_bytes", c_size_t),
+        ("commit_in_background", c_bool),
+        ("application_protocol", c_char_p),
+        ("state_version", c_uint32),
+        ("state_validator", c_void_p),
+    ]
+
+
+class Server(ctypes.Structure):
+    _fields_ = [("address", c_char_p), ("name", c_char_p)]
+
+
+class LogonOptions(ctypes.Structure):
+    _fields_ = [
+        ("servers", POINTER(Server)),
+        ("server_count", c_size_t),
+        ("token", c_char_p),
+        ("parameters", c_char_p),
+        ("initial_offset", c_uint64),
+        ("failover_timeout_ms", c_uint32),
+        ("is_ordered", c_bool),
     ]
 
 
@@ -85,7 +113,7 @@ class ConnectionInfo(ctypes.Structure):
 
 
 try:
-    _library = ctypes.CDLL("libhst.so.0")
+    _library = ctypes.CDLL("libhst.so.1")
 except OSError as error:
     raise ImportError(f"{error}; install libhst, or add its directory to LD_LIBRARY_PATH") from None
 
@@ -99,6 +127,7 @@ def _declare_function(name: str, result_type: Any, *argument_types: Any) -> Call
 
 get_error_message = _declare_function("hst_get_error_message", c_char_p)
 get_close_cause_name = _declare_function("hst_get_close_cause_name", c_char_p, c_int)
+get_reason_code_name = _declare_function("hst_get_reason_code_name", c_char_p, c_uint16)
 create_endpoint = _declare_function("hst_create_endpoint", c_int, POINTER(Config), POINTER(c_void_p))
 destroy_endpoint = _declare_function("hst_destroy_endpoint", None, c_void_p)
 run_once = _declare_function("hst_run_once", c_int, c_void_p, c_int64)
@@ -107,6 +136,8 @@ get_timeout_ns = _declare_function("hst_get_timeout_ns", c_int64, c_void_p)
 get_local_address = _declare_function("hst_get_local_address", c_char_p, c_void_p)
 is_quiescent = _declare_function("hst_is_quiescent", c_bool, c_void_p)
 connect = _declare_function("hst_connect", c_int, c_void_p, c_char_p, c_char_p, POINTER(c_uint64))
+log_on = _declare_function("hst_log_on", c_int, c_void_p, POINTER(LogonOptions), POINTER(c_uint64))
+resume = _declare_function("hst_resume", c_int, c_void_p, c_uint64)
 write = _declare_function("hst_write", c_int, c_void_p, c_uint64, c_void_p, c_size_t, POINTER(c_size_t))
 peek = _declare_function("hst_peek", Input, c_void_p, c_uint64)
 consume = _declare_function("hst_consume", c_int, c_void_p, c_uint64, c_size_t, c_void_p, c_size_t)

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import _native
 from ._errors import ConnectionFailedError
-from ._transport import Transport
+from ._transport import ConnectionStarter, ResumeCallback, Transport
 
 _MAX_TIMEOUT = 30 * 24 * 3600
 
@@ -37,24 +37,29 @@ class Config:
     receive_buffer_size: int | None = None
 
 
-def _to_native_config(config: Config) -> _native.Config:
-    def convert_setting(name: str, scale: int, maximum: int) -> int:
-        value: float | None = getattr(config, name)
-        if value is None:
-            return 0
-        # ctypes would truncate a value that is out of range, and 0 would select the default.
-        if not 1 / scale <= value <= maximum:
-            raise ValueError(f"{name}={value} must be between {1 / scale:g} and {maximum}")
-        return round(value * scale)
+def _convert_setting(name: str, value: float | None, scale: int, maximum: int) -> int:
+    if value is None:
+        return 0
+    # ctypes would truncate a value that is out of range, and 0 would select the default.
+    if not 1 / scale <= value <= maximum:
+        raise ValueError(f"{name}={value} must be between {1 / scale:g} and {maximum}")
+    return round(value * scale)
 
+
+def convert_timeout(name: str, seconds: float | None) -> int:
+    """Return the milliseconds of a native timeout field."""
+    return _convert_setting(name, seconds, 1000, _MAX_TIMEOUT)
+
+
+def _to_native_config(config: Config) -> _native.Config:
     return _native.Config(
         authority_file=os.fsencode(config.authority_file),
         certificate_file=os.fsencode(config.certificate_file),
         private_key_file=os.fsencode(config.private_key_file),
-        liveness_timeout_ms=convert_setting("liveness_timeout", 1000, _MAX_TIMEOUT),
-        final_offset_timeout_ms=convert_setting("final_offset_timeout", 1000, _MAX_TIMEOUT),
-        send_buffer_size=convert_setting("send_buffer_size", 1, 2**30),
-        receive_buffer_size=convert_setting("receive_buffer_size", 1, 2**30),
+        liveness_timeout_ms=convert_timeout("liveness_timeout", config.liveness_timeout),
+        final_offset_timeout_ms=convert_timeout("final_offset_timeout", config.final_offset_timeout),
+        send_buffer_size=_convert_setting("send_buffer_size", config.send_buffer_size, 1, 2**30),
+        receive_buffer_size=_convert_setting("receive_buffer_size", config.receive_buffer_size, 1, 2**30),
     )
 
 
@@ -117,10 +122,23 @@ class StreamWriter(asyncio.StreamWriter):
         self.transport.reset_offsets()
 
 
-async def _resolve_address(host: str, port: int) -> str:
+async def resolve_address(host: str, port: int) -> str:
     results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_DGRAM)
     family, _, _, _, address = min(results, key=lambda result: result[0] != socket.AF_INET)
     return f"{address[0]}:{port}" if family == socket.AF_INET else f"[{address[0]}]:{port}"
+
+
+async def open_streams(
+    config: Config,
+    start_connection: ConnectionStarter,
+    limit: int,
+    resume_callback: ResumeCallback | None = None,
+) -> tuple[asyncio.StreamReader, StreamWriter]:
+    reader = _StreamReader(limit)
+    protocol = asyncio.StreamReaderProtocol(reader)
+    transport = Transport(_to_native_config(config), protocol, resume_callback)
+    await transport.connect(start_connection)
+    return reader, StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
 
 
 async def open_connection(
@@ -131,9 +149,11 @@ async def open_connection(
     `server_name` is the name required in the server's certificate; empty accepts any server of the authority.
     Raises ValueError for an invalid `config`, and ConnectionFailedError if the handshake fails.
     """
-    address = await _resolve_address(host, port)
-    reader = _StreamReader(limit)
-    protocol = asyncio.StreamReaderProtocol(reader)
-    transport = Transport(_to_native_config(config), protocol)
-    await transport.connect(address, server_name)
-    return reader, StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
+    address = await resolve_address(host, port)
+    return await open_streams(
+        config,
+        lambda endpoint, connection: _native.connect(
+            endpoint, address.encode(), server_name.encode(), connection
+        ),
+        limit,
+    )

@@ -2,31 +2,43 @@
 
 import asyncio
 import ctypes
+from collections.abc import Callable
 from typing import Any
 
 from . import _native
 from ._driver import Driver
-from ._errors import ConnectionFailedError
+from ._errors import ConnectionFailedError, Interruption, LogonRejectedError
 
 # A ctypes call costs more than a copy, so smaller writes share one call in each event loop iteration.
 _MAX_COALESCED_SIZE = 2**14
+
+# Receives the endpoint and the connection to set, and returns an hst_status.
+ConnectionStarter = Callable[[ctypes.c_void_p, ctypes.c_uint64], int]
+ResumeCallback = Callable[[Interruption], bool | None]
 
 
 class Transport(asyncio.Transport):
     """Has its own endpoint and UDP socket. Writing is paused while the native send buffer is full."""
 
-    def __init__(self, config: _native.Config, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, config: _native.Config, protocol: asyncio.Protocol, resume_callback: ResumeCallback | None
+    ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
         self._protocol = protocol
+        self._resume_callback = resume_callback
         self._handshake_ended = asyncio.Event()
         self._final_offset: asyncio.Future[int | None] = self._loop.create_future()
         self._failure: ConnectionFailedError | None = None
+        self._pending_failure: ConnectionFailedError | None = None  # Unreported while a resume may follow.
+        self._confirmed_offset: int | None = None  # From which resume_callback has agreed to resume.
+        self._rejection_reason: str | None = None
         self._connection = ctypes.c_uint64()
         self._accepted_size = ctypes.c_size_t()
         self._backlog = bytearray()  # Written bytes that are not yet in the native send buffer.
         self._written_offset = 0
         self._base_offset = 0
+        self._is_connected = False
         self._is_reading = True
         self._is_writing_paused = False
         self._has_delivered_eof = False
@@ -43,8 +55,8 @@ class Transport(asyncio.Transport):
         if hasattr(self, "_driver"):
             self._driver.destroy_endpoint()
 
-    async def connect(self, address: str, server_name: str) -> None:
-        status = _native.connect(self._endpoint, address.encode(), server_name.encode(), self._connection)
+    async def connect(self, start_connection: ConnectionStarter) -> None:
+        status = start_connection(self._endpoint, self._connection)
         if status != _native.HST_OK:
             self._driver.destroy_endpoint()
             _native.check_status(status)
@@ -54,8 +66,13 @@ class Transport(asyncio.Transport):
         except asyncio.CancelledError:
             self.abort()
             raise
-        if self._failure is not None:
-            raise self._failure
+        if self._failure is None or self._is_connected:  # The reader raises after the bytes that arrived.
+            return
+        if self._rejection_reason is not None:
+            raise LogonRejectedError(
+                self._rejection_reason, self._failure.reason_code, self._failure.retry_delay
+            )
+        raise self._failure
 
     def reset_offsets(self) -> None:
         """Count reported offsets from the next written byte."""
@@ -64,9 +81,8 @@ class Transport(asyncio.Transport):
     # --- asyncio.Transport ---
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        if self._has_ended:
+        if self._has_ended or (info := self._get_info()) is None:
             return default
-        info = self._get_info()
         return {
             "peername": _native.split_address(info.peer_address.decode()),
             "sockname": _native.split_address(_native.get_local_address(self._endpoint).decode()),
@@ -137,14 +153,18 @@ class Transport(asyncio.Transport):
             case _native.HST_EVENT_WRITABLE:
                 self._write_backlog()
             case _native.HST_EVENT_CONNECTED:
+                self._is_connected = True
+                self._written_offset = info.written_offset if (info := self._get_info()) else 0
                 self._protocol.connection_made(self)
                 self._handshake_ended.set()
             case _native.HST_EVENT_CLOSED:
                 self._handle_close(event)
-            case _native.HST_EVENT_FINAL_OFFSET_RESOLVED if self._failure is not None:
-                is_known = event.final_offset != _native.HST_UNKNOWN_OFFSET
-                final_offset = self._to_relative_offset(event.final_offset) if is_known else None
-                self._driver.destroy_when_quiescent(lambda: self._final_offset.set_result(final_offset))
+            case _native.HST_EVENT_FINAL_OFFSET_RESOLVED:
+                self._handle_final_offset(event)
+            case _native.HST_EVENT_LOGON_REJECTED:
+                self._rejection_reason = event.text.decode(errors="replace")
+            case _native.HST_EVENT_RESUMED:
+                self._confirmed_offset = None
 
     def _deliver_paused_input(self) -> None:
         if not self._has_ended:
@@ -188,44 +208,78 @@ class Transport(asyncio.Transport):
             _native.close(self._endpoint, self._connection, b"the client closed the connection")
 
     def _handle_close(self, event: _native.Event) -> None:
-        self._has_ended = True
-        is_closed_as_requested = (
-            event.cause == _native.HST_CLOSE_CLOSED_LOCALLY
-            and not self._is_aborted
-            and event.saved_offset == self._written_offset
-        )
-        if event.cause == _native.HST_CLOSE_COMPLETED or is_closed_as_requested:
+        is_closed_locally = event.cause == _native.HST_CLOSE_CLOSED_LOCALLY
+        is_saved = not self._is_aborted and event.saved_offset == self._written_offset
+        if event.cause == _native.HST_CLOSE_COMPLETED or (
+            is_closed_locally and self._is_close_requested and is_saved
+        ):
+            self._has_ended = True
             self._driver.destroy_when_quiescent(lambda: self._protocol.connection_lost(None))
+            return
+        failure = ConnectionFailedError(
+            _native.get_close_cause_name(event.cause).decode(),
+            event.text.decode(errors="replace"),
+            self._to_relative_offset(event.saved_offset),
+            self._to_relative_offset(event.sent_offset),
+            self._final_offset,
+            _native.get_reason_code_name(event.reason_code).decode(),
+            event.retry_delay_ms / 1000,
+        )
+        if self._resume_callback is None or is_closed_locally:
+            self._report_failure_after_input(failure)
         else:
-            cause = _native.get_close_cause_name(event.cause).decode()
-            self._report_failure(
-                cause, event.text.decode(errors="replace"), event.saved_offset, event.sent_offset
-            )
+            self._pending_failure = failure
+
+    def _handle_final_offset(self, event: _native.Event) -> None:
+        offset = self._to_relative_offset(event.final_offset)
+        if (failure := self._pending_failure) is not None:
+            self._pending_failure = None
+            if event.can_resume and self._try_resume(Interruption(failure.cause, failure.reason, offset)):
+                return
+            self._report_failure_after_input(failure)
+        if self._failure is not None:
+            final_offset = None if event.final_offset == _native.HST_UNKNOWN_OFFSET else offset
+            self._driver.destroy_when_quiescent(lambda: self._final_offset.set_result(final_offset))
+
+    def _try_resume(self, interruption: Interruption) -> bool:
+        assert self._resume_callback is not None
+        try:
+            is_retry = interruption.final_offset == self._confirmed_offset
+            if not is_retry and self._resume_callback(interruption) is False:
+                return False
+        except Exception as exception:
+            self._loop.call_exception_handler({"message": "resume_callback failed", "exception": exception})
+            return False
+        self._confirmed_offset = interruption.final_offset
+        return bool(_native.resume(self._endpoint, self._connection) == _native.HST_OK)
 
     def _handle_driver_error(self, error: BaseException) -> None:
-        self._has_ended = True
         if self._failure is None:
+            saved_offset = self._to_relative_offset(info.saved_offset if (info := self._get_info()) else 0)
+            sent_offset = self._to_relative_offset(self._written_offset)
             self._report_failure(
-                "local_error", repr(error), self._get_info().saved_offset, self._written_offset
+                ConnectionFailedError(
+                    "local_error", repr(error), saved_offset, sent_offset, self._final_offset
+                )
             )
         self._final_offset.set_result(None)
 
-    def _report_failure(self, cause: str, reason: str, saved_offset: int, sent_offset: int) -> None:
-        self._failure = ConnectionFailedError(
-            cause,
-            reason,
-            self._to_relative_offset(saved_offset),
-            self._to_relative_offset(sent_offset),
-            self._final_offset,
-        )
+    def _report_failure_after_input(self, failure: ConnectionFailedError) -> None:
+        """The reader's buffer takes every byte that has arrived, even beyond its limit."""
+        self._is_reading = True
+        self._deliver_input()
+        self._report_failure(failure)
+
+    def _report_failure(self, failure: ConnectionFailedError) -> None:
+        self._has_ended = True
+        self._failure = failure
         self._backlog.clear()
         self._handshake_ended.set()
-        self._protocol.connection_lost(self._failure)
+        self._protocol.connection_lost(failure)
 
-    def _get_info(self) -> _native.ConnectionInfo:
+    def _get_info(self) -> _native.ConnectionInfo | None:
         info = _native.ConnectionInfo()
-        _native.get_info(self._endpoint, self._connection, info)
-        return info
+        return info if _native.get_info(self._endpoint, self._connection, info) == _native.HST_OK else None
 
     def _to_relative_offset(self, offset: int) -> int:
         return max(offset - self._base_offset, 0)

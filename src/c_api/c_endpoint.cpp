@@ -2,18 +2,21 @@
 
 #include <utility>
 
+#include "c_api/event_conversions.h"
+
 using namespace hst;
 using namespace hst::c_api;
 
 hst_endpoint::hst_endpoint(const hst_config& config)
     : event_callback_(require_pointer(config.event_callback, "event_callback")),
       context_(config.context),
+      commits_in_background_(config.commit_in_background),
       credential_files_(to_credential_files(config)),
       endpoint_(create_endpoint_config(config), read_clock()),
-      driver_(loop_, endpoint_,
+      driver_(loop_, client_,
               {.bind_address = config.bind_address ? parse_address(config.bind_address) : SocketAddress{}},
-              [this](Event& event) { dispatch_event(event); }),
-      local_address_(to_string(driver_.get_local_address())) {
+              [this](Event& event) { dispatch_server_event(event); }),
+      local_address_(to_string(driver_.get_udp_driver().get_local_address())) {
   loop_.set_batch_callback([this] { throw_if_failed(); });
 }
 
@@ -31,6 +34,10 @@ hst_status hst_endpoint::run_once(std::int64_t timeout_ns) noexcept {
   const hst_status status = call_endpoint([&](Endpoint&) {
     const TimePoint now = timeout_ns > 0 ? read_clock() : TimePoint{};
     loop_.run_once(timeout_ns < 0 ? kNever : now + std::min(Duration{timeout_ns}, kNever - now));
+    if (!log_ || commits_in_background_ || !log_->has_uncommitted_records()) return;
+    log_->flush_records();
+    loop_.run_once(TimePoint{});  // Sends what has waited for the commit.
+    log_->flush_records();
   });
   is_running_ = false;
   if (is_destruction_requested_) delete this;
@@ -42,11 +49,35 @@ void hst_endpoint::request_destruction() noexcept {
   if (!is_running_) delete this;
 }
 
-void hst_endpoint::dispatch_event(const Event& event) {
-  if (is_destruction_requested_ || failure_ != HST_OK) return;
+Connector* hst_endpoint::find_connector(hst_connection connection) const {
+  const auto entry = connectors_.find(ConnectionHandle{connection});
+  return entry != connectors_.end() ? entry->second.get() : nullptr;
+}
+
+Status hst_endpoint::resume_connection(hst_connection connection) {
+  Connector* connector = find_connector(connection);
+  const Status status = connector != nullptr ? connector->resume() : Status::kClosed;
+  if (status == Status::kOk) resumed_connection_ = connection;
+  return status;
+}
+
+void hst_endpoint::dispatch_server_event(const Event& event) {
   std::string text_storage;
-  const hst_event c_event = to_c_event(event, text_storage);
-  event_callback_(this, &c_event, context_);
+  call_event_callback(to_c_event(event, text_storage));
+}
+
+void hst_endpoint::dispatch_connector_event(ConnectionHandle id, const ConnectorEvent& event) {
+  std::string text_storage;
+  const hst_event c_event = to_c_event(*connectors_.at(id), event, text_storage);
+  resumed_connection_ = 0;
+  call_event_callback(c_event);
+  const bool is_last_event = c_event.type == HST_EVENT_FINAL_OFFSET_RESOLVED ||
+                             (c_event.type == HST_EVENT_CLOSED && c_event.cause == HST_CLOSE_COMPLETED);
+  if (is_last_event && resumed_connection_ != c_event.connection) connectors_.erase(id);
+}
+
+void hst_endpoint::call_event_callback(const hst_event& event) {
+  if (!is_destruction_requested_ && failure_ == HST_OK) event_callback_(this, &event, context_);
 }
 
 void hst_endpoint::throw_if_failed() {

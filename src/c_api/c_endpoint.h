@@ -1,10 +1,14 @@
 #pragma once
 
+#include <memory>
+#include <unordered_map>
+
 #include "c_api/conversions.h"
 #include "c_api/errors.h"
-#include "hst/event_loop.h"
+#include "hst/client_driver.h"
 
-// An Endpoint together with the event loop, the driver and the delivery log that a C++ application would own.
+// An Endpoint together with the event loop, the driver, the Connectors and the delivery log that a C++
+// application would own.
 struct hst_endpoint {
  public:
   explicit hst_endpoint(const hst_config& config);
@@ -23,6 +27,21 @@ struct hst_endpoint {
     return status;
   }
 
+  // `arguments` are those of a Connector constructor, without the client and the handler.
+  template <typename... Arguments>
+  hst_connection add_connector(Arguments... arguments) {
+    const auto id = std::make_shared<hst::ConnectionHandle>();
+    auto connector = std::make_unique<hst::Connector>(
+        client_, std::move(arguments)...,
+        [this, id](const hst::ConnectorEvent& event) { dispatch_connector_event(*id, event); });
+    *id = connector->get_id();
+    connectors_[*id] = std::move(connector);
+    return id->get_value();
+  }
+  // Null unless `connection` is a client connection.
+  hst::Connector* find_connector(hst_connection connection) const;
+  hst::Status resume_connection(hst_connection connection);
+
   const hst::Endpoint& get_endpoint() const { return endpoint_; }
   const hst::EventLoop& get_loop() const { return loop_; }
   const hst::CredentialFiles& get_credential_files() const { return credential_files_; }
@@ -30,17 +49,23 @@ struct hst_endpoint {
 
  private:
   hst::EndpointConfig create_endpoint_config(const hst_config& config);
-  void dispatch_event(const hst::Event& event);
+  void dispatch_server_event(const hst::Event& event);
+  void dispatch_connector_event(hst::ConnectionHandle id, const hst::ConnectorEvent& event);
+  void call_event_callback(const hst_event& event);
   void throw_if_failed();
   void record_failure(hst_status status) noexcept;
 
   decltype(hst_config::event_callback) event_callback_;
   void* context_;
+  bool commits_in_background_;
   hst::CredentialFiles credential_files_;
   std::optional<hst::DeliveryLog> log_;
   hst::EventLoop loop_;
   hst::Endpoint endpoint_;
-  hst::UdpDriver driver_;
+  hst::Client client_{endpoint_};
+  hst::ClientDriver driver_;
+  std::unordered_map<hst::ConnectionHandle, std::unique_ptr<hst::Connector>> connectors_;
+  hst_connection resumed_connection_ = 0;  // By the callback that is running.
   std::string local_address_;
   hst_status failure_ = HST_OK;
   std::array<char, 512> failure_message_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "c_api/errors.h"
+#include "c_api/event_conversions.h"
 
 namespace hst::c_api {
 namespace {
@@ -23,6 +24,14 @@ static_assert(is_sequence(HST_CLOSE_NEVER_ACTIVATED, CloseCause::kCompleted, Clo
                           CloseCause::kOwnerLost, CloseCause::kFenced, CloseCause::kHandedOff,
                           CloseCause::kHandedOffUnconfirmed, CloseCause::kOutcomeUnknown,
                           CloseCause::kNeverActivated));
+static_assert(is_sequence(HST_REASON_NOT_RESUMABLE, ReasonCode::kUnspecified, ReasonCode::kDraining,
+                          ReasonCode::kShuttingDown, ReasonCode::kConnectionLimit, ReasonCode::kBufferLimit,
+                          ReasonCode::kOverloaded, ReasonCode::kStorageUnavailable, ReasonCode::kWrongRole,
+                          ReasonCode::kUnauthorized, ReasonCode::kProtocolViolation,
+                          ReasonCode::kIncompatibleApplication, ReasonCode::kInvalidState,
+                          ReasonCode::kTimeout, ReasonCode::kNoTarget, ReasonCode::kNotResumable));
+static_assert(ReasonCode{HST_REASON_FIRST_APPLICATION_CODE} == ReasonCode::kFirstApplicationCode);
+static_assert(HST_LOGON_PARAMETERS_SIZE == sizeof(LogonParameters));
 
 template <typename Setting, typename Value>
 void set_unless_zero(Setting& setting, Value value) {
@@ -51,7 +60,9 @@ DeliveryLogConfig to_log_config(const hst_config& config) {
 }
 
 EndpointConfig to_endpoint_config(const hst_config& config) {
-  EndpointConfig result{.defer_acknowledgement = config.defer_acknowledgement};
+  EndpointConfig result{.defer_acknowledgement = config.defer_acknowledgement,
+                        .application_protocol = to_string_or_empty(config.application_protocol),
+                        .state_version = config.state_version};
   if (config.status_secret != nullptr)
     std::copy_n(config.status_secret, sizeof(Secret), result.status_secret.emplace().begin());
   set_unless_zero(result.liveness_timeout, milliseconds{config.liveness_timeout_ms});
@@ -65,6 +76,17 @@ EndpointConfig to_endpoint_config(const hst_config& config) {
   set_unless_zero(result.max_application_state_size, config.max_application_state_size);
   set_unless_zero(result.max_connections, config.max_connections);
   set_unless_zero(result.max_mtu, config.max_mtu);
+  set_unless_zero(result.max_uncommitted_bytes, config.max_uncommitted_bytes);
+  if (config.state_validator == nullptr) return result;
+  result.state_validator = [validate_state = config.state_validator, context = config.context](
+                               ConnectionHandle handle,
+                               const HandoffActivated& state) -> std::optional<Reason> {
+    const hst_event event = to_c_event(handle, state);
+    hst_reason reason{.code = HST_REASON_INVALID_STATE,
+                      .text = "the target cannot decode the application state"};
+    if (validate_state(&event, &reason, context)) return std::nullopt;
+    return to_reason(reason);
+  };
   return result;
 }
 
@@ -75,55 +97,24 @@ HandoffTarget to_handoff_target(const hst_handoff_target* target) {
           target->public_address == nullptr ? peer_address : parse_address(target->public_address)};
 }
 
-hst_event to_c_event(const Event& event, std::string& text_storage) {
-  const Overloaded convert_details{
-      [](const Readable&) { return hst_event{.type = HST_EVENT_READABLE}; },
-      [](const Writable&) { return hst_event{.type = HST_EVENT_WRITABLE}; },
-      [](const Connected&) { return hst_event{.type = HST_EVENT_CONNECTED}; },
-      [](const Accepted& accepted) {
-        return hst_event{.type = HST_EVENT_ACCEPTED,
-                         .peer_role = static_cast<hst_peer_role>(accepted.peer.role),
-                         .text = accepted.peer.name.c_str()};
-      },
-      [](const HandoffOffered& offered) {
-        return hst_event{.type = HST_EVENT_HANDOFF_OFFERED, .text = offered.source_name.c_str()};
-      },
-      [](const FreezeRequested& request) {
-        return hst_event{.type = HST_EVENT_FREEZE_REQUESTED, .epoch = request.epoch.get_value()};
-      },
-      [](const HandoffActivated& activated) {
-        return hst_event{.type = HST_EVENT_HANDOFF_ACTIVATED,
-                         .application_state = activated.application_state.data(),
-                         .application_state_size = activated.application_state.size()};
-      },
-      [&](const HandoffPreparing& preparing) {
-        text_storage = to_string(preparing.target_address);
-        return hst_event{.type = HST_EVENT_HANDOFF_PREPARING,
-                         .text = text_storage.c_str(),
-                         .epoch = preparing.epoch.get_value()};
-      },
-      [](const HandoffFinished& finished) {
-        return hst_event{.type = HST_EVENT_HANDOFF_FINISHED,
-                         .outcome = static_cast<hst_handoff_outcome>(finished.outcome),
-                         .text = finished.reason.c_str(),
-                         .epoch = finished.epoch.get_value()};
-      },
-      [](const Closed& closed) {
-        return hst_event{.type = HST_EVENT_CLOSED,
-                         .cause = static_cast<hst_close_cause>(closed.cause),
-                         .text = closed.reason.c_str(),
-                         .saved_offset = closed.saved_offset.get_value(),
-                         .sent_offset = closed.sent_offset.get_value()};
-      },
-      [](const FinalOffsetResolved& resolved) {
-        return hst_event{
-            .type = HST_EVENT_FINAL_OFFSET_RESOLVED,
-            .final_offset = resolved.final_offset ? resolved.final_offset->get_value() : HST_UNKNOWN_OFFSET};
-      }};
-  hst_event result = std::visit(convert_details, event.details);
-  result.connection = event.handle.get_value();
-  result.text = to_string_or_empty(result.text);
+LogonOptions to_logon_options(const hst_logon_options* options) {
+  require_pointer(options, "options");
+  LogonOptions result{.token = require_pointer(options->token, "token"),
+                      .initial_offset = StreamOffset{options->initial_offset}};
+  for (const hst_server& server :
+       std::span{require_pointer(options->servers, "servers"), options->server_count}) {
+    result.servers.push_back(
+        {to_string_or_empty(server.name), parse_address(require_pointer(server.address, "address"))});
+  }
+  if (options->is_ordered) result.first_server_index = 0;
+  if (options->parameters != nullptr)
+    std::copy_n(options->parameters, result.parameters.size(), result.parameters.begin());
+  set_unless_zero(result.failover_timeout, milliseconds{options->failover_timeout_ms});
   return result;
+}
+
+Reason to_reason(const hst_reason& reason) {
+  return {ReasonCode{reason.code}, to_string_or_empty(reason.text), milliseconds{reason.retry_delay_ms}};
 }
 
 hst_connection_info to_c_info(const ConnectionInfo& info) {

@@ -1,6 +1,7 @@
 // Converts between the types of the C and C++ APIs. Invalid arguments throw Error.
 #pragma once
 
+#include "hst/connector.h"
 #include "hst/credential_files.h"
 #include "hst/delivery_log.h"
 #include "hst/endpoint.h"
@@ -16,9 +17,9 @@ DeliveryLogConfig to_log_config(const hst_config& config);
 // Leaves `credentials` and `delivery_store` unset.
 EndpointConfig to_endpoint_config(const hst_config& config);
 HandoffTarget to_handoff_target(const hst_handoff_target* target);
+LogonOptions to_logon_options(const hst_logon_options* options);
+Reason to_reason(const hst_reason& reason);
 
-// The result points into `event` and `text_storage`.
-hst_event to_c_event(const Event& event, std::string& text_storage);
 hst_connection_info to_c_info(const ConnectionInfo& info);
 hst_log_record to_c_record(const DeliveryRecord& record);
 

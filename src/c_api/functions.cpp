@@ -13,7 +13,34 @@ hst_status call_method(hst_endpoint* endpoint, hst_connection connection, Method
       [&](Endpoint& core) { return (core.*method)(ConnectionHandle{connection}, arguments...); });
 }
 
+// Calls `client_method` of a client connection's Connector, or `server_method` of `core`.
+template <typename Core, typename ClientMethod, typename ServerMethod, typename... Arguments>
+auto invoke_stream_method(const hst_endpoint* endpoint, Core& core, hst_connection connection,
+                          ClientMethod client_method, ServerMethod server_method,
+                          const Arguments&... arguments) {
+  Connector* connector = endpoint->find_connector(connection);
+  return connector != nullptr ? (connector->*client_method)(arguments...)
+                              : (core.*server_method)(ConnectionHandle{connection}, arguments...);
+}
+
+template <typename... Methods>
+auto query_stream(const hst_endpoint* endpoint, hst_connection connection, Methods... methods) {
+  return invoke_stream_method(endpoint, endpoint->get_endpoint(), connection, methods...);
+}
+
+// `reason` is empty or one hst_reason.
+template <typename ClientMethod, typename ServerMethod, typename... Reasons>
+hst_status call_stream(hst_endpoint* endpoint, hst_connection connection, ClientMethod client_method,
+                       ServerMethod server_method, const Reasons&... reason) {
+  return endpoint->call_endpoint([&](Endpoint& core) {
+    return invoke_stream_method(endpoint, core, connection, client_method, server_method,
+                                to_reason(reason)...);
+  });
+}
+
 }  // namespace
+
+const char* hst_get_reason_code_name(hst_reason_code code) { return to_string(ReasonCode{code}).data(); }
 
 const char* hst_get_close_cause_name(hst_close_cause cause) {
   // The names are string literals, so they end with NUL.
@@ -53,6 +80,19 @@ hst_status hst_reload_credentials(hst_endpoint* endpoint) {
       [&](Endpoint& core) { core.set_credentials(load_tls_credentials(endpoint->get_credential_files())); });
 }
 
+// --- Logon and resume ---
+
+hst_status hst_log_on(hst_endpoint* endpoint, const hst_logon_options* options, hst_connection* connection) {
+  return endpoint->call_endpoint([&](Endpoint&) {
+    *require_pointer(connection, "connection") = 0;
+    *connection = endpoint->add_connector(to_logon_options(options), read_clock());
+  });
+}
+
+hst_status hst_resume(hst_endpoint* endpoint, hst_connection connection) {
+  return endpoint->call_endpoint([&](Endpoint&) { return endpoint->resume_connection(connection); });
+}
+
 // --- Stream ---
 
 hst_status hst_connect(hst_endpoint* endpoint, const char* address, const char* server_name,
@@ -60,7 +100,7 @@ hst_status hst_connect(hst_endpoint* endpoint, const char* address, const char* 
   return endpoint->call_endpoint([&](Endpoint& core) {
     *require_pointer(connection, "connection") = 0;
     const SocketAddress server_address = parse_address(require_pointer(address, "address"));
-    *connection = core.connect(server_address, to_string_or_empty(server_name)).get_value();
+    *connection = endpoint->add_connector(core.connect(server_address, to_string_or_empty(server_name)));
   });
 }
 
@@ -70,29 +110,31 @@ hst_status hst_write(hst_endpoint* endpoint, hst_connection connection, const vo
     return report_error(HST_ERROR_INVALID_ARGUMENT, "written_size must not be NULL");
   *written_size = 0;
   return endpoint->call_endpoint([&](Endpoint& core) {
-    const WriteResult result = core.write(ConnectionHandle{connection}, to_byte_view(data, size, "data"));
+    const WriteResult result = invoke_stream_method(endpoint, core, connection, &Connector::write,
+                                                    &Endpoint::write, to_byte_view(data, size, "data"));
     *written_size = result.size;
     return result.status;
   });
 }
 
 size_t hst_get_send_capacity(const hst_endpoint* endpoint, hst_connection connection) {
-  return endpoint->get_endpoint().get_send_capacity(ConnectionHandle{connection});
+  return query_stream(endpoint, connection, &Connector::get_send_capacity, &Endpoint::get_send_capacity);
 }
 
 hst_status hst_request_writable(hst_endpoint* endpoint, hst_connection connection) {
-  return call_method(endpoint, connection, &Endpoint::request_writable);
+  return call_stream(endpoint, connection, &Connector::request_writable, &Endpoint::request_writable);
 }
 
 hst_input hst_peek(const hst_endpoint* endpoint, hst_connection connection) {
-  const Endpoint& core = endpoint->get_endpoint();
-  const ByteView unread = core.peek(ConnectionHandle{connection});
-  return {unread.data(), unread.size(), core.is_peer_finished(ConnectionHandle{connection})};
+  const ByteView unread = query_stream(endpoint, connection, &Connector::peek, &Endpoint::peek);
+  return {unread.data(), unread.size(),
+          query_stream(endpoint, connection, &Connector::is_peer_finished, &Endpoint::is_peer_finished)};
 }
 
 hst_status hst_consume(hst_endpoint* endpoint, hst_connection connection, size_t size,
                        const void* log_payload, size_t log_payload_size) {
   return endpoint->call_endpoint([&](Endpoint& core) {
+    if (Connector* connector = endpoint->find_connector(connection)) return connector->consume(size);
     return core.consume(ConnectionHandle{connection}, size,
                         to_byte_view(log_payload, log_payload_size, "log_payload"));
   });
@@ -103,21 +145,29 @@ hst_status hst_acknowledge(hst_endpoint* endpoint, hst_connection connection, ui
 }
 
 hst_status hst_finish(hst_endpoint* endpoint, hst_connection connection) {
-  return call_method(endpoint, connection, &Endpoint::finish);
+  return call_stream(endpoint, connection, &Connector::finish, &Endpoint::finish);
 }
 
 hst_status hst_close(hst_endpoint* endpoint, hst_connection connection, const char* reason) {
-  return call_method(endpoint, connection, &Endpoint::close, to_string_or_empty(reason));
+  return hst_close_with_reason(endpoint, connection, {.text = reason});
+}
+
+hst_status hst_close_with_reason(hst_endpoint* endpoint, hst_connection connection, hst_reason reason) {
+  return call_stream(endpoint, connection, &Connector::close, &Endpoint::close, reason);
 }
 
 hst_status hst_abort(hst_endpoint* endpoint, hst_connection connection, const char* reason) {
-  return call_method(endpoint, connection, &Endpoint::abort, to_string_or_empty(reason));
+  return hst_abort_with_reason(endpoint, connection, {.text = reason});
+}
+
+hst_status hst_abort_with_reason(hst_endpoint* endpoint, hst_connection connection, hst_reason reason) {
+  return call_stream(endpoint, connection, &Connector::abort, &Endpoint::abort, reason);
 }
 
 hst_status hst_get_info(const hst_endpoint* endpoint, hst_connection connection, hst_connection_info* info) {
   return translate_errors([&] {
     const std::optional<ConnectionInfo> result =
-        endpoint->get_endpoint().get_info(ConnectionHandle{connection});
+        query_stream(endpoint, connection, &Connector::get_info, &Endpoint::get_info);
     if (!result) return Status::kClosed;
     *require_pointer(info, "info") = to_c_info(*result);
     return Status::kOk;
@@ -150,7 +200,13 @@ hst_status hst_accept_handoff(hst_endpoint* endpoint, hst_connection connection)
 }
 
 hst_status hst_refuse_handoff(hst_endpoint* endpoint, hst_connection connection, const char* reason) {
-  return call_method(endpoint, connection, &Endpoint::refuse_handoff, to_string_or_empty(reason));
+  return hst_refuse_handoff_with_reason(endpoint, connection, {.text = reason});
+}
+
+hst_status hst_refuse_handoff_with_reason(hst_endpoint* endpoint, hst_connection connection,
+                                          hst_reason reason) {
+  return endpoint->call_endpoint(
+      [&](Endpoint& core) { return core.refuse_handoff(ConnectionHandle{connection}, to_reason(reason)); });
 }
 
 hst_status hst_open_peer_link(hst_endpoint* endpoint, const hst_handoff_target* target) {

@@ -201,6 +201,72 @@ TEST_F(CApiTest, ARefusedOrCancelledHandoffLeavesTheConnectionAtTheSource) {
   EXPECT_EQ(source.peek_text(), "onetwo");
 }
 
+TEST_F(CApiTest, ReasonCodesAndRetryDelaysReachThePeer) {
+  offer_handoff();
+  EXPECT_EQ(hst_refuse_handoff_with_reason(target.endpoint, target.connection,
+                                           {HST_REASON_OVERLOADED, "busy", 250}),
+            HST_OK);
+  const hst_event refusal = wait_for_event(source, HST_EVENT_HANDOFF_FINISHED).fields;
+  EXPECT_STREQ(hst_get_reason_code_name(refusal.reason_code), "overloaded");
+  EXPECT_EQ(refusal.retry_delay_ms, 250);
+  EXPECT_EQ(hst_close_with_reason(source.endpoint, source.connection, {1234, nullptr, 7}), HST_OK);
+  const hst_event closed = wait_for_event(client, HST_EVENT_CLOSED).fields;
+  EXPECT_EQ(closed.reason_code, 1234);
+  EXPECT_EQ(closed.retry_delay_ms, 7);
+}
+
+TEST_F(CApiTest, ATargetRefusesAnotherApplicationProtocolAndAStateThatItCannotDecode) {
+  target.stop_endpoint();
+  target.config.state_validator = [](const hst_event* event, hst_reason* reason, void*) {
+    reason->text = "expected a";
+    return to_text({event->application_state, event->application_state_size}) == "a";
+  };
+  ASSERT_EQ(target.start_endpoint(), HST_OK);
+  offer_handoff();
+  EXPECT_EQ(hst_accept_handoff(target.endpoint, target.connection), HST_OK);
+  const std::uint64_t epoch = wait_for_event(source, HST_EVENT_FREEZE_REQUESTED).fields.epoch;
+  EXPECT_EQ(hst_freeze(source.endpoint, source.connection, epoch - 1, "a", 1), HST_ERROR_INVALID_STATE);
+  EXPECT_EQ(hst_freeze(source.endpoint, source.connection, epoch, "b", 1), HST_OK);
+  const RecordedEvent refusal = wait_for_event(source, HST_EVENT_HANDOFF_FINISHED);
+  EXPECT_EQ(refusal.fields.reason_code, HST_REASON_INVALID_STATE);
+  EXPECT_EQ(refusal.text, "expected a");
+  EXPECT_EQ(source.peek_text(), "onetwo");
+
+  target.stop_endpoint();
+  target.config.bind_address = "127.0.0.1:0";
+  target.config.application_protocol = "other";
+  ASSERT_EQ(target.start_endpoint(), HST_OK);
+  const hst_handoff_target handoff_target{.peer_address = target.address.c_str()};
+  EXPECT_EQ(hst_start_handoff(source.endpoint, source.connection, &handoff_target), HST_OK);
+  EXPECT_EQ(wait_for_event(source, HST_EVENT_HANDOFF_FINISHED).fields.reason_code,
+            HST_REASON_INCOMPATIBLE_APPLICATION);
+}
+
+TEST_F(CApiTest, AClientCanReadItsUnreadBytesAfterAFailure) {
+  source.write_text("reply");
+  run_until([&] { return client.peek_text() == "reply"; });
+  std::vector<std::string> inputs;
+  client.event_handler = [&](const hst_event& event) {
+    if (event.type != HST_EVENT_READABLE) inputs.emplace_back(client.peek_text());
+  };
+  EXPECT_EQ(hst_abort(source.endpoint, source.connection, nullptr), HST_OK);
+  EXPECT_FALSE(wait_for_event(client, HST_EVENT_FINAL_OFFSET_RESOLVED).fields.can_resume);
+  EXPECT_THAT(inputs, ElementsAre("reply", "reply"));
+  EXPECT_EQ(client.peek_text(), "");
+  EXPECT_EQ(hst_resume(client.endpoint, client.connection), HST_ERROR_CLOSED);
+}
+
+TEST_F(CApiTest, ABackgroundCommitReleasesTheReply) {
+  source.config.commit_in_background = true;
+  restart_source();
+  connect_client();
+  EXPECT_EQ(source.consume_bytes(6), HST_OK);
+  source.write_text("reply");
+  run_until([&] { return client.peek_text() == "reply"; });
+  client.write_text("three");
+  EXPECT_THAT(restart_source(), testing::Pair(6, 6));
+}
+
 TEST_F(CApiTest, TheFinalOffsetIncludesBytesWhoseAcknowledgementWasNotReceived) {
   EXPECT_EQ(source.consume_bytes(3), HST_OK);
   EXPECT_EQ(hst_abort(client.endpoint, client.connection, nullptr), HST_OK);

@@ -22,7 +22,7 @@ check_project() {
 check_program() {
   PATH=$1/bin:$PATH
   [[ $(command -v hst) == "$1/bin/hst" ]]
-  library_directory=$(dirname "$(find "$1" -name libhst.so.0)")
+  library_directory=$(dirname "$(find "$1" -name libhst.so.1)")
   hst run "$test_directory/scenario.toml" --output-directory output
 }
 

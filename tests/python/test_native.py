@@ -12,6 +12,8 @@ STRUCTURES: dict[str, type[ctypes.Structure]] = {
     "hst_connection_info": _native.ConnectionInfo,
     "hst_event": _native.Event,
     "hst_input": _native.Input,
+    "hst_logon_options": _native.LogonOptions,
+    "hst_server": _native.Server,
 }
 
 

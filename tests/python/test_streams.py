@@ -110,6 +110,30 @@ class StreamsTest(ClusterTestCase):
         self.assertFalse(reader.at_eof())
         self.assertRaises(hst.ConnectionFailedError, writer.write, b"late")
 
+    async def test_a_crash_raises_after_the_bytes_that_arrived_while_reading_was_paused(self) -> None:
+        reader, writer = await self.log_on()
+        data = random.Random(3).randbytes(2_000_000)
+        for offset in (0, 1_000_000):
+            writer.write(data[offset : offset + 1_000_000])
+            await wait_until_stalled(writer)
+        await self.kill_node("gateway-0")
+        writer.write(b"in doubt")
+        await self.start_server("node", "--cluster", self.cluster_file, "--name", "gateway-0")
+        with self.assertRaises(hst.ConnectionFailedError) as raised:
+            await writer.wait_closed()
+        await raised.exception.resolve_final_offset()
+        self.assertTrue(await reader.readexactly(len(data)) == data)
+        with self.assertRaises(hst.ConnectionFailedError):
+            await reader.read(1)
+
+    async def test_offsets_continue_from_initial_offset(self) -> None:
+        reader, writer = await hst.log_on(self.addresses, self.config, self.token, initial_offset=100)
+        writer.write(b"order")
+        await reader.readexactly(5)
+        self.assertEqual(writer.get_extra_info("saved_offset"), 105)
+        writer.close()
+        await writer.wait_closed()
+
     async def test_a_silent_owner_fails_a_close_and_leaves_the_final_offset_unknown(self) -> None:
         descriptor_count = count_descriptors()
         _, writer = await self.log_on(liveness_timeout=3, final_offset_timeout=0.1)
