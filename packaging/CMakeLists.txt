@@ -28,6 +28,12 @@ if(NOT HST_BUILD_PROGRAM)
   return()
 endif()
 
+set_target_properties(hst_server_shared PROPERTIES EXPORT_NAME server EXCLUDE_FROM_ALL OFF)
+install(TARGETS hst_server_shared EXPORT hst-server-targets)
+install(EXPORT hst-server-targets NAMESPACE hst:: DESTINATION ${config_directory})
+configure_file(hst-server.pc.in hst-server.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hst-server.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
 install(TARGETS hst_program)
 install(FILES hst-node@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hst.conf)

@@ -1,5 +1,4 @@
-# libhst-server, which uses only the public API of libhst. A new dependency must also be added to
-# packaging/hst-config.cmake.
+# libhst-server, which uses only the public API of libhst.
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED GLOBAL)
 find_package(PkgConfig REQUIRED)
@@ -12,9 +11,20 @@ set(layer_objects "")
 hst_add_layer(support hst::hst absl::strings fmt::fmt nlohmann_json::nlohmann_json)
 target_link_libraries(hst_support PRIVATE CLI11::CLI11 spdlog::spdlog tomlplusplus::tomlplusplus)
 target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
-hst_add_layer(server hst_support absl::btree absl::flat_hash_map absl::inlined_vector)
+hst_add_layer(server hst_support absl::btree absl::flat_hash_map)
 hst_add_layer(cluster hst_server)
 target_link_libraries(hst_cluster PRIVATE OpenSSL::Crypto PkgConfig::httplib)
 hst_add_layer(runtime hst_cluster)
 target_link_libraries(hst_runtime PRIVATE PkgConfig::httplib PkgConfig::prometheus)
 add_library(hst::server ALIAS hst_runtime)
+
+# The installed hst::server is only a shared library, because Debian ships four of its dependencies only so.
+add_library(hst_server_shared SHARED EXCLUDE_FROM_ALL ${layer_objects})
+set_target_properties(hst_server_shared PROPERTIES OUTPUT_NAME hst-server LINKER_LANGUAGE CXX
+                      VERSION ${PROJECT_VERSION} SOVERSION 0 INSTALL_RPATH $ORIGIN)
+target_link_libraries(hst_server_shared PUBLIC hst_shared
+                      PRIVATE absl::btree absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL
+                              PkgConfig::httplib PkgConfig::prometheus spdlog::spdlog Threads::Threads
+                              tomlplusplus::tomlplusplus)
+target_link_options(hst_server_shared PRIVATE LINKER:--as-needed
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
