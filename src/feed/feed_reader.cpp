@@ -129,6 +129,8 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
 void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log) {
   const LogView& view = cluster_.get_log(id);
   FeedCursor::Position& position = cursor_.positions.at(id);
+  if (view.holders.empty() && skips_missing_records_ && !is_abandoned(id) && cluster_.is_settled())
+    return abandon_log(id);
   std::uint64_t end_index = view.find_gap_end(position.entry_index);
   if (end_index == position.entry_index || !may_skip(position.entry_index < view.get_expired_index()) ||
       !cluster_.is_settled())
@@ -141,13 +143,19 @@ void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log) {
 }
 
 bool FeedReader::skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry) {
-  if (!cluster_.get_log(id).holders.empty() || !may_skip(cluster_.has_expired_entries())) return false;
+  if (logs_.contains(id) || !may_skip(cluster_.has_expired_entries())) return false;
   cluster_.start_round(dependent_entry.next_round);
   if (!cluster_.is_round_complete(dependent_entry.next_round, /*ignores_unreachable_nodes=*/true))
     return false;
-  skipped_logs_.insert(id);
-  status_.has_skipped_records = true;
+  activate_log(id);
+  abandon_log(id);
   return true;
+}
+
+void FeedReader::abandon_log(Incarnation id) {
+  cursor_.positions.at(id).committed_position = UINT64_MAX;
+  status_.has_skipped_records = true;
+  ++status_.entry_count;
 }
 
 // A record's predecessor was committed before it. So if no log has one after a later round, it was delivered
@@ -180,14 +188,13 @@ bool FeedReader::has_fetched_round(std::uint64_t round) {
   }
   return std::ranges::all_of(logs_, [&](const auto& entry) {
     const ActiveLog& log = entry.second;
-    if (cluster_.get_log(entry.first).holders.empty()) return skips_missing_records_;
+    if (cluster_.get_log(entry.first).holders.empty()) return is_abandoned(entry.first);
     return log.fetcher.is_full() || log.fetcher.get_end_index() >= log.resolution_index;
   });
 }
 
 const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) const {
   const auto dependency = std::ranges::find_if(entry.dependencies, [&](const Dependency& required) {
-    if (skipped_logs_.contains(required.log)) return false;
     const auto position = cursor_.positions.find(required.log);
     if (position == cursor_.positions.end()) return true;
     if (position->second.is_complete || position->second.committed_position >= required.position)
@@ -228,7 +235,7 @@ void FeedReader::update_catch_up() {
   for (auto& [id, log] : logs_) {
     const LogView& view = cluster_.get_log(id);
     if (view.holders.empty()) {
-      status_.is_caught_up = status_.is_caught_up && skips_missing_records_;
+      status_.is_caught_up = status_.is_caught_up && is_abandoned(id);
       continue;
     }
     // A lost writer may have acknowledged entries that the other members do not know to be committed.
@@ -266,7 +273,7 @@ std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const Ac
   }
   const LogView& view = cluster_.get_log(id);
   const std::uint64_t index = cursor_.positions.at(id).entry_index;
-  if (view.holders.empty()) return "no reachable node holds it";
+  if (view.holders.empty() && !is_abandoned(id)) return "no reachable node holds it";
   if (const std::uint64_t end_index = view.find_gap_end(index); end_index > index) {
     return fmt::format("{} entries [{}, {})",
                        index < view.get_expired_index() ? "retention has removed" : "no reachable node holds",

@@ -50,6 +50,12 @@ class FeedReader {
   bool resolve_unknown_predecessor();
   void deliver_entry(Incarnation id, ActiveLog& log);
   void skip_missing_range(Incarnation id, ActiveLog& log);
+  // Nothing waits for the log any more, also after a restart from the cursor. It is still read if it
+  // reappears.
+  void abandon_log(Incarnation id);
+  bool is_abandoned(Incarnation id) const {
+    return cursor_.positions.at(id).committed_position == UINT64_MAX;
+  }
 
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
   Continuity get_continuity(const ActiveLog& log) const;
@@ -70,8 +76,7 @@ class FeedReader {
   std::map<Incarnation, ActiveLog> logs_;
   std::optional<StreamTracker> streams_;  // While an active log is not replicated.
   std::uint64_t resolution_round_ = 0;
-  std::set<Incarnation> skipped_logs_;  // No node knew them, and nothing waits for them.
-  FeedStatus status_;                   // Without its lists.
+  FeedStatus status_;  // Without its lists.
 };
 
 }  // namespace hst::feed

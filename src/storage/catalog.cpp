@@ -84,6 +84,7 @@ void Catalog::truncate_generation(GenerationId id, std::uint64_t end_index) {
 void Catalog::discard_closed_range(Incarnation log, IndexRange range) {
   const std::lock_guard lock(mutex_);
   get_log(log).closed_extents.erase_range(range);
+  recently_closed_extents_[log].erase_range(range);
 }
 
 Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
@@ -213,6 +214,7 @@ void Catalog::remove_segments(const std::function<bool(std::uint64_t)>& predicat
     const std::uint64_t end_index = log.closed_extents.erase_segments(predicate);
     if (is_expiry) log.facts.expired_index = std::max(log.facts.expired_index, end_index);
   }
+  for (auto& [id, extents] : recently_closed_extents_) extents.erase_segments(predicate);
   forget_empty_logs();
 }
 

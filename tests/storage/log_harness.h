@@ -54,6 +54,13 @@ struct LogHarness {
   // Kills the running process, if there is one.
   Incarnation restart_log() { return log.emplace(disk, config).get_incarnation(); }
 
+  void advance_time(Duration duration) {
+    const TimePoint end = now + duration;
+    for (; disk.get_next_deadline() <= end; disk.run_due_workers())
+      now = std::max(now, disk.get_next_deadline());
+    now = end;
+  }
+
   void append_text(std::uint64_t connection, std::string_view text) {
     log->append_record(make_record(connection, offsets[connection], text));
     offsets[connection] += text.size();

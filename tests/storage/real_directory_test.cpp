@@ -46,6 +46,39 @@ TEST_F(RealDirectoryTest, ErrorsNameTheCause) {
   EXPECT_THAT([&] { DeliveryLog second(directory + "/lock/log"); }, match_error("Not a directory"));
 }
 
+TEST_F(RealDirectoryTest, DirectoryStaysLockedWithoutLockFile) {
+  const DeliveryLog log(directory);
+  std::filesystem::remove(directory + "/lock");
+  EXPECT_THAT([&] { DeliveryLog second(directory); }, match_error("locked by a running node"));
+}
+
+TEST_F(RealDirectoryTest, CommitFailsOnceItsSegmentHasLostItsName) {
+  const std::string segment = directory + "/000000000001.segment";
+  const std::pair<const char*, std::function<void()>> test_cases[] = {
+      {"removed segment", [&] { std::filesystem::remove(segment); }},
+      {"removed directory", [&] { std::filesystem::remove_all(directory); }},
+      {"replaced segment",
+       [&] {
+         std::filesystem::copy(segment, directory + "/copy");
+         std::filesystem::rename(directory + "/copy", segment);
+       }},
+      {"replaced directory",
+       [&] {
+         std::filesystem::rename(directory, other_directory);
+         std::filesystem::copy(other_directory, directory);
+       }},
+  };
+  for (const auto& [name, change_files] : test_cases) {
+    SCOPED_TRACE(name);
+    std::filesystem::remove_all(directory);
+    DeliveryLog log(directory);
+    change_files();
+    log.append_record(make_record(1, 0, "abc"));
+    EXPECT_THAT([&] { log.flush_records(); }, match_error("replaced while in use"));
+    EXPECT_TRUE(log.has_uncommitted_records());
+  }
+}
+
 TEST_F(RealDirectoryTest, KilledWriterResolves) {
   std::array<int, 2> pipe_descriptors{};
   ASSERT_EQ(pipe(pipe_descriptors.data()), 0);
@@ -95,6 +128,7 @@ TEST_F(RealDirectoryTest, RestoredCopyIsUnknown) {
   std::this_thread::sleep_for(20ms);  // The copy may reuse the inode, and birth times advance once per tick.
   std::filesystem::remove_all(directory);
   std::filesystem::copy(other_directory, directory);
+  EXPECT_THAT(replay_text(directory).uncertain_ends, testing::ElementsAre(testing::HasSubstr("restored")));
   EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
   EXPECT_EQ(replay_text(directory).text, "abc");
 }
@@ -164,7 +198,7 @@ TEST_F(RealDirectoryTest, ArchiveKeepsExpiredRecordsAcrossDiskReplacement) {
 
 // The fixture is never regenerated. Its first incarnation rotated once and was killed; its second was closed.
 TEST_F(RealDirectoryTest, ReadsFormatVersion1) {
-  std::filesystem::copy(HST_FIXTURE_DIRECTORY, other_directory);
+  std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_1", other_directory);
   EXPECT_EQ(replay_text(other_directory).text, "abcdefsecond");
   std::vector<Incarnation> incarnations;
   replay_delivery_log(other_directory,

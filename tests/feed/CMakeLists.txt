@@ -1,0 +1,1 @@
+hst_add_test(feed_test hst_feed hst_sim_disk)

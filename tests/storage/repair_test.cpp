@@ -1,0 +1,188 @@
+#include "storage/range_repairer.h"
+#include "tests/storage/group_harness.h"
+
+namespace hst {
+namespace {
+
+using namespace std::chrono_literals;
+using storage::Membership;
+
+// Five nodes, of which a, b and c hold kText as the closed range of kLog.
+struct RepairTest : testing::Test {
+  static constexpr std::string_view kText = "abcdefgh";
+  static constexpr Duration kRepairDelay = 60s;
+
+  struct Node final : GroupHarness, storage::RepairHost {
+    Node(RepairTest& parent, const std::string& node_name)
+        : GroupHarness(node_name, node_name.front()), test(parent) {}
+
+    void send_repair_message(const std::string& target_name, ByteView message) override {
+      EXPECT_LE(message.size(), 512 << 10);
+      test.messages.push_back({name, target_name, Bytes(message.begin(), message.end())});
+    }
+    Membership get_membership(const std::string& node_name) const override {
+      return test.nodes.at(node_name).membership;
+    }
+    std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
+                                             const std::vector<std::string>& excluded_names) override {
+      for (const auto& [candidate, node] : test.nodes) {
+        if (node.membership == Membership::kServing &&
+            std::ranges::count(holder_names, candidate) + std::ranges::count(excluded_names, candidate) == 0)
+          return candidate;
+      }
+      return std::nullopt;
+    }
+
+    void kill_process() {
+      repairer.reset();
+      group.reset();
+    }
+    void start_process() {
+      restart_storage();
+      repairer.emplace(*group, *this, storage::RepairConfig{3, kRepairDelay}, now);
+    }
+
+    RepairTest& test;
+    Membership membership = Membership::kServing;
+    std::optional<storage::RangeRepairer> repairer;
+  };
+  struct Message {
+    std::string source_name;
+    std::string target_name;
+    Bytes bytes;
+  };
+
+  RepairTest() {
+    for (const std::string name : {"a", "b", "c", "d", "e"})
+      nodes.try_emplace(name, *this, name).first->second.start_process();
+    for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+    run_for(1s);
+  }
+
+  void run_for(Duration duration) {
+    for (constexpr Duration kStep = 10ms; duration > 0s; duration -= kStep) {
+      for (const Message& message : std::exchange(messages, {})) {
+        Node& target = nodes.at(message.target_name);
+        if (target.repairer && random() % 100 >= loss_percent)
+          target.repairer->handle_message(message.source_name, message.bytes, target.now);
+      }
+      for (auto& [name, node] : nodes) {
+        node.advance_time(kStep);
+        if (node.repairer) node.repairer->advance_time(node.now);
+      }
+    }
+  }
+
+  void restart_with_empty_disk(const std::string& name) {
+    nodes.at(name).kill_process();
+    nodes.at(name).disk.erase_files();
+    nodes.at(name).start_process();
+  }
+
+  // Both return the concatenated names of running nodes.
+  std::string list_holders(std::string_view text = kText) {
+    return list_nodes([&](Node& node) { return node.read_text(kLog) == text; });
+  }
+  std::string list_reporters() {
+    return list_nodes([](Node& node) { return !node.repairer->list_under_replicated_logs().empty(); });
+  }
+  std::string list_nodes(const std::function<bool(Node&)>& predicate) {
+    std::string names;
+    for (auto& [name, node] : nodes) names += node.repairer && predicate(node) ? name : "";
+    return names;
+  }
+
+  std::map<std::string, Node> nodes;
+  std::vector<Message> messages;
+  std::mt19937_64 random;
+  std::uint64_t loss_percent = 0;
+};
+
+TEST_F(RepairTest, CompleteRangeCausesNoWrite) {
+  const std::uint64_t sync_count = nodes.at("b").group->get_statistics().sync_count;
+  run_for(2 * kRepairDelay);
+  EXPECT_EQ(list_holders(), "abc");
+  EXPECT_EQ(list_reporters(), "");
+  EXPECT_EQ(nodes.at("b").group->get_statistics().sync_count, sync_count);
+}
+
+TEST_F(RepairTest, OwnerWithEmptyDiskGetsItsRecordsBack) {
+  nodes.at("c").group->mark_sealed(kLog, kText.size());
+  restart_with_empty_disk("a");
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "abc");
+  EXPECT_EQ(list_reporters(), "");
+  EXPECT_EQ(replay_text(nodes.at("a").disk).text, kText);
+  EXPECT_THAT(replay_text(nodes.at("a").disk).warnings, testing::IsEmpty());
+}
+
+TEST_F(RepairTest, AbsentHolderIsReportedAtOnceAndReplacedAfterRepairDelay) {
+  nodes.at("a").kill_process();
+  run_for(kRepairDelay);
+  EXPECT_EQ(list_holders(), "bc");
+  EXPECT_EQ(list_reporters(), "bc");
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "bcd");
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, RemovedHolderIsReplacedByReachableNode) {
+  nodes.at("a").kill_process();
+  nodes.at("a").membership = Membership::kRemoved;
+  nodes.at("d").kill_process();
+  run_for(20s);
+  EXPECT_EQ(list_holders(), "bce");
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, DrainEndsWhenOtherNodesHaveEnoughCopies) {
+  for (const char* name : {"a", "b"}) {
+    nodes.at(name).membership = Membership::kDraining;
+    nodes.at(name).repairer->handle_cluster_change(nodes.at(name).now);
+  }
+  EXPECT_EQ(list_reporters(), "ab");
+  run_for(3s);
+  EXPECT_EQ(list_holders(), "abcde");
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, DrainEndsIfNoNodeCanTakeCopy) {
+  nodes.at("d").membership = nodes.at("e").membership = Membership::kRemoved;
+  nodes.at("a").membership = Membership::kDraining;
+  nodes.at("a").repairer->handle_cluster_change(nodes.at("a").now);
+  run_for(200ms);
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, LargeEntriesAreCopiedDespiteLoss) {
+  nodes.at("d").membership = nodes.at("e").membership = Membership::kRemoved;
+  std::string text(kText);
+  Node& holder = nodes.at("c");
+  holder.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    const std::string payload(1 << 20, static_cast<char>('x' + index));
+    holder.group->append_entry({kLog, 2}, kText.size() + index, view_entry(make_entry(payload)));
+    text += payload;
+  }
+  holder.group->mark_committed({kLog, 2}, kText.size() + 3);
+  holder.group->release_generation({kLog, 2});
+  holder.group->submit_changes();
+  loss_percent = 10;
+  run_for(100s);
+  EXPECT_EQ(list_holders(text), "abc");
+}
+
+TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
+  nodes.at("a").kill_process();
+  nodes.at("a").config.retention_age = 5s;
+  nodes.at("a").start_process();
+  run_for(8s);
+  for (int second = 0; second < 30; ++second) {
+    run_for(1s);
+    ASSERT_EQ(list_holders(), "bc");
+  }
+  EXPECT_EQ(list_reporters(), "");
+}
+
+}  // namespace
+}  // namespace hst
