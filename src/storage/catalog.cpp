@@ -46,6 +46,7 @@ void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_num
   remove_segments([&](std::uint64_t number) { return number < segment_numbers.front(); }, /*is_expiry=*/true);
   remove_segments([&](std::uint64_t number) { return !std::ranges::binary_search(segment_numbers, number); },
                   /*is_expiry=*/false);
+  expired_segment_number_ = segment_numbers.front() - 1;
 }
 
 void Catalog::end_unreplicated_logs() {
@@ -96,8 +97,9 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
     if (oldest && oldest->location.segment_number <= number) expiry.blocking_generations.push_back(id);
   }
   expiry.is_expired = expiry.blocking_generations.empty();
-  if (expiry.is_expired)
-    remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
+  if (!expiry.is_expired) return expiry;
+  expired_segment_number_ = number;
+  remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
   return expiry;
 }
 
@@ -181,8 +183,10 @@ void Catalog::apply_item(const CheckpointItem& item, Location location) {
   checkpoint_segment_number_ = location.segment_number;
   generations_.clear();
   recently_closed_extents_.clear();
-  for (const Extent& extent : item.closed_extents)
-    get_log(extent.generation.log).closed_extents.insert_extent(extent);
+  for (const Extent& extent : item.closed_extents) {
+    if (extent.location.segment_number > expired_segment_number_)
+      get_log(extent.generation.log).closed_extents.insert_extent(extent);
+  }
 }
 
 void Catalog::apply_item(const ExtentItem& item, Location) {
@@ -214,7 +218,6 @@ void Catalog::remove_segments(const std::function<bool(std::uint64_t)>& predicat
     const std::uint64_t end_index = log.closed_extents.erase_segments(predicate);
     if (is_expiry) log.facts.expired_index = std::max(log.facts.expired_index, end_index);
   }
-  for (auto& [id, extents] : recently_closed_extents_) extents.erase_segments(predicate);
   forget_empty_logs();
 }
 

@@ -100,6 +100,7 @@ class Catalog {
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
   std::uint64_t checkpoint_segment_number_ = 0;
+  std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.
 };
 

@@ -1,0 +1,25 @@
+# Ordering the feed
+
+**Problem.** A connection's records are spread over the logs of all its owners, and a consumer must see them in offset order with a cursor small enough
+to store with every transaction. The options were compared by reasoning; only the chosen ones were built.
+
+With replication, an activation names its predecessor's committed position. That position was committed before the activation was written, so waiting
+for it cannot deadlock. It blocks the whole log behind the activation, which keeps the cursor at one position for each log.
+
+Logs with one copy and logs of format version 1 have no activations.
+
+| Option | Result |
+|---|---|
+| Record activations there too | It does nothing for version 1. An owner that delivers nothing would have to sync before it hands off, or the chain breaks |
+| Merge by commit time | Wrong whenever clocks differ by more than a cutover, which is about a millisecond |
+| Every connection's offset in the cursor | Exact, but 6 MB for 400,000 connections, and no record says when a connection has ended |
+| Offsets in memory, and a round of all nodes for an unknown one (kept) | Exact within the look-ahead of 1 MiB for each log; by commit time beyond it |
+
+The seeded test runs both kinds of log with clocks up to 1,000 s apart, paused and restarted nodes, and a consumer that restarts in the middle of an entry.
+
+## Wrong first versions
+
+- Ended logs were to be dropped from the cursor once no node reported them. A node that starts once on an empty directory and then on its own would have
+  made the consumer repeat the whole log. They stay, at 17 bytes each.
+- A skipped log was first remembered only in memory, so the next run blocked on it again. Marking it complete was worse: after an outage of 2 s, a consumer
+  with `skip_missing_records` would have ignored a live log for good. The cursor now says only that nothing waits for it.
