@@ -1,0 +1,158 @@
+// The delivery log of a node that keeps copies on other nodes, and holds copies of theirs.
+// docs/replication.md describes the protocol.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hst/delivery_log.h"
+#include "hst/replicated_store.h"
+
+namespace hst {
+
+// A node that can be a member of log groups.
+struct LogNode {
+  std::string name;  // Also the name in its certificate.
+  SocketAddress peer_address;
+  SocketAddress public_address;
+  std::string failure_domain;  // A group's members differ in it where the cluster allows.
+  bool is_draining = false;    // It is a member only where no other node can be.
+
+  bool operator==(const LogNode&) const = default;
+};
+
+struct ReplicatedLogConfig {
+  std::string node_name;
+  std::vector<LogNode> nodes;  // The whole cluster, this node included.
+  // Copies of this node's log, its own included: 2 to 5. A smaller cluster has one copy on each node.
+  std::size_t replica_count = 3;
+  // A member that is silent for this long, or whose sync takes this long, is replaced.
+  Duration member_timeout = std::chrono::seconds{2};
+  // The members seal the log of an owner that is silent for this long. Use EndpointConfig::liveness_timeout.
+  Duration seal_timeout = std::chrono::seconds{30};
+  // How long the final offset and the resumable state of an ended ownership are kept. It must exceed the sum
+  // of the clients' liveness_timeout and final_offset_timeout.
+  Duration answer_retention = std::chrono::minutes{5};
+  // Absence after which a holder's closed generations are copied to another node.
+  Duration repair_delay = std::chrono::minutes{10};
+  DeliveryLogConfig storage;
+  // Receives a sentence for the operator about each election, change of members and seal of `log`. It must
+  // not call the ReplicatedLog.
+  std::function<void(Incarnation log, const std::string& text)> event_callback;
+};
+
+// What a node tells the owners whose logs it holds. They replace a member that is not serving, if they can.
+enum class LogNodeState : std::uint8_t { kServing, kDraining, kStopping };
+
+enum class LogMemberState : std::uint8_t {
+  kCurrent,
+  kJoining,    // It has not synced the start of the generation yet.
+  kRestarted,  // Its process is not the one that the generation names, so it is not part of a majority.
+  kDiskFailed,
+  kUnreachable,
+};
+std::string_view to_string(LogMemberState state);
+
+struct LogMemberStatus {
+  std::string name;
+  LogMemberState state = LogMemberState::kCurrent;
+  std::uint64_t lag_size = 0;  // Bytes of the open generation that the member has not synced.
+};
+
+// A log whose owner has stopped or is unreachable, and that its members have not sealed yet.
+struct OrphanedLogStatus {
+  Incarnation log;
+  std::vector<LogMemberStatus> members;  // The owner's node is the first. `lag_size` is zero.
+  bool has_quorum = false;               // If not, final offsets are pending: see force_recovery().
+};
+
+struct ReplicationStatus {
+  Incarnation log;
+  std::uint64_t generation = 0;          // Zero until the node has found its first members.
+  std::vector<LogMemberStatus> members;  // Of this node's log. This node is the first.
+  bool can_commit = false;
+  std::optional<std::string> disk_failure;  // The log continues on the other members.
+  std::size_t membership_count = 0;         // Unsealed logs of other incarnations that this node holds.
+  std::vector<OrphanedLogStatus> orphaned_logs;
+  // The logs of which this node knows a part with fewer copies than the cluster allows. Several nodes may
+  // report the same log.
+  std::vector<Incarnation> under_replicated_logs;
+  std::uint64_t election_count = 0;       // Elections that this process has won.
+  std::uint64_t member_change_count = 0;  // Of this node's log.
+};
+
+// Performs no I/O itself: it uses the Endpoint's peer links and the LogFileSystem's workers, and takes its
+// randomness from the LogFileSystem. Not thread-safe.
+class ReplicatedLog final : public ReplicatedStore {
+ public:
+  // Creates and locks `directory`, recovers the logs that it holds and makes a new incarnation durable.
+  // Throws Error if that fails or `config` is invalid.
+  ReplicatedLog(const std::string& directory, ReplicatedLogConfig config);
+  // `file_system` must outlive the log.
+  ReplicatedLog(LogFileSystem& file_system, ReplicatedLogConfig config);
+  // Discards what is not durable, as a crash does. It does not call the PeerNetwork.
+  ~ReplicatedLog() override;
+
+  // --- Operation. These calls need the Endpoint to exist, and can change get_next_deadline(). ---
+
+  void set_nodes(std::vector<LogNode> nodes);
+  // LogNode::is_draining of this node has the same effect as kDraining.
+  void set_node_state(LogNodeState state);
+  // Whether this node has given up every membership and closed generation that another node can take.
+  bool is_drained() const;
+  // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
+  // driving the Endpoint until is_closed(), and then call flush_changes().
+  void start_close();
+  // True once the seal is committed and no running owner needs this node, or after member_timeout. An owner
+  // that is stopping too, and has no quorum without this node, extends the wait to at most seal_timeout.
+  bool is_closed() const;
+  // Waits for the disk.
+  void flush_changes();
+  // True if this incarnation can never commit again: the members have sealed its log, or it has been without
+  // a quorum for seal_timeout while other nodes could form one. poll_committed_position() then throws. A new
+  // ReplicatedLog and Endpoint on the same directory can serve at once.
+  bool needs_restart() const;
+  // Starts to seal each orphaned log of `owner_name` with the members that this node reaches, and returns
+  // those logs. The caller asserts that the other members are lost for good, and that no reachable one runs
+  // on an old disk. If fewer than half of the members still have the log, its final offsets become unknown.
+  std::vector<Incarnation> force_recovery(const std::string& owner_name);
+
+  ReplicationStatus get_status() const;
+  // As in DeliveryLog.
+  LogStatistics get_statistics() const;
+  std::vector<Duration> take_sync_durations();
+  LogSource& get_source();
+  const std::vector<std::string>& get_recovery_warnings() const;
+
+  // --- ReplicatedStore. Until the first members have synced, can_commit() is false and the group's version
+  // is zero. ---
+
+  Incarnation get_incarnation() const override;
+  void append_record(const DeliveryRecord& record) override;
+  void append_ownership_record(const OwnershipRecord& record) override;
+  std::uint64_t submit_batch() override;
+  std::uint64_t poll_committed_position() override;
+  void set_commit_callback(std::function<void()> callback) override;
+  void attach_endpoint(PeerNetwork& network, const Secret& log_secret, TimePoint now) override;
+  void advance_time(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+  void handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) override;
+  void handle_link_failure(PeerLinkId link) override;
+  bool can_commit() const override;
+  std::optional<OwnershipNotice> poll_notice() override;
+  const LogGroup* find_group(Incarnation incarnation) const override;
+  const Secret* find_log_secret(Incarnation incarnation) const override;
+  DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions, QueryKind query,
+                              Duration failover_timeout) override;
+  ResumeResult request_resume(const ResumeRequest& request) override;
+
+ private:
+  class Implementation;
+  std::unique_ptr<LogFileSystem> owned_file_system_;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hst

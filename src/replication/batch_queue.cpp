@@ -1,0 +1,49 @@
+#include "replication/batch_queue.h"
+
+namespace hst::replication {
+namespace {
+
+// Returns `batch` itself if none of its records is void.
+SharedBytes remove_void_records(const SharedBytes& batch, const Leader& leader, const OwnershipTable& table) {
+  if (!table.has_fenced_rows() && !leader.has_uncommitted_fences()) return batch;
+  std::optional<Bytes> remaining_records;
+  for (ByteView input = *batch; !input.empty();) {
+    const std::uint8_t* record_begin = input.data();
+    const std::optional<storage::Record> record = storage::decode_record(input);
+    HST_CHECK(record.has_value(), "a batch has an invalid record at offset={}", record_begin - batch->data());
+    const OwnershipKey key =
+        std::visit([](const auto& value) { return OwnershipKey{value.connection, value.epoch}; }, *record);
+    if (table.is_fenced(key) || leader.has_uncommitted_fence(key)) {
+      if (!remaining_records) remaining_records.emplace(batch->data(), record_begin);
+    } else if (remaining_records) {
+      remaining_records->insert(remaining_records->end(), record_begin, input.data());
+    }
+  }
+  return remaining_records ? share_bytes(std::move(*remaining_records)) : batch;
+}
+
+}  // namespace
+
+std::uint64_t BatchQueue::submit_batch() {
+  // The copy has no spare capacity, and the open batch keeps its own unless a burst has inflated it.
+  constexpr std::size_t kMaxRetainedCapacity = std::size_t{4} << 20;
+  batches_.push_back(share_bytes(open_batch_));
+  open_batch_.clear();
+  if (open_batch_.capacity() > kMaxRetainedCapacity) open_batch_.shrink_to_fit();
+  return committed_position_ + batches_.size();
+}
+
+void BatchQueue::advance_committed_position(std::uint64_t position) {
+  HST_CHECK(position <= committed_position_ + batches_.size(), "position={} exceeds submitted_position={}",
+            position, committed_position_ + batches_.size());
+  for (; committed_position_ < position; ++committed_position_) batches_.pop_front();
+}
+
+void BatchQueue::append_batches(std::uint64_t position, Leader& leader, const OwnershipTable& table) const {
+  for (; position < committed_position_ + batches_.size(); ++position) {
+    leader.append_records(position + 1,
+                          remove_void_records(batches_[position - committed_position_], leader, table));
+  }
+}
+
+}  // namespace hst::replication

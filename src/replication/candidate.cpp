@@ -1,0 +1,72 @@
+#include "replication/candidate.h"
+
+#include <algorithm>
+
+namespace hst::replication {
+
+Candidate::Candidate(Context& context, Group& group, Term term)
+    : context_(context),
+      group_(group),
+      replica_(group.get_replica()),
+      term_(term),
+      best_progress_(replica_.get_progress()) {
+  replica_.promise_term(term);
+}
+
+void Candidate::discard_vote(std::size_t slot) {
+  voters_[slot] = {};
+  provenances_[slot].reset();
+  request_timer_ = {};
+}
+
+void Candidate::run_update(const SyncedState&) {
+  if (!request_timer_.poll_due(context_.schedule)) return;
+  for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot) {
+    if (slot == group_.get_local_slot() || voters_[slot] != Incarnation{}) continue;
+    context_.peers.send_message(group_.get_member(slot),
+                                VoteRequest{replica_.get_header(), term_, replica_.get_progress()});
+  }
+}
+
+void Candidate::handle_vote(std::size_t slot, const Vote& vote) {
+  if (vote.term != term_) return;
+  if (vote.progress.get_rank() > best_progress_.get_rank()) {
+    if (!vote.suffix) return;
+    OwnedSuffix suffix = copy_suffix(*vote.suffix);
+    // A copy that ends before a decided entry is stale, however it ranks: this node's own is damaged.
+    if (replica_.can_accept_suffix(suffix)) {
+      best_progress_ = vote.progress;
+      best_suffix_ = std::move(suffix);
+    }
+  }
+  voters_[slot] = group_.get_member(slot).get_incarnation();
+  voter_progress_[slot] = vote.progress;
+  provenances_[slot] = vote.provenance;
+}
+
+bool Candidate::poll_victory(const SyncedState& synced) {
+  // A candidate whose disk is slow or has failed can win without its own vote.
+  if (synced.promised_term == term_) {
+    voters_[*group_.get_local_slot()] = context_.incarnation;
+    provenances_[*group_.get_local_slot()] = replica_.get_state().provenance;
+  }
+  if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
+  if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
+  replica_.accept_term(term_);
+  replica_.set_provenance(Provenance::kLeader);
+  return true;
+}
+
+bool Candidate::has_every_commit() const {
+  const auto copy_count = std::ranges::count(provenances_, std::optional(Provenance::kLeader));
+  return 2 * static_cast<std::size_t>(copy_count) >= group_.get_member_count();
+}
+
+// Otherwise a node that returns after a long absence could revive a generation that all others have
+// forgotten.
+bool Candidate::may_be_obsolete() const {
+  return !has_every_commit() &&
+         std::ranges::count(provenances_, std::optional(Provenance::kRelayAfterEviction)) > 0;
+}
+
+}  // namespace hst::replication

@@ -1,0 +1,152 @@
+#include "replication/consensus.h"
+
+#include <fmt/core.h>
+
+#include "hst/events.h"
+
+namespace hst::replication {
+
+Consensus::Consensus(Context& context, Replica replica)
+    : context_(context),
+      group_(context.peers, std::move(replica)),
+      replica_(group_.get_replica()),
+      role_(std::in_place_type<Follower>, context, group_,
+            replica_.get_promised_term() == kFirstTerm ? group_.get_generation().log : Incarnation{}) {}
+
+void Consensus::lead_first_term() { role_.emplace<Leader>(context_, group_, VoterProgress{}); }
+
+void Consensus::become_follower(Term term, Incarnation leader) {
+  replica_.promise_term(term);
+  role_.emplace<Follower>(context_, group_, leader);
+  pre_vote_.reset();
+}
+
+void Consensus::handle_append(Peer& sender, const Append& append) {
+  const Term term = append.suffix.term;
+  const bool is_from_leader = append.stream_id != Append::kRelayed;
+  if (term < replica_.get_promised_term() || (term == replica_.get_promised_term() && find_leader())) {
+    if (is_from_leader)
+      context_.peers.send_message(sender, Rejection{append.header, replica_.get_promised_term()});
+    return;
+  }
+  const Incarnation leader = is_from_leader ? sender.get_incarnation() : Incarnation{};
+  if (term > replica_.get_promised_term() || !find_follower() ||
+      (is_from_leader && find_follower()->get_leader() != leader)) {
+    become_follower(term, leader);
+  }
+  OwnedSuffix suffix = copy_suffix(append.suffix);
+  if (!replica_.can_accept_suffix(suffix)) {
+    if (!is_from_leader) return;
+    return context_.peers.send_message(
+        sender, GapReport{append.header, term, append.stream_id, replica_.get_progress()});
+  }
+  replica_.accept_suffix(std::move(suffix));
+  replica_.advance_commit_index(append.commit_index);
+  if (is_from_leader) {
+    replica_.set_provenance(Provenance::kLeader);
+    find_follower()->handle_stream_id(append.stream_id);
+  }
+}
+
+void Consensus::handle_message(std::size_t slot, const Acknowledgement& acknowledgement) {
+  if (Leader* leader = find_leader()) leader->handle_acknowledgement(slot, acknowledgement);
+}
+
+void Consensus::handle_message(std::size_t slot, const GapReport& report) {
+  if (Leader* leader = find_leader()) leader->handle_gap_report(slot, report);
+}
+
+void Consensus::handle_message(std::size_t, const Rejection& rejection) {
+  // A candidate's own term is rejected if another process of its node has had that member's vote for it.
+  if (rejection.promised_term > replica_.get_promised_term() ||
+      (rejection.promised_term == replica_.get_promised_term() && std::holds_alternative<Candidate>(role_))) {
+    become_follower(rejection.promised_term, {});
+  }
+}
+
+void Consensus::handle_message(std::size_t slot, const Poll& poll) {
+  // The entries that the member lacks may make its election unnecessary, so they precede the reply.
+  catch_up_member(slot, poll.progress);
+  if (!poll.min_silence) return;
+  context_.peers.send_message(group_.get_member(slot),
+                              PollReply{poll.header, replica_.get_progress(), replica_.get_promised_term(),
+                                        is_leader_lost(slot, *poll.min_silence)});
+}
+
+bool Consensus::is_leader_lost(std::size_t asking_slot, Duration min_silence) {
+  if (min_silence == 0s || get_term_slot(replica_.get_promised_term()) == asking_slot) return true;
+  Follower* follower = find_follower();
+  return follower ? follower->check_leader_lost(min_silence) : !find_leader();
+}
+
+void Consensus::catch_up_member(std::size_t slot, const Progress& progress) {
+  const bool is_behind = std::pair(progress.generation, progress.commit_index) <
+                         std::pair(group_.get_generation().number, replica_.get_commit_index());
+  Peer& peer = group_.get_member(slot);
+  if (Leader* leader = find_leader()) {
+    leader->probe_member(slot);
+  } else if (is_behind && replica_.get_state().accepted_term >= kFirstTerm &&
+             !context_.peers.has_large_backlog(peer)) {
+    context_.peers.send_message(peer, replica_.make_append(progress, Append::kRelayed));
+  }
+}
+
+void Consensus::handle_message(std::size_t slot, const PollReply& reply) {
+  if (pre_vote_) pre_vote_->handle_reply(group_, slot, reply);
+  if (reply.progress.generation < group_.get_generation().number) catch_up_member(slot, reply.progress);
+}
+
+void Consensus::handle_message(std::size_t slot, const VoteRequest& request) {
+  Peer& candidate = group_.get_member(slot);
+  if (request.term > replica_.get_promised_term()) become_follower(request.term, candidate.get_incarnation());
+  Follower* follower = find_follower();
+  if (request.term == replica_.get_promised_term() && follower &&
+      follower->get_leader() == candidate.get_incarnation()) {
+    follower->handle_vote_request(request);
+  } else {
+    context_.peers.send_message(candidate, Rejection{request.header, replica_.get_promised_term()});
+  }
+}
+
+void Consensus::handle_message(std::size_t slot, const Vote& vote) {
+  if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->handle_vote(slot, vote);
+}
+
+void Consensus::handle_reconnection(std::size_t slot) {
+  std::visit(Overloaded{
+                 [&](Follower& follower) { follower.handle_reconnection(group_.get_member(slot)); },
+                 [&](Candidate& candidate) { candidate.discard_vote(slot); },
+                 [&](Leader& leader) { leader.restart_stream(slot); },
+             },
+             role_);
+}
+
+void Consensus::update_role(const SyncedState& synced) {
+  const std::optional<Duration> min_silence = std::exchange(campaign_silence_, std::nullopt);
+  if (!min_silence || !find_follower() || !group_.get_local_slot()) {
+    pre_vote_.reset();
+  } else if (!pre_vote_) {
+    pre_vote_.emplace();
+  }
+  if (const auto term = pre_vote_ ? pre_vote_->poll_term(context_, group_, *min_silence) : std::nullopt) {
+    pre_vote_.reset();
+    role_.emplace<Candidate>(context_, group_, *term);
+  }
+
+  auto* candidate = std::get_if<Candidate>(&role_);
+  if (!candidate || !candidate->poll_victory(synced)) return;
+  may_lack_entries_ = group_.is_quorum_forced() && !candidate->has_every_commit();
+  role_.emplace<Leader>(context_, group_, VoterProgress(candidate->get_voter_progress()));
+  ++context_.election_count;
+  context_.report_event(
+      group_.get_generation().log,
+      fmt::format("this node leads term {} of generation {} of the log of {}", replica_.get_promised_term(),
+                  group_.get_generation().number, group_.get_generation().get_owner_name()));
+  context_.schedule.request_update();
+}
+
+void Consensus::send_messages(const SyncedState& synced) {
+  std::visit([&](auto& role) { role.run_update(synced); }, role_);
+}
+
+}  // namespace hst::replication

@@ -1,0 +1,65 @@
+// One node's part in agreeing on the entries of one generation: its role, and the changes of role.
+#pragma once
+
+#include <variant>
+
+#include "replication/candidate.h"
+#include "replication/follower.h"
+#include "replication/leader.h"
+#include "replication/pre_vote.h"
+
+namespace hst::replication {
+
+class Consensus {
+ public:
+  Consensus(Context& context, Replica replica);
+  Consensus(const Consensus&) = delete;
+  Consensus& operator=(const Consensus&) = delete;
+
+  Group& get_group() { return group_; }
+  const Group& get_group() const { return group_; }
+  // Null unless this node has that role.
+  Leader* find_leader() { return std::get_if<Leader>(&role_); }
+  const Leader* find_leader() const { return std::get_if<Leader>(&role_); }
+  Follower* find_follower() { return std::get_if<Follower>(&role_); }
+  // Whether a forced quorum has elected this node, and no voter may have had some committed entry.
+  bool may_lack_entries() const { return may_lack_entries_; }
+
+  // Only for the owner's process, when it creates the generation.
+  void lead_first_term();
+  // Works towards leadership during the next update. The other members agree if their leader has been silent
+  // for `min_silence`; zero preempts it.
+  void campaign(Duration min_silence) { campaign_silence_ = min_silence; }
+
+  // The messages are from the member in `slot`, and have this generation in their header.
+  void handle_message(std::size_t slot, const Acknowledgement& acknowledgement);
+  void handle_message(std::size_t slot, const GapReport& report);
+  void handle_message(std::size_t slot, const Rejection& rejection);
+  void handle_message(std::size_t slot, const Poll& poll);
+  void handle_message(std::size_t slot, const PollReply& reply);
+  void handle_message(std::size_t slot, const VoteRequest& request);
+  void handle_message(std::size_t slot, const Vote& vote);
+  // A relay may also come from a member of the previous generation.
+  void handle_append(Peer& sender, const Append& append);
+  void handle_reconnection(std::size_t slot);
+  // Sends the member what it lacks of this generation's committed entries.
+  void catch_up_member(std::size_t slot, const Progress& progress);
+
+  // An update calls the first, then appends and writes entries, and then calls the second.
+  void update_role(const SyncedState& synced);
+  void send_messages(const SyncedState& synced);
+
+ private:
+  bool is_leader_lost(std::size_t asking_slot, Duration min_silence);
+  void become_follower(Term term, Incarnation leader);
+
+  Context& context_;
+  Group group_;
+  Replica& replica_;
+  std::variant<Follower, Candidate, Leader> role_;
+  std::optional<Duration> campaign_silence_;
+  std::optional<PreVote> pre_vote_;  // Only a follower has one.
+  bool may_lack_entries_ = false;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,38 @@
+// What all parts of one ReplicatedLog share.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "replication/peer_table.h"
+#include "replication/sync_queue.h"
+
+namespace hst::replication {
+
+struct Context {
+  Context(LogFileSystem& log_file_system, ReplicatedLogConfig log_config, const storage::EntryCache& cache,
+          PeerListener& listener)
+      : config(std::move(log_config)),
+        file_system(log_file_system),
+        storage(file_system, config.storage, config.node_name, cache),
+        incarnation(storage.get_incarnation()),
+        sync_queue(storage),
+        peers(config, incarnation, schedule, listener) {}
+
+  void report_event(Incarnation log, const std::string& text) const {
+    if (config.event_callback) config.event_callback(log, text);
+  }
+
+  ReplicatedLogConfig config;
+  LogFileSystem& file_system;
+  storage::GroupStorage storage;
+  Incarnation incarnation;
+  SyncQueue sync_queue;
+  Schedule schedule;
+  PeerTable peers;
+  std::deque<OwnershipNotice> notices;  // The Endpoint empties it after every input.
+  std::uint64_t election_count = 0;
+  std::uint64_t member_change_count = 0;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,65 @@
+#include "replication/departure.h"
+
+#include <algorithm>
+
+namespace hst::replication {
+namespace {
+
+bool has_other_running_owner(const Context& context, const HeldLog& log) {
+  return log.get_id() != context.incarnation && !log.get_table().is_sealed() && !log.is_orphaned();
+}
+
+bool is_replaceable(const Context& context, const HeldLog& log) {
+  return !log.get_group().get_local_slot() ||
+         std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
+           return !node.is_draining && !log.get_generation().find_slot(node.name);
+         });
+}
+
+bool is_stopping(const Peer& peer) { return peer.get_health().state == LogNodeState::kStopping; }
+
+// The members answer for a sealed log without a quorum only if they know that the seal is committed.
+bool is_seal_delivered(const Context& context, const HeldLog& log) {
+  const Group& group = log.get_group();
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Peer& peer = group.get_member(slot);
+    // A stopping member may have exited without confirming it.
+    if (context.peers.is_responsive(peer) && !is_stopping(peer) && context.peers.get_backlog_size(peer) > 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// How long a closing node waits for `log`, in its current state.
+Duration get_close_timeout(const Context& context, const HeldLog& log) {
+  const Group& group = log.get_group();
+  if (log.get_id() == context.incarnation) {
+    const bool is_done =
+        log.get_table().is_sealed() ? is_seal_delivered(context, log) : !group.has_usable_quorum();
+    return is_done ? 0s : context.config.member_timeout;
+  }
+  if (!has_other_running_owner(context, log)) return 0s;
+  const bool is_needed = !group.has_usable_quorum([](const Peer& peer) { return !is_stopping(peer); });
+  if (is_needed && is_stopping(group.get_member(kOwnerSlot)) && group.has_usable_quorum()) {
+    return context.config.seal_timeout;
+  }
+  // If the whole cluster stops, the owner is about to stop too.
+  return is_needed || is_replaceable(context, log) ? context.config.member_timeout : 0s;
+}
+
+}  // namespace
+
+bool has_left_groups(const Context& context, const LogRegistry& registry) {
+  return std::ranges::none_of(registry.get_logs(), [&](const auto& entry) {
+    return has_other_running_owner(context, entry.second) && is_replaceable(context, entry.second);
+  });
+}
+
+bool is_close_complete(const Context& context, const LogRegistry& registry, Duration elapsed_time) {
+  return std::ranges::all_of(registry.get_logs(), [&](const auto& entry) {
+    return elapsed_time >= get_close_timeout(context, entry.second);
+  });
+}
+
+}  // namespace hst::replication

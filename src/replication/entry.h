@@ -1,0 +1,84 @@
+// The entries of a replicated log (docs/replication.md, "Entries").
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "replication/generation.h"
+#include "storage/entry.h"
+#include "wire/peer_messages.h"
+
+namespace hst::replication {
+
+// One ownership within a log.
+using OwnershipKey = core::ConnectionEpoch;
+
+inline OwnershipKey to_key(const OwnershipId& ownership) { return {ownership.connection, ownership.epoch}; }
+
+using storage::kRecordsEntryKind;
+inline constexpr std::uint8_t kSnapshotEntryKind = 1;
+inline constexpr std::uint8_t kCommandEntryKind = 2;
+
+// The owner shares a batch with its entry until that is committed.
+using SharedBytes = std::shared_ptr<const Bytes>;
+using Entry = storage::BasicEntry<SharedBytes>;
+
+inline SharedBytes share_bytes(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
+inline storage::EntryView to_storage_entry(const Entry& entry) {
+  return {entry.term, entry.position, entry.kind, *entry.data, entry.time};
+}
+
+// The ownership's later records are void.
+struct FenceCommand {
+  static constexpr std::uint8_t kType = 1;
+  OwnershipKey ownership;
+  HST_WIRE_FIELDS(ownership)
+};
+
+// The ownership that continues a fenced one, with what is needed to fence it in turn.
+struct Successor {
+  Epoch epoch;
+  Incarnation log;
+  std::uint64_t first_position = 0;  // Its records follow this position of `log`.
+  std::uint64_t group_version = 0;
+  std::vector<std::string> member_names;
+  HST_WIRE_FIELDS(epoch, log, first_position, group_version, member_names)
+};
+
+// Sets the successor of a fenced ownership, if its current one has `replaced_epoch`.
+struct ResumeCommand {
+  static constexpr std::uint8_t kType = 2;
+  OwnershipKey ownership;
+  Epoch replaced_epoch;  // Zero for no successor.
+  Successor successor;
+  HST_WIRE_FIELDS(ownership, replaced_epoch, successor)
+};
+
+// Fences every ownership. Only ResumeCommands follow it.
+struct SealCommand {
+  static constexpr std::uint8_t kType = 3;
+  bool may_lack_entries = false;  // An operator has forced it without a majority of the copies.
+  HST_WIRE_FIELDS(may_lack_entries)
+};
+
+// Removes the ownerships that have ended before `end_index`. Only the owner appends it.
+struct ExpireCommand {
+  static constexpr std::uint8_t kType = 4;
+  std::uint64_t end_index = 0;
+  HST_WIRE_FIELDS(end_index)
+};
+
+// The last entry of a generation. Only the owner appends it.
+struct CloseCommand {
+  static constexpr std::uint8_t kType = 5;
+  std::vector<Member> next_members;
+  HST_WIRE_FIELDS(next_members)
+};
+
+using Command = std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand>;
+
+Bytes encode_command(const Command& command);
+std::optional<Command> decode_command(ByteView input);
+
+}  // namespace hst::replication

@@ -1,0 +1,41 @@
+#include "replication/group.h"
+
+#include <algorithm>
+
+namespace hst::replication {
+
+Group::Group(PeerTable& peers, Replica replica)
+    : peers_(&peers), replica_(std::move(replica)), log_group_(get_generation().to_log_group()) {
+  for (const Member& member : get_generation().members) members_.push_back(&peers.get_peer(member.name));
+  local_slot_ = find_slot(peers.get_local_peer());
+}
+
+std::optional<std::size_t> Group::find_slot(const Peer& peer) const {
+  const auto member = std::ranges::find(members_, &peer);
+  if (member == members_.end()) return std::nullopt;
+  return member - members_.begin();
+}
+
+LogMemberState Group::get_member_state(std::size_t slot) const {
+  const Peer& peer = *members_[slot];
+  if (!peers_->is_responsive(peer)) return LogMemberState::kUnreachable;
+  if (peer.get_health().is_disk_failed) return LogMemberState::kDiskFailed;
+  if (peer.get_incarnation() != get_generation().members[slot].original) return LogMemberState::kRestarted;
+  return LogMemberState::kCurrent;
+}
+
+bool Group::is_quorum(const Supporters& supporters) const {
+  if (replication::is_quorum(get_generation().members, supporters)) return true;
+  for (std::size_t slot = 0; slot < members_.size(); ++slot) {
+    if (forced_slots_[slot] && supporters[slot] == Incarnation{}) return false;
+  }
+  return is_quorum_forced();
+}
+
+void Group::force_quorum() {
+  for (std::size_t slot = 0; slot < members_.size(); ++slot) {
+    forced_slots_[slot] = peers_->is_usable(*members_[slot]);
+  }
+}
+
+}  // namespace hst::replication

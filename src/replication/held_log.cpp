@@ -1,0 +1,276 @@
+#include "replication/held_log.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "hst/events.h"
+
+namespace hst::replication {
+
+HeldLog::HeldLog(Context& context, Replica replica, OwnershipTable table)
+    : context_(context),
+      id_(replica.get_generation().log),
+      consensus_(std::make_unique<Consensus>(context, std::move(replica))),
+      writer_(context.storage, context.sync_queue),
+      table_(std::move(table)),
+      applied_index_(get_replica().get_begin_index() + 1),
+      owner_monitor_(context, get_generation()) {}
+
+void HeldLog::mark_recovered() { writer_.adopt_recovered(get_mutable_replica()); }
+
+void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
+
+void HeldLog::force_seal() {
+  consensus_->get_group().force_quorum();
+  context_.schedule.request_update();
+}
+
+bool HeldLog::is_seal_due() const {
+  return !table_.is_sealed() && (owner_monitor_.is_seal_due() || get_group().is_quorum_forced());
+}
+
+DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
+                                     QueryKind query, Duration failover_timeout) {
+  const DeliveryAnswer answer = table_.get_answer(key, positions);
+  if (answer.state != DeliveryState::kPending) return answer;
+  owner_monitor_.handle_query(failover_timeout);
+  if (query == QueryKind::kFence ||
+      (query == QueryKind::kFenceIfSilent && owner_monitor_.is_lost(owner_monitor_.get_min_silence()))) {
+    add_proposal({key, FenceCommand{key}, /*requires_silent_owner=*/query == QueryKind::kFenceIfSilent});
+  }
+  return answer;
+}
+
+void HeldLog::propose_command(const Command& command) {
+  const auto* fence = std::get_if<FenceCommand>(&command);
+  if (fence && !table_.is_fenced(fence->ownership)) add_proposal({fence->ownership, command});
+  const auto* resume = std::get_if<ResumeCommand>(&command);
+  if (resume && table_.can_apply_resume(*resume)) add_proposal({resume->ownership, command});
+}
+
+void HeldLog::add_proposal(ProposalQueue::Item item) {
+  proposals_.add_proposal(std::move(item), context_.schedule.get_time());
+  context_.schedule.request_update();
+}
+
+void HeldLog::request_current_table() {
+  table_request_end_time_ = context_.schedule.get_time() + PeerTable::kHeartbeatInterval;
+  context_.schedule.request_update();
+}
+
+void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Message& message) {
+  const bool is_current = header.generation == get_generation().number;
+  const std::optional<std::size_t> slot = get_group().find_slot(sender);
+  const auto* poll = std::get_if<Poll>(&message);
+  if (const auto* append = std::get_if<Append>(&message); append && is_current) {
+    consensus_->handle_append(sender, *append);
+    // The next message may belong to the generation that these entries start.
+    apply_committed_entries();
+  } else if (!slot) {
+    if (poll && get_replica().is_established())
+      context_.peers.send_message(sender, Redirect{get_generation(), {}});
+  } else if (!is_current) {
+    // The last two come from a leader or a candidate that has missed the end of its generation.
+    if (poll || append || std::holds_alternative<VoteRequest>(message))
+      consensus_->catch_up_member(*slot, {});
+  } else if (const auto* proposal = std::get_if<Proposal>(&message)) {
+    if (const std::optional<Command> command = decode_command(proposal->command)) propose_command(*command);
+  } else {
+    std::visit(
+        [&](const auto& body) {
+          if constexpr (requires { consensus_->handle_message(*slot, body); })
+            consensus_->handle_message(*slot, body);
+        },
+        message);
+  }
+}
+
+void HeldLog::request_generation(const Generation& generation) {
+  if (generation.number <= std::max(requested_generation_, get_generation().number)) return;
+  requested_generation_ = generation.number;
+  for (const Member& member : generation.members) {
+    context_.peers.send_message(context_.peers.get_peer(member.name), make_inquiry());
+  }
+}
+
+void HeldLog::handle_reconnection(const Peer& peer) {
+  const std::optional<std::size_t> slot = get_group().find_slot(peer);
+  if (!slot) return;
+  consensus_->handle_reconnection(*slot);
+  proposals_.mark_all_unsent();
+  next_inquiry_time_ = TimePoint::min();
+}
+
+void HeldLog::run_update(bool is_tick) {
+  if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick);
+  if (is_tick) run_tick();
+  if (!get_group().get_local_slot() && departure_timer_.poll_due(context_.schedule)) {
+    context_.peers.probe_peer(get_group().get_member(kOwnerSlot));
+    send_inquiry();
+  }
+  const std::pair term(get_generation().number, get_replica().get_promised_term());
+  if (std::exchange(proposal_term_, term) != term) proposals_.mark_all_unsent();
+  if (needs_leader()) seek_leader();
+  consensus_->update_role(writer_.poll_synced_state());
+  if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
+  writer_.write_changes(get_mutable_replica());
+  consensus_->send_messages(writer_.poll_synced_state());
+  apply_committed_entries();
+}
+
+void HeldLog::run_tick() {
+  const TimePoint now = context_.schedule.get_time();
+  const Group& group = get_group();
+  const Leader* leader = consensus_->find_leader();
+  proposals_.remove_expired(now);
+  // The links between all members are open in advance, so that an election needs no handshake.
+  for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
+    if (!table_.is_sealed() || (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
+      context_.peers.monitor_peer(group.get_member(slot));
+    }
+  }
+  // A node that has missed the end of its generation finds out here.
+  if (table_.is_sealed() || now < next_inquiry_time_) return;
+  next_inquiry_time_ = now + PeerTable::kHeartbeatInterval;
+  send_inquiry();
+}
+
+void HeldLog::send_inquiry() {
+  if (is_own() || owner_monitor_.is_lost(owner_monitor_.get_min_silence())) {
+    get_group().send_to_other_members(make_inquiry());
+  } else {
+    context_.peers.send_message(get_group().get_member(kOwnerSlot), make_inquiry());
+  }
+}
+
+bool HeldLog::needs_leader() const {
+  if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
+  if (table_.is_sealed()) return false;
+  // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
+  return is_own() || is_seal_due() || owner_monitor_.is_suspicion_confirmed() ||
+         (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
+}
+
+void HeldLog::seek_leader() {
+  Follower* follower = consensus_->find_follower();
+  if (!follower || !get_group().get_local_slot()) return;
+  if (is_own() && !table_.is_sealed()) return consensus_->campaign(0s);
+  const Duration min_silence = owner_monitor_.get_min_silence();
+  if (follower->check_leader_lost(min_silence)) return consensus_->campaign(min_silence);
+
+  context_.schedule.request_update_at(context_.schedule.get_time() +
+                                      std::max(PeerTable::kProbeInterval, min_silence / 4));
+  for (const ProposalQueue::Item& item : proposals_.take_unsent()) {
+    if (item.requires_silent_owner && follower->get_leader() == id_) {
+      proposals_.remove_proposal(item.ownership);
+    } else {
+      context_.peers.send_message(*follower->find_leader_peer(),
+                                  Proposal{get_replica().get_header(), encode_command(item.command)});
+    }
+  }
+}
+
+void HeldLog::append_proposals(Leader& leader) {
+  // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
+  if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
+  for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
+}
+
+void HeldLog::save_committed_entries(const CommitHistory& history) {
+  get_mutable_replica().advance_commit_index(history);
+  writer_.write_changes(get_mutable_replica());
+}
+
+void HeldLog::release_storage(const CommitHistory& history) {
+  save_committed_entries(history);
+  writer_.release_generation();
+}
+
+void HeldLog::install_generation(Replica replica, OwnershipTable table) {
+  save_committed_entries(replica.get_generation().history);
+  table_ = std::move(table);
+  start_generation(std::move(replica));
+  // The entries that this node has skipped may include fences and resumes.
+  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
+  if (!is_own()) return;
+  for (const OwnershipKey& key : table_.list_fenced_keys()) notify_endpoint(key);
+}
+
+void HeldLog::start_generation(Replica replica) {
+  const bool is_forced = get_group().is_quorum_forced();
+  const bool has_new_members = replica.get_generation().members != get_generation().members;
+  consensus_ = std::make_unique<Consensus>(context_, std::move(replica));
+  applied_index_ = get_replica().get_begin_index() + 1;
+  writer_.forget_synced_state();
+  departure_timer_ = {};
+  if (is_forced) force_seal();
+  context_.schedule.request_tick();
+  if (!is_own() || !has_new_members) return;
+  ++context_.member_change_count;
+  context_.report_event(
+      id_, fmt::format("generation {} of this node's log has the members {}", get_generation().number,
+                       fmt::join(get_generation().list_member_names(), ", ")));
+}
+
+void HeldLog::apply_committed_entries() {
+  if (applied_index_ >= get_replica().get_commit_index()) return;
+  // The storage learns of the commit before a CloseCommand replaces the replica.
+  writer_.write_changes(get_mutable_replica());
+  while (applied_index_ < get_replica().get_commit_index()) {
+    const std::uint64_t index = applied_index_++;
+    const Entry& entry = get_replica().get_entry(index);
+    if (entry.kind == kRecordsEntryKind) {
+      table_.apply_records(index, entry.position, *entry.data);
+    } else if (const std::optional<Command> command = decode_command(*entry.data)) {
+      apply_command(index, *command);
+    }
+  }
+}
+
+void HeldLog::apply_command(std::uint64_t index, const Command& command) {
+  std::visit(Overloaded{
+                 [&](const FenceCommand& fence) {
+                   table_.apply_fence(index, fence);
+                   if (Leader* leader = consensus_->find_leader())
+                     leader->handle_committed_fence(fence.ownership);
+                   notify_endpoint(fence.ownership);
+                 },
+                 [&](const ResumeCommand& resume) {
+                   table_.apply_resume(index, resume);
+                   notify_endpoint(resume.ownership);
+                 },
+                 [&](const SealCommand& seal) { apply_seal(index, seal); },
+                 [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
+                 [&](const CloseCommand& close) { apply_close(index, close); },
+             },
+             command);
+}
+
+void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
+  table_.apply_seal(index, command);
+  context_.storage.mark_sealed(id_, index + 1);
+  expiry_time_ = context_.schedule.get_time() + context_.config.answer_retention;
+  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
+  context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
+                                         command.may_lack_entries ? ", and may lack committed records" : ""));
+}
+
+void HeldLog::apply_close(std::uint64_t index, const CloseCommand& command) {
+  ReplicaState state{
+      .generation = get_replica().make_ended_generation().make_successor(command.next_members, index + 1),
+      .provenance = get_replica().get_state().provenance};
+  const Entry snapshot{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
+                       share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time};
+  start_generation(Replica(std::move(state), {snapshot}));
+  if (is_own()) consensus_->lead_first_term();
+}
+
+void HeldLog::notify_endpoint(const OwnershipKey& key) {
+  proposals_.remove_proposal(key);
+  OwnershipNotice notice{{key.connection, key.epoch, id_}, std::nullopt};
+  if (is_own() && table_.is_fenced(key))
+    notice.local_fence = table_.get_answer(key, {.first = UINT64_MAX, .last = 0});
+  context_.notices.push_back(notice);
+}
+
+}  // namespace hst::replication

@@ -1,0 +1,92 @@
+// One log of which this node has a copy, its own included. It applies the committed entries, moves from one
+// generation to the next, and gets fences, resumes and the seal committed.
+#pragma once
+
+#include <memory>
+
+#include "replication/consensus.h"
+#include "replication/owner_monitor.h"
+#include "replication/ownership_table.h"
+#include "replication/proposal_queue.h"
+
+namespace hst::replication {
+
+class HeldLog {
+ public:
+  // `table` is the decoded snapshot of `replica`.
+  HeldLog(Context& context, Replica replica, OwnershipTable table);
+
+  Incarnation get_id() const { return id_; }
+  const OwnershipTable& get_table() const { return table_; }
+  Consensus& get_consensus() { return *consensus_; }
+  const Consensus& get_consensus() const { return *consensus_; }
+  const Group& get_group() const { return consensus_->get_group(); }
+  const Replica& get_replica() const { return get_group().get_replica(); }
+  const Generation& get_generation() const { return get_group().get_generation(); }
+  // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
+  bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
+  // Whether it has been sealed for answer_retention.
+  bool has_expired() const { return context_.schedule.get_time() >= expiry_time_; }
+
+  // The storage has the replica from an earlier process.
+  void mark_recovered();
+  // Replaces the replica by one of a later generation.
+  void install_generation(Replica replica, OwnershipTable table);
+  void rewrite_entries();
+  // Call it before the log is destroyed, unless the process ends.
+  void release_storage(const CommitHistory& history);
+  void force_seal();
+
+  // As in ReplicatedStore.
+  DeliveryAnswer answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
+                              QueryKind query, Duration failover_timeout);
+  // `command` is a fence or a resume. An OwnershipNotice follows if it commits; otherwise call it again.
+  void propose_command(const Command& command);
+  // Makes this node learn of every entry that is committed by now.
+  void request_current_table();
+  // Queues an OwnershipNotice, and ends the proposal for `key`.
+  void notify_endpoint(const OwnershipKey& key);
+
+  // `message` has a header with this generation or an earlier one.
+  void handle_message(Peer& sender, const GroupHeader& header, const Message& message);
+  // This node is a member of `generation`, which it does not have yet.
+  void request_generation(const Generation& generation);
+  void handle_reconnection(const Peer& peer);
+  void run_update(bool is_tick);
+
+ private:
+  Replica& get_mutable_replica() { return consensus_->get_group().get_replica(); }
+  bool is_own() const { return id_ == context_.incarnation; }
+  bool is_seal_due() const;
+  Poll make_inquiry() const { return {get_replica().get_header(), get_replica().get_progress(), {}}; }
+
+  void add_proposal(ProposalQueue::Item item);
+  void run_tick();
+  void send_inquiry();
+  bool needs_leader() const;
+  void seek_leader();
+  void append_proposals(Leader& leader);
+  void save_committed_entries(const CommitHistory& history);
+  void start_generation(Replica replica);
+  void apply_committed_entries();
+  void apply_command(std::uint64_t index, const Command& command);
+  void apply_seal(std::uint64_t index, const SealCommand& command);
+  void apply_close(std::uint64_t index, const CloseCommand& command);
+
+  Context& context_;
+  Incarnation id_;
+  std::unique_ptr<Consensus> consensus_;
+  ReplicaWriter writer_;
+  OwnershipTable table_;
+  std::uint64_t applied_index_;
+  OwnerMonitor owner_monitor_;
+  ProposalQueue proposals_;
+  std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
+  TimePoint table_request_end_time_ = TimePoint::min();
+  TimePoint next_inquiry_time_ = TimePoint::min();
+  BackoffTimer departure_timer_;
+  std::uint64_t requested_generation_ = 0;  // Since the last tick.
+  TimePoint expiry_time_ = kNever;
+};
+
+}  // namespace hst::replication

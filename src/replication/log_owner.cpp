@@ -1,0 +1,139 @@
+#include "replication/log_owner.h"
+
+#include <algorithm>
+
+namespace hst::replication {
+namespace {
+
+// A generation stays in the memory of each member. A change delays the batches of one commit, which is under
+// 0.1% of them at this size and one order per batch.
+constexpr std::uint64_t kMinGenerationSize = std::uint64_t{8} << 20;
+// Snapshots add at most a third to the bytes written.
+constexpr std::uint64_t kMinGenerationToSnapshotRatio = 4;
+// Each expiry scans the table, and an ownership is kept for up to one interval more than answer_retention.
+constexpr int kExpiriesPerRetention = 4;
+
+}  // namespace
+
+void LogOwner::append_record(const OwnershipRecord& record) {
+  batches_.append_record(record);
+  if (!std::holds_alternative<ActivationRecord>(record.details)) return;
+  // The Endpoint may not have had the ownership yet when its fence was committed.
+  const OwnershipKey key{record.connection, record.epoch};
+  HeldLog* log = registry_.find_log(context_.incarnation);
+  if (log && log->get_table().is_fenced(key)) log->notify_endpoint(key);
+}
+
+void LogOwner::request_new_generation() {
+  if (const HeldLog* log = find_log()) obsolete_generation_ = log->get_generation().number;
+}
+
+void LogOwner::run_update(bool is_tick) {
+  observe_commits();
+  if (is_sealed_) return;
+  if (is_tick) run_tick();
+  HeldLog* log = registry_.find_log(context_.incarnation);
+  Leader* leader = log ? log->get_consensus().find_leader() : nullptr;
+  if (!leader || !leader->can_append()) return;
+
+  batches_.append_batches(log->get_replica().get_last_entry().position, *leader, log->get_table());
+  // Both follow the batches: no batch with a record of a fenced ownership may be left when its row expires.
+  if (is_seal_requested_) return leader->append_command(SealCommand{});
+  if (is_tick) append_expiry(*log, *leader);
+  if (next_members_) {
+    close_generation(*leader, *std::exchange(next_members_, std::nullopt));
+  } else if (is_generation_complete(log->get_replica())) {
+    close_generation(*leader, log->get_generation().members);
+  }
+}
+
+void LogOwner::observe_commits() {
+  const HeldLog* log = find_log();
+  if (log) {
+    batches_.advance_committed_position(log->get_table().get_position());
+    is_established_ = is_established_ || log->get_replica().is_established();
+  }
+  // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
+  is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
+  if (is_sealed_ && !is_seal_requested_ && !failure_) {
+    failure_ =
+        "the members of the log group have sealed this process's log, because it was silent for "
+        "seal_timeout or another process has its node name";
+  }
+}
+
+void LogOwner::run_tick() {
+  const HeldLog* log = find_log();
+  next_members_ = selector_.select_members(log ? log->get_generation().members : std::vector<Member>{});
+  if (!log) {
+    if (!next_members_ || is_seal_requested_) return;
+    log = &registry_.create_own_log({.log = context_.incarnation,
+                                     .number = 1,
+                                     .begin_index = 0,
+                                     .group_version = 1,
+                                     .log_secret = log_secret_,
+                                     .members = *next_members_});
+  }
+  if (next_members_ == log->get_generation().members) next_members_.reset();
+  has_quorum_ = log->get_group().has_usable_quorum();
+
+  // A new log would have a quorum, but this one needs its old members to change them.
+  const TimePoint now = context_.schedule.get_time();
+  const bool is_restart_useful = !has_quorum_ && next_members_ && !is_seal_requested_;
+  restart_time_ = is_restart_useful ? std::min(restart_time_, now + context_.config.seal_timeout) : kNever;
+  if (now >= restart_time_) failure_ = "this process's log has been without a quorum for seal_timeout";
+}
+
+void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
+  const TimePoint now = context_.schedule.get_time();
+  const Duration retention = context_.config.answer_retention;
+  if (expiry_marks_.empty() ||
+      now + retention >= expiry_marks_.back().due_time + retention / kExpiriesPerRetention) {
+    expiry_marks_.push_back({now + retention, log.get_replica().get_commit_index()});
+  }
+  if (now < expiry_marks_.front().due_time) return;
+  if (log.get_table().has_ended_rows()) leader.append_command(ExpireCommand{expiry_marks_.front().end_index});
+  expiry_marks_.pop_front();
+}
+
+bool LogOwner::is_generation_complete(const Replica& replica) const {
+  const std::uint64_t size = replica.get_size_from(replica.get_begin_index());
+  const std::uint64_t snapshot_size = replica.get_entry(replica.get_begin_index()).data->size();
+  return size >= std::max(kMinGenerationSize, kMinGenerationToSnapshotRatio * snapshot_size) ||
+         replica.get_generation().number == obsolete_generation_;
+}
+
+void LogOwner::close_generation(Leader& leader, std::vector<Member> next_members) {
+  const HeldLog& log = *find_log();
+  std::vector<Incarnation> joined_members;
+  for (std::size_t slot = 0; slot < log.get_group().get_member_count(); ++slot) {
+    const bool is_current = log.get_group().get_member_state(slot) == LogMemberState::kCurrent;
+    if (is_current && has_joined(log, slot))
+      joined_members.push_back(log.get_generation().members[slot].original);
+  }
+  joined_members_ = std::move(joined_members);
+  leader.append_command(CloseCommand{std::move(next_members)});
+}
+
+bool LogOwner::has_joined(const HeldLog& log, std::size_t slot) const {
+  const Leader* leader = log.get_consensus().find_leader();
+  return (leader && leader->get_synced_index(slot) > 0) ||
+         std::ranges::count(joined_members_, log.get_generation().members[slot].original) > 0;
+}
+
+std::vector<LogMemberStatus> LogOwner::list_members() const {
+  const HeldLog* log = find_log();
+  if (!log) return {{context_.config.node_name, LogMemberState::kJoining, 0}};
+  const Leader* leader = log->get_consensus().find_leader();
+  std::vector<LogMemberStatus> members;
+  for (std::size_t slot = 0; slot < log->get_group().get_member_count(); ++slot) {
+    LogMemberState state = log->get_group().get_member_state(slot);
+    if (state == LogMemberState::kCurrent && !has_joined(*log, slot)) state = LogMemberState::kJoining;
+    const Replica& replica = log->get_replica();
+    const std::uint64_t synced_index = leader ? leader->get_synced_index(slot) : replica.get_commit_index();
+    members.push_back({log->get_generation().members[slot].name, state, replica.get_size_from(synced_index)});
+  }
+  return members;
+}
+
+}  // namespace hst::replication

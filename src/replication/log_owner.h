@@ -1,0 +1,68 @@
+// What only the owner does to its log: it appends batches, changes the members and expires old ownerships.
+#pragma once
+
+#include <deque>
+
+#include "replication/batch_queue.h"
+#include "replication/log_registry.h"
+#include "replication/member_selection.h"
+
+namespace hst::replication {
+
+class LogOwner {
+ public:
+  LogOwner(Context& context, LogRegistry& registry, MemberSelector& selector)
+      : context_(context), registry_(registry), selector_(selector) {}
+
+  void set_log_secret(const Secret& log_secret) { log_secret_ = log_secret; }
+  void append_record(const DeliveryRecord& record) { batches_.append_record(record); }
+  void append_record(const OwnershipRecord& record);
+  std::uint64_t submit_batch() { return batches_.submit_batch(); }
+  void request_new_generation();
+  // Seals the log behind the batches that have been submitted by the time that it can be appended.
+  void request_seal() { is_seal_requested_ = true; }
+  // It precedes the registry's update, which writes and sends what it has appended.
+  void run_update(bool is_tick);
+  // It follows the registry's update.
+  void observe_commits();
+
+  // Null until the first members are selected.
+  const HeldLog* find_log() const { return registry_.find_log(context_.incarnation); }
+  // Whether a quorum has synced the first generation, so that clients may rely on the group.
+  bool is_established() const { return is_established_; }
+  bool can_commit() const { return is_established_ && has_quorum_ && !is_sealed_ && !failure_; }
+  std::uint64_t get_committed_position() const { return batches_.get_committed_position(); }
+  // Why this incarnation can never commit again.
+  const std::optional<std::string>& get_failure() const { return failure_; }
+  std::vector<LogMemberStatus> list_members() const;
+
+ private:
+  struct ExpiryMark {
+    TimePoint due_time;
+    std::uint64_t end_index = 0;
+  };
+
+  void run_tick();
+  void append_expiry(const HeldLog& log, Leader& leader);
+  bool is_generation_complete(const Replica& replica) const;
+  void close_generation(Leader& leader, std::vector<Member> next_members);
+  bool has_joined(const HeldLog& log, std::size_t slot) const;
+
+  Context& context_;
+  LogRegistry& registry_;
+  MemberSelector& selector_;
+  Secret log_secret_{};
+  BatchQueue batches_;
+  std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
+  std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
+  std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
+  std::deque<ExpiryMark> expiry_marks_;
+  TimePoint restart_time_ = kNever;
+  bool is_established_ = false;
+  bool has_quorum_ = false;
+  bool is_seal_requested_ = false;
+  bool is_sealed_ = false;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,161 @@
+#include "replication/log_registry.h"
+
+#include <utility>
+
+namespace hst::replication {
+
+void LogRegistry::recover_logs() {
+  std::vector<storage::RecoveredGeneration> generations = context_.storage.take_recovered_generations();
+  // The newest generation of each log comes first, and makes the others obsolete.
+  for (auto recovered = generations.rbegin(); recovered != generations.rend(); ++recovered) {
+    if (!recover_generation(*recovered)) context_.storage.release_generation(recovered->id);
+  }
+}
+
+bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
+  if (recovered.id.number == Tombstones::kStorageGeneration)
+    return tombstones_.recover_tombstone(recovered.state);
+  auto decoded = decode_tagged<std::variant<ReplicaState>>(recovered.state);
+  if (!decoded || recovered.entries.empty() || logs_.contains(recovered.id.log)) return false;
+  ReplicaState& state = std::get<ReplicaState>(*decoded);
+  if (!state.generation.is_valid()) return false;
+  if (recovered.begin_index + recovered.entries.size() < state.accepted_end_index) state.accepted_term = 0;
+
+  std::vector<Entry> entries;
+  for (auto& [term, position, kind, data, time] : recovered.entries) {
+    // The storage removes the entries of an earlier term only when others overwrite them.
+    if (recovered.begin_index + entries.size() >= state.accepted_end_index && term != state.accepted_term)
+      break;
+    entries.push_back({term, position, kind, share_bytes(std::move(data)), time});
+  }
+  Replica replica(std::move(state), std::move(entries));
+  replica.advance_commit_index(recovered.commit_index);
+  HeldLog* log = install_replica(std::move(replica));
+  if (log) log->mark_recovered();
+  return log != nullptr;
+}
+
+HeldLog& LogRegistry::create_own_log(Generation first_generation) {
+  const Entry snapshot{kFirstTerm, 0, kSnapshotEntryKind, share_bytes(OwnershipTable().encode_snapshot()),
+                       context_.file_system.get_time()};
+  HeldLog& log = *install_replica(Replica({.generation = std::move(first_generation)}, {snapshot}));
+  log.get_consensus().lead_first_term();
+  return log;
+}
+
+HeldLog* LogRegistry::install_replica(Replica replica) {
+  auto table = OwnershipTable::decode_snapshot(*replica.get_entry(replica.get_begin_index()).data);
+  if (!table) return nullptr;
+  const Incarnation id = replica.get_generation().log;
+  context_.schedule.request_tick();
+  HeldLog* log = find_log(id);
+  if (!log) return &logs_.try_emplace(id, context_, std::move(replica), std::move(*table)).first->second;
+  log->install_generation(std::move(replica), std::move(*table));
+  return log;
+}
+
+HeldLog* LogRegistry::install_snapshot(const Append& append) {
+  const Generation& generation = *append.generation;
+  const std::optional<std::size_t> slot = generation.find_slot(context_.config.node_name);
+  if (!slot) return nullptr;
+  ReplicaState state{.generation = generation};
+  if (const HeldLog* log = find_log(generation.log)) {
+    state.provenance = log->get_replica().get_state().provenance;
+  } else if (generation.members[*slot].original != context_.incarnation) {
+    state.provenance = tombstones_.may_have_evicted(generation.get_owner_name())
+                           ? Provenance::kRelayAfterEviction
+                           : Provenance::kRelay;
+  }
+  const LogSuffix snapshot{kFirstTerm, generation.begin_index, {append.suffix.entries.front()}};
+  return install_replica(Replica(std::move(state), copy_suffix(snapshot).entries));
+}
+
+HeldLog* LogRegistry::find_log(Incarnation log) {
+  return const_cast<HeldLog*>(std::as_const(*this).find_log(log));
+}
+
+const HeldLog* LogRegistry::find_log(Incarnation log) const {
+  const auto entry = logs_.find(log);
+  return entry == logs_.end() ? nullptr : &entry->second;
+}
+
+const LogGroup* LogRegistry::find_group(Incarnation log) const {
+  if (const HeldLog* held_log = find_log(log)) return &held_log->get_group().get_log_group();
+  const Tombstone* tombstone = tombstones_.find_tombstone(log);
+  return tombstone ? &tombstone->group : nullptr;
+}
+
+const Secret* LogRegistry::find_log_secret(Incarnation log) const {
+  if (const HeldLog* held_log = find_log(log)) return &held_log->get_generation().log_secret;
+  const Tombstone* tombstone = tombstones_.find_tombstone(log);
+  return tombstone ? &tombstone->redirect.generation.log_secret : nullptr;
+}
+
+DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
+                                         DeliveryStore::ObservedPositions positions, QueryKind query,
+                                         Duration failover_timeout) {
+  if (HeldLog* log = find_log(ownership.incarnation)) {
+    return log->answer_query(to_key(ownership), positions, query, failover_timeout);
+  }
+  if (const Tombstone* tombstone = tombstones_.find_tombstone(ownership.incarnation)) {
+    return {tombstone->is_sealed() ? DeliveryState::kUnknown : DeliveryState::kPending, {}};
+  }
+  // This node may have lost its disk, so it must not end a query that another member can answer.
+  const DeliveryAnswer answer = context_.storage.find_unreplicated_delivery(ownership, positions);
+  return answer.state == DeliveryState::kUnknown ? DeliveryAnswer{DeliveryState::kPending, {}} : answer;
+}
+
+void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, const Message& message) {
+  HeldLog* log = find_log(header.log);
+  if (!log) {
+    if (tombstones_.is_evicted(header.log)) return;
+    const Tombstone* tombstone = tombstones_.find_tombstone(header.log);
+    if (tombstone && tombstone->covers_generation(header.generation)) {
+      return context_.peers.send_message(sender, tombstone->redirect);
+    }
+  }
+  if (!log || log->get_generation().number < header.generation) {
+    const auto* append = std::get_if<Append>(&message);
+    if (!append || !append->generation) return report_missing_generation(sender, header, message);
+    log = install_snapshot(*append);
+  }
+  if (log) log->handle_message(sender, header, message);
+}
+
+void LogRegistry::report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message) {
+  if (const auto* append = std::get_if<Append>(&message)) {
+    context_.peers.send_message(sender, GapReport{header, append->suffix.term, append->stream_id, {}});
+  } else if (std::holds_alternative<Poll>(message) || std::holds_alternative<VoteRequest>(message)) {
+    context_.peers.send_message(sender, PollReply{header, {}, 0, /*is_granted=*/false});
+  }
+}
+
+void LogRegistry::handle_redirect(const Redirect& redirect) {
+  const Generation& generation = redirect.generation;
+  HeldLog* log = find_log(generation.log);
+  if (!log || log->get_table().is_sealed() || generation.number < log->get_generation().number) return;
+  if (redirect.sealed_end_index || !generation.find_slot(context_.config.node_name)) {
+    retire_log(*log, redirect);
+  } else {
+    log->request_generation(generation);
+  }
+}
+
+void LogRegistry::retire_log(HeldLog& log, const Redirect& redirect) {
+  const Incarnation id = log.get_id();
+  tombstones_.add_tombstone(redirect);
+  if (redirect.sealed_end_index) context_.storage.mark_sealed(id, *redirect.sealed_end_index);
+  log.release_storage(redirect.generation.history);
+  logs_.erase(id);
+}
+
+void LogRegistry::run_update(bool is_tick) {
+  for (auto entry = logs_.begin(); entry != logs_.end();) {
+    HeldLog& log = entry++->second;
+    log.run_update(is_tick);
+    if (log.has_expired())
+      retire_log(log, {log.get_replica().make_ended_generation(), log.get_table().get_sealed_end_index()});
+  }
+}
+
+}  // namespace hst::replication

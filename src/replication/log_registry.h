@@ -1,0 +1,47 @@
+// All logs that this node holds or has held: it creates and retires them, and routes their messages.
+#pragma once
+
+#include <map>
+
+#include "replication/held_log.h"
+#include "replication/tombstones.h"
+
+namespace hst::replication {
+
+class LogRegistry {
+ public:
+  explicit LogRegistry(Context& context) : context_(context), tombstones_(context) {}
+
+  void recover_logs();
+  // Starts this incarnation's log.
+  HeldLog& create_own_log(Generation first_generation);
+
+  HeldLog* find_log(Incarnation log);
+  const HeldLog* find_log(Incarnation log) const;
+  std::map<Incarnation, HeldLog>& get_logs() { return logs_; }
+  const std::map<Incarnation, HeldLog>& get_logs() const { return logs_; }
+
+  // As in ReplicatedStore.
+  const LogGroup* find_group(Incarnation log) const;
+  const Secret* find_log_secret(Incarnation log) const;
+  DeliveryAnswer answer_query(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions,
+                              QueryKind query, Duration failover_timeout);
+
+  void handle_group_message(Peer& sender, const GroupHeader& header, const Message& message);
+  void handle_redirect(const Redirect& redirect);
+  void run_update(bool is_tick);
+
+ private:
+  bool recover_generation(storage::RecoveredGeneration& recovered);
+  // Null if the replica's snapshot is invalid.
+  HeldLog* install_replica(Replica replica);
+  HeldLog* install_snapshot(const Append& append);
+  void report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message);
+  void retire_log(HeldLog& log, const Redirect& redirect);
+
+  Context& context_;
+  std::map<Incarnation, HeldLog> logs_;
+  Tombstones tombstones_;  // A held log may have an obsolete one, from a generation that it had left.
+};
+
+}  // namespace hst::replication

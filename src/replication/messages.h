@@ -1,0 +1,207 @@
+// The messages that ReplicatedLogs exchange (docs/replication.md, "Messages").
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "hst/replicated_log.h"
+#include "replication/entry.h"
+
+namespace hst {
+constexpr LogNodeState get_last_enumerator(LogNodeState) { return LogNodeState::kStopping; }
+}  // namespace hst
+
+namespace hst::replication {
+
+// --- Between nodes ---
+
+struct NodeHealth {
+  LogNodeState state = LogNodeState::kServing;
+  bool is_disk_failed = false;  // Also while a sync has exceeded member_timeout.
+  HST_WIRE_FIELDS(state, is_disk_failed)
+
+  bool operator==(const NodeHealth&) const = default;
+};
+
+// The first message in each direction of a link.
+struct Heartbeat {
+  static constexpr std::uint8_t kType = 1;
+  Incarnation incarnation;
+  NodeHealth health;
+  bool is_ping = false;  // The receiver answers with a Heartbeat.
+  HST_WIRE_FIELDS(incarnation, health, is_ping)
+};
+
+// A part of the encoding of a large message.
+struct Fragment {
+  static constexpr std::uint8_t kType = 2;
+  bool is_last = false;
+  ByteView data;
+  HST_WIRE_FIELDS(is_last, data)
+};
+
+// For storage::RangeRepairer.
+struct RepairMessage {
+  static constexpr std::uint8_t kType = 3;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
+// Asks a member of the successor's log to fence the successor of an ownership in `predecessor_log`.
+struct SuccessorQuery {
+  static constexpr std::uint8_t kType = 4;
+  Incarnation predecessor_log;
+  OwnershipKey predecessor;
+  Successor successor;
+  HST_WIRE_FIELDS(predecessor_log, predecessor, successor)
+};
+
+struct SuccessorReply {
+  static constexpr std::uint8_t kType = 5;
+  SuccessorQuery query;                // With the newest group that the sender knows.
+  std::optional<bool> is_replaceable;  // It was fenced before its activation. Empty while that is pending.
+  HST_WIRE_FIELDS(query, is_replaceable)
+};
+
+// --- Within a log group ---
+
+// The sender's generation.
+struct GroupHeader {
+  Incarnation log;
+  std::uint64_t generation = 0;
+  HST_WIRE_FIELDS(log, generation)
+};
+
+// How much of a log a node has in memory.
+struct Progress {
+  std::uint64_t generation = 0;  // Zero if it has nothing.
+  Term accepted_term = 0;
+  std::uint64_t end_index = 0;
+  std::uint64_t commit_index = 0;
+  HST_WIRE_FIELDS(generation, accepted_term, end_index, commit_index)
+
+  // Of a quorum's copies of one generation, the one with the highest rank has every committed entry.
+  std::pair<Term, std::uint64_t> get_rank() const { return {accepted_term, end_index}; }
+};
+
+// Where a node has its copy from. One that had none, and is not an original, may have lost a newer one.
+enum class Provenance : std::uint8_t {
+  kLeader,
+  kRelay,
+  kRelayAfterEviction,  // The node has evicted tombstones of that owner, so the log may have ended long ago.
+};
+constexpr Provenance get_last_enumerator(Provenance) { return Provenance::kRelayAfterEviction; }
+
+// The sender's entries from `first_index` to its last one, which it has from the leader of `term`.
+struct LogSuffix {
+  Term term = 0;
+  std::uint64_t first_index = 0;
+  std::vector<storage::EntryView> entries;
+  HST_WIRE_FIELDS(term, first_index, entries)
+};
+
+struct Append {
+  static constexpr std::uint8_t kType = 6;
+  // In place of a stream ID: the sender is not the leader, and only repeats what the leader has sent.
+  static constexpr std::uint64_t kRelayed = 0;
+  GroupHeader header;
+  std::uint64_t stream_id = kRelayed;    // Changes when the leader has to start again with this receiver.
+  std::optional<Generation> generation;  // Set if `suffix` starts with the snapshot.
+  LogSuffix suffix;
+  std::uint64_t commit_index = 0;
+  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index)
+};
+
+// The sender has synced the leader's entries before `end_index`.
+struct Acknowledgement {
+  static constexpr std::uint8_t kType = 7;
+  GroupHeader header;
+  Term term = 0;
+  std::uint64_t end_index = 0;
+  HST_WIRE_FIELDS(header, term, end_index)
+};
+
+// The sender lacks entries that precede an Append, whose other values this message repeats.
+struct GapReport {
+  static constexpr std::uint8_t kType = 8;
+  GroupHeader header;
+  Term term = 0;
+  std::uint64_t stream_id = 0;
+  Progress progress;
+  HST_WIRE_FIELDS(header, term, stream_id, progress)
+};
+
+// Answers an Append or a VoteRequest whose term is obsolete.
+struct Rejection {
+  static constexpr std::uint8_t kType = 9;
+  GroupHeader header;
+  Term promised_term = 0;
+  HST_WIRE_FIELDS(header, promised_term)
+};
+
+// Asks whether the sender has missed entries or a generation. It also serves as the pre-vote.
+struct Poll {
+  static constexpr std::uint8_t kType = 10;
+  GroupHeader header;
+  Progress progress;
+  // Set for a pre-vote, which is granted if the leader has been silent for this long. Zero preempts it.
+  std::optional<Duration> min_silence;
+  HST_WIRE_FIELDS(header, progress, min_silence)
+};
+
+// It has the header of the message that it answers.
+struct PollReply {
+  static constexpr std::uint8_t kType = 11;
+  GroupHeader header;
+  Progress progress;
+  Term promised_term = 0;
+  bool is_granted = false;
+  HST_WIRE_FIELDS(header, progress, promised_term, is_granted)
+};
+
+struct VoteRequest {
+  static constexpr std::uint8_t kType = 12;
+  GroupHeader header;
+  Term term = 0;
+  Progress progress;
+  HST_WIRE_FIELDS(header, term, progress)
+};
+
+// The sender has synced its promise to accept no term before `term`.
+struct Vote {
+  static constexpr std::uint8_t kType = 13;
+  GroupHeader header;
+  Term term = 0;
+  Progress progress;
+  Provenance provenance = Provenance::kLeader;
+  std::optional<LogSuffix> suffix;  // Set if the sender's copy ranks above the candidate's.
+  HST_WIRE_FIELDS(header, term, progress, provenance, suffix)
+};
+
+// Asks the leader to append a FenceCommand or a ResumeCommand.
+struct Proposal {
+  static constexpr std::uint8_t kType = 14;
+  GroupHeader header;
+  ByteView command;
+  HST_WIRE_FIELDS(header, command)
+};
+
+// A quorum of `generation` has synced its snapshot, so no other node is needed for that log.
+struct Redirect {
+  static constexpr std::uint8_t kType = 15;
+  Generation generation;
+  // Set if the log is sealed and its answers have expired. The history then includes `generation` itself.
+  std::optional<std::uint64_t> sealed_end_index;
+  HST_WIRE_FIELDS(generation, sealed_end_index)
+};
+
+using Message =
+    std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
+                 GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect>;
+
+// Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
+std::optional<Message> decode_message(ByteView input);
+// Null for a message that has none.
+const GroupHeader* find_group_header(const Message& message);
+
+}  // namespace hst::replication

@@ -1,0 +1,63 @@
+// Decides whether the owner of a log has failed, as far as this node can tell.
+#pragma once
+
+#include "replication/group.h"
+
+namespace hst::replication {
+
+class OwnerMonitor {
+ public:
+  OwnerMonitor(Context& context, const Generation& generation)
+      : context_(context),
+        log_(generation.log),
+        owner_(context.peers.get_peer(generation.get_owner_name())) {}
+
+  // A client's answer from the owner is overdue. `failover_timeout` is zero if the client has none.
+  void handle_query(Duration failover_timeout) {
+    context_.peers.probe_peer(owner_);
+    if (failover_timeout == 0s) return;
+    context_.schedule.request_update_at(context_.schedule.get_time() + PeerTable::kProbeInterval);
+    // Probes start at half of the timeout. A third leaves time for lost probes and for the election.
+    const Duration min_silence = std::max(failover_timeout / 3, 2 * PeerTable::kProbeInterval);
+    if (has_suspicion() && min_silence > suspicion_silence_) return;
+    suspicion_silence_ = min_silence;
+    suspicion_end_time_ = context_.schedule.get_time() + failover_timeout;
+  }
+
+  // Call it in every update.
+  void run_update(const Group& group, bool is_tick) {
+    const TimePoint now = context_.schedule.get_time();
+    if (has_suspicion() && context_.peers.is_ping_unanswered(owner_) && !is_suspicion_confirmed()) {
+      context_.schedule.request_update_at(now + PeerTable::kProbeInterval);
+    }
+    if (!is_tick) return;
+    // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
+    const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
+    const Duration remaining_time = context_.config.seal_timeout - context_.config.member_timeout;
+    seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;
+  }
+
+  // How long a leader must be silent before a member that needs a commit replaces it.
+  Duration get_min_silence() const { return has_suspicion() ? suspicion_silence_ : kDefaultMinSilence; }
+  bool is_suspicion_confirmed() const { return has_suspicion() && is_lost(suspicion_silence_); }
+  bool is_lost(Duration min_silence) const { return context_.peers.is_lost(owner_, log_, min_silence); }
+  bool has_failed() const { return is_lost(context_.config.member_timeout); }
+  bool is_seal_due() const {
+    return context_.peers.is_replaced(owner_, log_) || context_.schedule.get_time() >= seal_time_;
+  }
+
+ private:
+  // Several retransmissions on a lossy link. An unnecessary election only delays commits by two round trips.
+  static constexpr Duration kDefaultMinSilence = 100ms;
+
+  bool has_suspicion() const { return context_.schedule.get_time() < suspicion_end_time_; }
+
+  Context& context_;
+  Incarnation log_;
+  Peer& owner_;
+  Duration suspicion_silence_{};  // For the shortest failover_timeout among the recent queries.
+  TimePoint suspicion_end_time_ = TimePoint::min();
+  TimePoint seal_time_ = kNever;
+};
+
+}  // namespace hst::replication

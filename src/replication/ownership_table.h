@@ -1,0 +1,78 @@
+// The state machine of a log: what its committed entries say about each ownership.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "replication/entry.h"
+#include "replication/resumable_state.h"
+
+namespace hst::replication {
+
+struct OwnershipRow {
+  bool is_activated = false;
+  bool is_fenced = false;
+  StreamOffset end_offset;
+  std::uint64_t end_index = 0;  // Of the last entry that ended, fenced or resumed it. Zero while it is open.
+  std::uint64_t end_position = 0;         // Of the entry that ended it.
+  std::unique_ptr<ResumableState> state;  // Null if it cannot be resumed.
+  std::unique_ptr<Successor> successor;
+
+  bool has_ended() const { return end_index != 0; }
+};
+
+// Deterministic: the same entries give the same table on every member.
+class OwnershipTable {
+ public:
+  // Empty if `snapshot` is not a result of encode_snapshot().
+  static std::optional<OwnershipTable> decode_snapshot(ByteView snapshot);
+  // Requires that the log is not sealed.
+  Bytes encode_snapshot() const;
+
+  // `index` is that of the entry. Records after an invalid one are ignored.
+  void apply_records(std::uint64_t index, std::uint64_t position, ByteView records);
+  void apply_fence(std::uint64_t index, const FenceCommand& command);
+  void apply_resume(std::uint64_t index, const ResumeCommand& command);
+  void apply_seal(std::uint64_t index, const SealCommand& command);
+  void apply_expire(const ExpireCommand& command);
+
+  // The position of the last batch.
+  std::uint64_t get_position() const { return position_; }
+  bool is_sealed() const { return sealed_end_index_.has_value(); }
+  // The index after the SealCommand.
+  std::optional<std::uint64_t> get_sealed_end_index() const { return sealed_end_index_; }
+  bool has_fenced_rows() const { return fenced_row_count_ > 0; }
+  bool has_ended_rows() const { return ended_row_count_ > 0; }
+  const OwnershipRow* find_row(const OwnershipKey& key) const;
+  bool is_fenced(const OwnershipKey& key) const;
+  // Whether apply_resume() would set the successor.
+  bool can_apply_resume(const ResumeCommand& command) const;
+  // kPending unless is_fenced(key).
+  DeliveryAnswer get_answer(const OwnershipKey& key, DeliveryStore::ObservedPositions positions) const;
+  std::vector<OwnershipKey> list_fenced_keys() const;
+
+ private:
+  // The order of iteration reaches snapshots, so the hash has no per-process seed. No client can choose an
+  // ID.
+  struct KeyHash {
+    std::size_t operator()(const OwnershipKey& key) const noexcept {
+      return key.connection.get_value() + key.epoch.get_value() * 0x9e3779b97f4a7c15;
+    }
+  };
+
+  void apply_record(std::uint64_t index, const DeliveryRecord& record);
+  void apply_record(std::uint64_t index, const OwnershipRecord& record);
+  void apply_end(std::uint64_t index, const OwnershipKey& key, OwnershipRow& row, const EndRecord& record);
+  void mark_ended(std::uint64_t index, OwnershipRow& row);
+
+  std::unordered_map<OwnershipKey, OwnershipRow, KeyHash> rows_;
+  std::uint64_t position_ = 0;
+  std::uint64_t horizon_ = 0;  // No expired ownership has a record after this position.
+  std::optional<std::uint64_t> sealed_end_index_;
+  bool may_lack_entries_ = false;
+  std::size_t fenced_row_count_ = 0;
+  std::size_t ended_row_count_ = 0;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,157 @@
+#include "replication/peer_table.h"
+
+#include <algorithm>
+
+namespace hst::replication {
+
+PeerTable::PeerTable(const ReplicatedLogConfig& config, Incarnation incarnation, Schedule& schedule,
+                     PeerListener& listener)
+    : member_timeout_(config.member_timeout),
+      schedule_(schedule),
+      listener_(listener),
+      local_peer_(get_peer(config.node_name)) {
+  local_peer_.incarnation_ = incarnation;
+}
+
+void PeerTable::set_nodes(const std::vector<LogNode>& nodes) {
+  for (const LogNode& node : nodes) {
+    Peer& peer = get_peer(node.name);
+    if (peer.link_ && peer.address_ != node.peer_address) close_link(links_.at(peer.link_->get_id()));
+  }
+  for (auto& [name, peer] : peers_) peer.address_.reset();
+  for (const LogNode& node : nodes) get_peer(node.name).address_ = node.peer_address;
+}
+
+void PeerTable::set_local_health(NodeHealth health) {
+  if (std::exchange(local_peer_.health_, health) == health) return;
+  for (auto& [id, link] : links_) send_heartbeat(link.messages, /*is_ping=*/false);
+}
+
+void PeerTable::handle_message(PeerLinkId link_id, const std::string& peer_name, ByteView input) {
+  Link& link = get_link(link_id, peer_name);
+  if (link.is_closed) return;
+  std::optional<Message> message = decode_message(input);
+  const auto* heartbeat = message ? std::get_if<Heartbeat>(&*message) : nullptr;
+  if (heartbeat && link.incarnation == Incarnation{}) link.incarnation = heartbeat->incarnation;
+  if (!message || !accept_sender(link)) return close_link(link);
+
+  std::optional<Bytes> assembled_input;
+  if (const auto* fragment = std::get_if<Fragment>(&*message)) {
+    assembled_input = link.messages.add_fragment(*fragment);
+    if (!assembled_input) return;
+    message = decode_message(*assembled_input);
+    if (!message) return close_link(link);
+  }
+  dispatch_message(link, *message);
+}
+
+void PeerTable::dispatch_message(Link& link, const Message& message) {
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) return handle_heartbeat(link, *heartbeat);
+  listener_.handle_peer_message(link.peer, message);
+  schedule_.request_update();
+}
+
+bool PeerTable::accept_sender(Link& link) {
+  Peer& peer = link.peer;
+  if (link.incarnation == Incarnation{} || &peer == &local_peer_) return false;
+  const bool was_responsive = is_responsive(peer);
+  if (link.incarnation != peer.incarnation_) {
+    // A paused process that wakes must not displace the one that has taken over its name.
+    if (link.incarnation == peer.previous_incarnation_ && was_responsive) return false;
+    peer.previous_incarnation_ = std::exchange(peer.incarnation_, link.incarnation);
+    peer.is_connected_ = false;
+  }
+  peer.receive_time_ = schedule_.get_time();
+  if (!was_responsive || !peer.is_connected_) schedule_.request_tick();
+  if (!peer.is_connected_) {
+    peer.link_ = &link.messages;
+    peer.is_connected_ = true;
+    peer.is_ping_unanswered_ = false;
+    listener_.handle_reconnection(peer);
+  }
+  return true;
+}
+
+void PeerTable::handle_heartbeat(Link& link, const Heartbeat& heartbeat) {
+  Peer& peer = link.peer;
+  if (std::exchange(peer.health_, heartbeat.health) != heartbeat.health) schedule_.request_tick();
+  if (heartbeat.is_ping) {
+    send_heartbeat(link.messages, /*is_ping=*/false);
+  } else if (std::exchange(peer.is_ping_unanswered_, false)) {
+    // The estimate at most doubles, because a sample may include retransmissions or a pause of the peer.
+    peer.rtt_ = std::min<Duration>(schedule_.get_time() - peer.ping_time_, 2 * peer.rtt_ + 1ms);
+  }
+}
+
+void PeerTable::handle_link_failure(PeerLinkId link_id) {
+  const auto link = links_.find(link_id);
+  if (link == links_.end()) return;
+  detach_link(link->second);
+  links_.erase(link);
+}
+
+bool PeerTable::can_flush_links() const {
+  return std::ranges::any_of(links_, [](const auto& link) { return link.second.messages.can_flush(); });
+}
+
+void PeerTable::flush_links() {
+  for (auto& [id, link] : links_) link.messages.flush_queue();
+}
+
+PeerTable::Link& PeerTable::get_link(PeerLinkId link_id, const std::string& peer_name) {
+  if (const auto link = links_.find(link_id); link != links_.end()) return link->second;
+  return links_.emplace(link_id, Link{MessageLink(*network_, link_id), get_peer(peer_name)}).first->second;
+}
+
+void PeerTable::open_link(Peer& peer) {
+  const TimePoint now = schedule_.get_time();
+  if (&peer == &local_peer_) return;
+  if (!std::exchange(peer.is_ping_unanswered_, true)) peer.ping_time_ = now;
+  if (!peer.address_ || now < peer.next_open_time_) return;
+  peer.next_open_time_ = now + kHeartbeatInterval;
+  peer.link_ = &get_link(network_->open_link(peer.name_, *peer.address_), peer.name_).messages;
+  send_heartbeat(*peer.link_, /*is_ping=*/true);
+}
+
+void PeerTable::close_link(Link& link) {
+  link.is_closed = true;
+  detach_link(link);
+  network_->close_link(link.messages.get_id());
+}
+
+void PeerTable::detach_link(Link& link) {
+  if (link.peer.link_ != &link.messages) return;
+  link.peer.link_ = nullptr;
+  if (std::exchange(link.peer.is_connected_, false)) link.peer.next_open_time_ = TimePoint::min();
+  schedule_.request_tick();
+}
+
+void PeerTable::send_heartbeat(MessageLink& link, bool is_ping) {
+  send_on_link(link, Heartbeat{local_peer_.incarnation_, local_peer_.health_, is_ping});
+}
+
+void PeerTable::send_ping(Peer& peer, Duration min_interval) {
+  if (!peer.link_) return open_link(peer);
+  if (peer.is_ping_unanswered_ || schedule_.get_time() < peer.ping_time_ + min_interval) return;
+  peer.is_ping_unanswered_ = true;
+  peer.ping_time_ = schedule_.get_time();
+  send_heartbeat(*peer.link_, /*is_ping=*/true);
+}
+
+std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
+  return peer.link_ ? peer.link_->get_backlog_size() : 0;
+}
+
+Duration PeerTable::get_silence(const Peer& peer) const {
+  if (!peer.is_ping_unanswered_) return 0s;
+  const TimePoint start_time = std::max(peer.ping_time_ + peer.rtt_, peer.receive_time_);
+  return std::max<Duration>(schedule_.get_time() - start_time, 0s);
+}
+
+bool PeerTable::is_responsive(const Peer& peer) const {
+  // A monitored peer becomes silent before its last message has this age.
+  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + member_timeout_;
+  return &peer == &local_peer_ || (!is_silent(peer) && schedule_.get_time() < peer.receive_time_ + max_age);
+}
+
+}  // namespace hst::replication

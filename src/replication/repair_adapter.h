@@ -1,0 +1,25 @@
+// Gives the storage's repair of closed generations its view of the cluster.
+#pragma once
+
+#include "replication/member_selection.h"
+#include "storage/range_repairer.h"
+
+namespace hst::replication {
+
+class RepairAdapter final : public storage::RepairHost {
+ public:
+  RepairAdapter(Context& context, const MemberSelector& selector) : context_(context), selector_(selector) {}
+
+  void send_repair_message(const std::string& node_name, ByteView message) override;
+  storage::Membership get_membership(const std::string& node_name) const override;
+  std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
+                                           const std::vector<std::string>& excluded_names) override;
+
+ private:
+  const LogNode* find_node(const std::string& name) const;
+
+  Context& context_;
+  const MemberSelector& selector_;
+};
+
+}  // namespace hst::replication

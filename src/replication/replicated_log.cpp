@@ -1,0 +1,330 @@
+#include "hst/replicated_log.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "hst/error.h"
+#include "hst/events.h"
+#include "replication/departure.h"
+#include "replication/repair_adapter.h"
+#include "replication/resume_coordinator.h"
+
+namespace hst {
+
+using namespace replication;
+
+namespace {
+
+ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
+  const auto require = [](bool condition, const std::string& message) {
+    if (!condition) throw Error(ErrorKind::kInvalidArgument, "replicated log: " + message);
+  };
+  require(config.replica_count >= 2 && config.replica_count <= kMaxMemberCount,
+          fmt::format("replica_count={} is not between 2 and {}", config.replica_count, kMaxMemberCount));
+  require(std::ranges::count(config.nodes, config.node_name, &LogNode::name) == 1,
+          fmt::format("node_name={} is not in nodes exactly once", config.node_name));
+  require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
+          "member_timeout, seal_timeout and answer_retention must be positive");
+  return config;
+}
+
+OrphanedLogStatus get_orphan_status(const HeldLog& log) {
+  const Group& group = log.get_group();
+  OrphanedLogStatus status{log.get_id(), {}, group.has_usable_quorum()};
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    status.members.push_back({group.get_member(slot).get_name(), group.get_member_state(slot), 0});
+  }
+  return status;
+}
+
+}  // namespace
+
+class ReplicatedLog::Implementation final : private storage::EntryCache, private PeerListener {
+ public:
+  Implementation(LogFileSystem& file_system, ReplicatedLogConfig config)
+      : context(file_system, validate_config(std::move(config)), *this, *this) {
+    handle_node_change();
+    initial_group.members.push_back({context.config.node_name, selector.get_local_node().public_address});
+    registry.recover_logs();
+  }
+
+  bool is_attached() const { return repairer.has_value(); }
+
+  void handle_node_change() {
+    context.peers.set_nodes(context.config.nodes);
+    selector.handle_node_change();
+    context.schedule.request_tick();
+    if (repairer) repairer->handle_cluster_change(context.schedule.get_time());
+  }
+
+  // A disk that syncs at once, or a change of role or generation, makes another update due.
+  void run_updates() {
+    if (!is_attached()) return;
+    Schedule& schedule = context.schedule;
+    while (context.sync_queue.poll_progress() || schedule.is_update_due() ||
+           context.peers.can_flush_links()) {
+      const bool is_tick = schedule.begin_update();
+      context.peers.flush_links();
+      if (is_tick) check_storage();
+      owner.run_update(is_tick);
+      registry.run_update(is_tick);
+      owner.observe_commits();
+      resumes.run_update();
+      context.sync_queue.submit_changes();
+    }
+    repairer->advance_time(schedule.get_time());
+    schedule.request_update_at(repairer->get_next_deadline());
+  }
+
+  Context context;
+  LogRegistry registry{context};
+  MemberSelector selector{context};
+  LogOwner owner{context, registry, selector};
+  ResumeCoordinator resumes{context, registry, owner};
+  RepairAdapter repair_adapter{context, selector};
+  std::optional<storage::RangeRepairer> repairer;
+  LogGroup initial_group;
+  LogNodeState node_state = LogNodeState::kServing;
+  std::optional<TimePoint> close_time;
+
+ private:
+  void check_storage() {
+    const bool is_sync_hanging =
+        context.storage.get_statistics().current_sync_duration >= context.config.member_timeout;
+    context.peers.set_local_health(
+        {node_state, is_sync_hanging || context.storage.get_failure().has_value()});
+    while (const std::optional<storage::GenerationId> id = context.storage.poll_rewrite_request()) {
+      HeldLog* log = registry.find_log(id->log);
+      if (!log || log->get_generation().number != id->number) continue;
+      // A new generation lets the old records expire, on all members.
+      if (id->log == context.incarnation && owner.can_commit()) {
+        owner.request_new_generation();
+      } else {
+        log->rewrite_entries();
+      }
+    }
+  }
+
+  void handle_peer_message(Peer& sender, const Message& message) override {
+    if (const GroupHeader* header = find_group_header(message)) {
+      return registry.handle_group_message(sender, *header, message);
+    }
+    std::visit(Overloaded{
+                   [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
+                   [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
+                   [&](const SuccessorReply& reply) { resumes.handle_reply(reply); },
+                   [&](const RepairMessage& repair) {
+                     repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
+                   },
+                   [](const auto&) {},
+               },
+               message);
+  }
+
+  void handle_reconnection(Peer& peer) override {
+    for (auto& [id, log] : registry.get_logs()) log.handle_reconnection(peer);
+    repairer->handle_cluster_change(context.schedule.get_time());
+  }
+
+  storage::IndexRange get_committed_range(Incarnation id) const override {
+    const HeldLog* log = registry.find_log(id);
+    if (!log || !log->get_replica().is_established()) return {};
+    return {log->get_replica().get_begin_index(), log->get_replica().get_commit_index()};
+  }
+
+  storage::EntryView get_entry(Incarnation id, std::uint64_t index) const override {
+    return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
+  }
+};
+
+std::string_view to_string(LogMemberState state) {
+  constexpr std::array<std::string_view, 5> kNames{"current", "joining", "restarted", "disk_failed",
+                                                   "unreachable"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+ReplicatedLog::ReplicatedLog(const std::string& directory, ReplicatedLogConfig config)
+    : owned_file_system_(make_posix_file_system(directory, config.storage.archive_directory)),
+      implementation_(std::make_unique<Implementation>(*owned_file_system_, std::move(config))) {}
+
+ReplicatedLog::ReplicatedLog(LogFileSystem& file_system, ReplicatedLogConfig config)
+    : implementation_(std::make_unique<Implementation>(file_system, std::move(config))) {}
+
+ReplicatedLog::~ReplicatedLog() = default;
+
+void ReplicatedLog::set_nodes(std::vector<LogNode> nodes) {
+  if (nodes == implementation_->context.config.nodes) return;
+  implementation_->context.config.nodes = std::move(nodes);
+  implementation_->handle_node_change();
+}
+
+void ReplicatedLog::set_node_state(LogNodeState state) {
+  if (implementation_->close_time || std::exchange(implementation_->node_state, state) == state) return;
+  implementation_->context.schedule.request_tick();
+}
+
+bool ReplicatedLog::is_drained() const {
+  const Implementation& self = *implementation_;
+  return has_left_groups(self.context, self.registry) &&
+         (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
+}
+
+void ReplicatedLog::start_close() {
+  if (implementation_->close_time) return;
+  set_node_state(LogNodeState::kStopping);
+  implementation_->close_time = implementation_->context.schedule.get_time();
+  implementation_->owner.request_seal();
+  implementation_->context.schedule.request_update();
+}
+
+bool ReplicatedLog::is_closed() const {
+  const Implementation& self = *implementation_;
+  return self.close_time &&
+         is_close_complete(self.context, self.registry, self.context.schedule.get_time() - *self.close_time);
+}
+
+void ReplicatedLog::flush_changes() { implementation_->context.storage.flush_changes(); }
+
+bool ReplicatedLog::needs_restart() const { return implementation_->owner.get_failure().has_value(); }
+
+std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_name) {
+  std::vector<Incarnation> forced_logs;
+  for (auto& [id, log] : implementation_->registry.get_logs()) {
+    if (log.get_generation().get_owner_name() != owner_name || !log.is_orphaned() ||
+        !log.get_group().get_local_slot()) {
+      continue;
+    }
+    log.force_seal();
+    forced_logs.push_back(id);
+  }
+  return forced_logs;
+}
+
+ReplicationStatus ReplicatedLog::get_status() const {
+  const Implementation& self = *implementation_;
+  ReplicationStatus status;
+  status.log = self.context.incarnation;
+  status.generation = self.owner.find_log() ? self.owner.find_log()->get_generation().number : 0;
+  status.members = self.owner.list_members();
+  status.can_commit = can_commit();
+  status.disk_failure = self.context.storage.get_failure();
+  status.election_count = self.context.election_count;
+  status.member_change_count = self.context.member_change_count;
+
+  std::set<Incarnation> under_replicated_logs;
+  if (self.repairer) {
+    for (const Incarnation id : self.repairer->list_under_replicated_logs()) under_replicated_logs.insert(id);
+  }
+  for (const LogMemberStatus& member : status.members) {
+    if (member.state != LogMemberState::kCurrent) under_replicated_logs.insert(status.log);
+  }
+  for (const auto& [id, log] : self.registry.get_logs()) {
+    if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;
+    if (!log.is_orphaned()) continue;
+    status.orphaned_logs.push_back(get_orphan_status(log));
+    under_replicated_logs.insert(id);
+  }
+  status.under_replicated_logs.assign(under_replicated_logs.begin(), under_replicated_logs.end());
+  return status;
+}
+
+LogStatistics ReplicatedLog::get_statistics() const {
+  return implementation_->context.storage.get_statistics();
+}
+
+std::vector<Duration> ReplicatedLog::take_sync_durations() {
+  return implementation_->context.storage.take_sync_durations();
+}
+
+LogSource& ReplicatedLog::get_source() { return implementation_->context.storage.get_source(); }
+
+const std::vector<std::string>& ReplicatedLog::get_recovery_warnings() const {
+  return implementation_->context.storage.get_recovery_warnings();
+}
+
+Incarnation ReplicatedLog::get_incarnation() const { return implementation_->context.incarnation; }
+
+void ReplicatedLog::append_record(const DeliveryRecord& record) {
+  implementation_->owner.append_record(record);
+}
+
+void ReplicatedLog::append_ownership_record(const OwnershipRecord& record) {
+  implementation_->owner.append_record(record);
+}
+
+std::uint64_t ReplicatedLog::submit_batch() {
+  implementation_->context.schedule.request_update();
+  return implementation_->owner.submit_batch();
+}
+
+std::uint64_t ReplicatedLog::poll_committed_position() {
+  implementation_->run_updates();
+  const LogOwner& owner = implementation_->owner;
+  if (owner.get_failure()) throw Error(ErrorKind::kStorage, "replicated log: " + *owner.get_failure());
+  return owner.get_committed_position();
+}
+
+void ReplicatedLog::set_commit_callback(std::function<void()> callback) {
+  implementation_->context.storage.set_progress_callback(std::move(callback));
+}
+
+void ReplicatedLog::attach_endpoint(PeerNetwork& network, const Secret& log_secret, TimePoint now) {
+  Implementation& self = *implementation_;
+  const ReplicatedLogConfig& config = self.context.config;
+  if (self.is_attached())
+    throw Error(ErrorKind::kInvalidArgument, "replicated log: it has an Endpoint already");
+  self.context.schedule.start(now);
+  self.context.peers.attach_network(network);
+  self.owner.set_log_secret(log_secret);
+  self.repairer.emplace(self.context.storage, self.repair_adapter,
+                        storage::RepairConfig{config.replica_count, config.repair_delay}, now);
+}
+
+void ReplicatedLog::advance_time(TimePoint now) { implementation_->context.schedule.advance_time(now); }
+
+TimePoint ReplicatedLog::get_next_deadline() const {
+  const Context& context = implementation_->context;
+  const bool has_output = !context.notices.empty() || context.peers.can_flush_links();
+  return has_output ? context.schedule.get_driver_time() : context.schedule.get_driver_deadline();
+}
+
+void ReplicatedLog::handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) {
+  implementation_->context.peers.handle_message(link, peer_name, message);
+}
+
+void ReplicatedLog::handle_link_failure(PeerLinkId link) {
+  implementation_->context.peers.handle_link_failure(link);
+}
+
+bool ReplicatedLog::can_commit() const { return implementation_->owner.can_commit(); }
+
+std::optional<OwnershipNotice> ReplicatedLog::poll_notice() {
+  std::deque<OwnershipNotice>& notices = implementation_->context.notices;
+  if (notices.empty()) return std::nullopt;
+  const OwnershipNotice notice = notices.front();
+  notices.pop_front();
+  return notice;
+}
+
+const LogGroup* ReplicatedLog::find_group(Incarnation incarnation) const {
+  const Implementation& self = *implementation_;
+  if (incarnation == self.context.incarnation && !self.owner.is_established()) return &self.initial_group;
+  return self.registry.find_group(incarnation);
+}
+
+const Secret* ReplicatedLog::find_log_secret(Incarnation incarnation) const {
+  return implementation_->registry.find_log_secret(incarnation);
+}
+
+DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, ObservedPositions positions,
+                                           QueryKind query, Duration failover_timeout) {
+  return implementation_->registry.answer_query(ownership, positions, query, failover_timeout);
+}
+
+ResumeResult ReplicatedLog::request_resume(const ResumeRequest& request) {
+  return implementation_->resumes.request_resume(request);
+}
+
+}  // namespace hst

@@ -1,0 +1,99 @@
+#include "group_fixture.h"
+
+namespace hst::replication_test {
+namespace {
+
+TEST(CommitTest, OneSlowOrFailedDiskDelaysNothing) {
+  for (std::size_t slot = 0; slot < 3; ++slot) {
+    SCOPED_TRACE(slot);
+    GroupFixture group;
+    group.cluster.set_sync_delay(group.members[slot], 1s);
+    EXPECT_TRUE(group.commit_order());
+    group.cluster.get_disk(group.members[slot]).fail_next_sync();
+    EXPECT_TRUE(group.commit_order());
+    group.cluster.run_for(5s);
+    EXPECT_TRUE(group.commit_order());
+    const ReplicationStatus status = group.cluster.get_log(0).get_status();
+    EXPECT_EQ(status.members[slot].state, LogMemberState::kDiskFailed);
+    EXPECT_GT(status.members[slot].lag_size, 100U);
+    EXPECT_EQ(status.under_replicated_logs, std::vector{status.log});
+  }
+}
+
+TEST(CommitTest, WaitsForTwoSyncs) {
+  GroupFixture group;
+  group.cluster.set_sync_delay(1, 1s);
+  group.cluster.set_sync_delay(2, 1s);
+  EXPECT_FALSE(group.commit_order(900ms));
+  EXPECT_TRUE(group.wait_for_acknowledgement(3s));
+}
+
+TEST(CommitTest, NeverContinuesWithOneCopy) {
+  GroupFixture group;
+  group.cluster.set_node_isolated(0, true);
+  group.cluster.set_node_isolated(1, true);
+  EXPECT_FALSE(group.commit_order(2min));
+  EXPECT_FALSE(group.cluster.get_log(0).can_commit());
+
+  // No member has had a quorum for a seal, so the connection survives.
+  group.cluster.set_node_isolated(0, false);
+  group.cluster.set_node_isolated(1, false);
+  EXPECT_TRUE(group.wait_for_acknowledgement(5s));
+}
+
+TEST(CommitTest, PipelinesBatchesWithOneMessageForEachMember) {
+  GroupFixture group;
+  const std::size_t initial_count = group.cluster.get_process(0).sent_message_count;
+  for (int count = 0; count < 1000; ++count) {
+    group.workload.deliver_order(group.ownership);
+    group.cluster.run_for(20us);
+  }
+  EXPECT_TRUE(group.wait_for_acknowledgement(2ms));
+  EXPECT_LE(group.cluster.get_process(0).sent_message_count - initial_count, 2010U);
+}
+
+TEST(CommitTest, CarriesABatchThatExceedsTheLinkBacklog) {
+  GroupFixture group;
+  constexpr std::size_t kSize = PeerNetwork::kMaxBacklogSize + 1;
+  ASSERT_TRUE(group.commit_order(1s, kSize));
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100 + kSize));
+  group.workload.check_disks({1, 2});
+}
+
+TEST(CommitTest, PausedMemberMissesGenerationsAndIsRepaired) {
+  GroupFixture group;
+  constexpr std::size_t kOrderSize = 1 << 20;
+  constexpr std::size_t kOrderCount = 60;
+  group.cluster.get_process(1).is_paused = true;
+  for (std::size_t count = 0; count < kOrderCount; ++count) ASSERT_TRUE(group.commit_order(10ms, kOrderSize));
+  EXPECT_GT(group.cluster.get_log(0).get_status().generation, 5U);
+
+  const std::size_t initial_size = group.cluster.get_process(0).sent_size;
+  group.cluster.get_process(1).is_paused = false;
+  group.cluster.get_process(2).is_paused = true;
+  EXPECT_TRUE(group.commit_order(50ms));
+  EXPECT_LT(group.cluster.get_process(0).sent_size - initial_size, kOrderCount * kOrderSize / 2)
+      << "the owner has queued all that the member has missed";
+
+  group.cluster.get_process(2).is_paused = false;
+  group.workload.repeat_query(group.ownership);
+  group.cluster.run_for(30s);
+  group.workload.check_disks({1});
+}
+
+TEST(CommitTest, IdleCostIsIndependentOfTheClusterSize) {
+  const auto count_idle_messages = [](std::size_t node_count) {
+    GroupFixture group({.node_count = node_count});
+    const Process& process = group.cluster.get_process(0);
+    group.cluster.run_for(1s);
+    const std::size_t initial_count = process.sent_message_count;
+    group.cluster.run_for(10s);
+    EXPECT_LE(process.opened_link_count, 4U);
+    return process.sent_message_count - initial_count;
+  };
+  EXPECT_LE(count_idle_messages(64), count_idle_messages(8) * 11 / 10);
+}
+
+}  // namespace
+}  // namespace hst::replication_test

@@ -1,0 +1,195 @@
+#include "group_fixture.h"
+
+namespace hst::replication_test {
+namespace {
+
+using RestoreMode = sim::MemoryDisk::RestoreMode;
+
+TEST(FenceTest, ElectionOverlapsTheFailoverTimeout) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kProbe, 48ms), kPending);
+  EXPECT_EQ(group.workload.query_members(group.ownership, QueryKind::kFenceIfSilent), kPending);
+  group.cluster.run_for(1ms);
+  EXPECT_EQ(group.workload.query_members(group.ownership, QueryKind::kProbe), make_delivered(100));
+}
+
+TEST(FenceTest, ClientCannotDeposeAnOwnerThatOneMemberReaches) {
+  GroupFixture group;
+  group.cluster.set_link_cut(0, 1, true);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFenceIfSilent, 1s), kPending);
+  group.cluster.set_link_cut(0, 1, false);
+  group.cluster.run_for(1s);
+  EXPECT_TRUE(group.commit_order());
+  for (const std::size_t member : group.members) {
+    EXPECT_EQ(group.cluster.get_log(member).get_status().election_count, 0U);
+  }
+}
+
+TEST(FenceTest, PauseOfAllNodesIsNotASilentOwner) {
+  GroupFixture group;
+  group.workload.query_members(group.ownership, QueryKind::kProbe);
+  for (const std::size_t member : group.members) group.cluster.get_process(member).is_paused = true;
+  group.cluster.run_for(20s);
+  for (const std::size_t member : {1, 2}) group.cluster.get_process(member).is_paused = false;
+  group.workload.query_members(group.ownership, QueryKind::kFenceIfSilent);
+  group.cluster.run_for(5ms);
+  group.cluster.get_process(0).is_paused = false;
+  EXPECT_TRUE(group.commit_order());
+}
+
+TEST(FenceTest, PausedOwnerLosesOnlyTheFencedConnection) {
+  for (const bool has_disk : {true, false}) {
+    SCOPED_TRACE(has_disk);
+    GroupFixture group;
+    if (!has_disk) group.cluster.get_disk(0).fail_next_sync();
+    const OwnershipId survivor = group.workload.open_connection(0);
+    group.cluster.run_for(1s);
+    group.cluster.get_process(0).is_paused = true;
+    group.workload.deliver_order(group.ownership);
+    group.workload.deliver_order(survivor);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFenceIfSilent), make_delivered(100));
+    group.cluster.run_for(15s);
+
+    group.cluster.get_process(0).is_paused = false;
+    EXPECT_TRUE(group.cluster.run_until([&] { return group.workload.is_acknowledged(survivor); }, 20ms));
+    EXPECT_FALSE(group.workload.get_histories().at(group.ownership).is_open);
+    EXPECT_EQ(group.workload.repeat_query(survivor), make_delivered(100));
+    group.workload.check_disks({1, 2});
+  }
+}
+
+TEST(FenceTest, FenceVoidsALateActivation) {
+  GroupFixture group;
+  group.cluster.get_process(0).is_paused = true;
+  const OwnershipId late = group.workload.open_connection(0);
+  group.workload.deliver_order(late);
+  EXPECT_EQ(group.workload.repeat_query(late).state, DeliveryState::kNothing);
+  group.cluster.get_process(0).is_paused = false;
+  EXPECT_TRUE(group.commit_order(20ms));
+  EXPECT_FALSE(group.workload.get_histories().at(late).is_activated());
+  group.workload.repeat_query(group.ownership);
+  group.workload.check_disks(group.members);
+}
+
+TEST(FenceTest, OwnerWithAnOldOrEmptyDiskAnswersExactly) {
+  for (const bool is_empty : {false, true}) {
+    SCOPED_TRACE(is_empty);
+    GroupFixture group;
+    const auto snapshot = is_empty ? sim::MemoryDisk::Snapshot{} : group.cluster.get_disk(0).take_snapshot();
+    group.cluster.set_link_cut(0, 2, true);
+    ASSERT_TRUE(group.commit_order());
+    group.cluster.kill_node(0);
+    group.cluster.get_process(1).is_paused = true;
+    group.cluster.run_for(40s);
+    group.cluster.set_link_cut(0, 2, false);
+    group.cluster.get_disk(0).restore_snapshot(snapshot, RestoreMode::kBlockLevel);
+    group.cluster.restart_node(0);
+
+    // Two of the three members are up, and neither has the second order.
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+    group.cluster.get_process(1).is_paused = false;
+    group.cluster.run_for(2s);
+    EXPECT_EQ(group.workload.query_process(group.cluster.get_process(0), group.ownership, QueryKind::kProbe),
+              make_delivered(200));
+  }
+}
+
+TEST(FenceTest, AnswerOfACloneIsFinal) {
+  GroupFixture group;
+  group.cluster.get_process(0).is_paused = true;
+  Process& original = group.cluster.clone_node(0);
+  group.cluster.run_for(15s);
+  EXPECT_EQ(group.workload.query_process(group.cluster.get_process(0), group.ownership, QueryKind::kFence),
+            make_delivered(100));
+  group.cluster.return_address(original);
+  original.is_paused = false;
+  EXPECT_FALSE(group.commit_order(10s));
+  EXPECT_NE(group.cluster.get_process(0).incarnation, original.incarnation);
+  EXPECT_TRUE(group.wait_for_full_replication());
+}
+
+TEST(FenceTest, SurvivesAPowerLossOnAllNodesWithOneEmptyDisk) {
+  for (std::size_t erased_index = 0; erased_index < 3; ++erased_index) {
+    SCOPED_TRACE(erased_index);
+    GroupFixture group;
+    group.cluster.set_link_cut(0, 2, true);
+    ASSERT_TRUE(group.commit_order());
+    for (const std::size_t member : group.members) {
+      group.cluster.kill_node(member);
+      group.cluster.get_disk(member).lose_power();
+    }
+    group.cluster.set_link_cut(0, 2, false);
+    group.cluster.get_disk(erased_index).erase_files();
+    group.cluster.restart_node(0);
+    group.cluster.restart_node(2);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+    group.cluster.restart_node(1);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
+  }
+}
+
+TEST(FenceTest, OneRestartedHolderAnswersForASealedLog) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  group.cluster.run_for(35s);
+  group.cluster.kill_node(1);
+  group.cluster.restart_node(2);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(FenceTest, ExpiredAnswerIsUnknownAndNeverNothing) {
+  GroupFixture group({.answer_retention = 10s});
+  const OwnershipId idle = group.workload.open_connection(0);
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+  group.cluster.run_for(9s);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  group.cluster.run_for(15s);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  EXPECT_EQ(group.workload.repeat_query(idle), make_delivered(0));
+
+  group.cluster.restart_node(0);
+  group.cluster.run_for(15s);
+  for (const std::size_t member : group.members) group.cluster.restart_node(member);
+  EXPECT_EQ(group.workload.repeat_query(idle), kUnknown);
+}
+
+TEST(FenceTest, OnlyAnOperatorContinuesAfterALossAndARestart) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  group.cluster.restart_node(1);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFence, 10s), kPending);
+  const ReplicationStatus status = group.cluster.get_log(2).get_status();
+  const auto orphan =
+      std::ranges::find(status.orphaned_logs, group.ownership.incarnation, &OrphanedLogStatus::log);
+  ASSERT_NE(orphan, status.orphaned_logs.end());
+  EXPECT_FALSE(orphan->has_quorum);
+
+  EXPECT_TRUE(group.cluster.get_log(1).force_recovery("2").empty()) << "its owner is running";
+  EXPECT_EQ(group.cluster.get_log(2).force_recovery("0"), std::vector{group.ownership.incarnation});
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(FenceTest, ForcedRecoveryFromOneCopyGivesNoOffset) {
+  GroupFixture group;
+  group.cluster.set_link_cut(0, 2, true);
+  ASSERT_TRUE(group.commit_order());
+  group.cluster.kill_node(0);
+  group.cluster.kill_node(1);
+  group.cluster.get_disk(1).erase_files();
+  group.cluster.restart_node(1);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+  group.cluster.get_log(2).force_recovery("0");
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+}
+
+TEST(FenceTest, FiveCopiesSurviveTwoLosses) {
+  GroupFixture group({.node_count = 5, .replica_count = 5});
+  group.cluster.kill_node(0);
+  group.cluster.kill_node(1);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  group.workload.check_disks({2, 3, 4});
+}
+
+}  // namespace
+}  // namespace hst::replication_test

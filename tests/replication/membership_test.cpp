@@ -1,0 +1,167 @@
+#include "group_fixture.h"
+#include "hst/error.h"
+#include "replication/member_selection.h"
+
+namespace hst::replication_test {
+namespace {
+
+TEST(MembershipTest, SpreadsMembersEvenlyOverNodesAndFailureDomains) {
+  for (const std::size_t domain_count : {1, 2, 3, 5, 60}) {
+    SCOPED_TRACE(domain_count);
+    std::vector<LogNode> nodes;
+    for (std::size_t index = 0; index < 60; ++index) {
+      nodes.push_back(
+          {.name = std::to_string(index), .failure_domain = std::to_string(index * domain_count / 60)});
+    }
+    std::map<std::string, int> membership_counts;
+    for (const LogNode& owner : nodes) {
+      const std::vector<LogNode> candidates = replication::rank_candidates(nodes, owner.name);
+      const std::set domains{owner.failure_domain, candidates[0].failure_domain,
+                             candidates[1].failure_domain};
+      EXPECT_EQ(domains.size(), std::min<std::size_t>(domain_count, 3));
+      ++membership_counts[candidates[0].name];
+      ++membership_counts[candidates[1].name];
+    }
+    for (const LogNode& node : nodes) EXPECT_EQ(membership_counts[node.name], 2) << node.name;
+  }
+}
+
+TEST(MembershipTest, RejectsAnInvalidConfiguration) {
+  sim::MemoryDisk disk(1);
+  const std::vector<LogNode> nodes{{.name = "a"}};
+  EXPECT_THROW(ReplicatedLog(disk, {.node_name = "b", .nodes = nodes}), Error);
+  EXPECT_THROW(ReplicatedLog(disk, {.node_name = "a", .nodes = nodes, .replica_count = 1}), Error);
+  EXPECT_THROW(ReplicatedLog(disk, {.node_name = "a", .nodes = nodes, .replica_count = 6}), Error);
+}
+
+TEST(MembershipTest, ReplacesASilentMemberAndThenSurvivesTheOwner) {
+  GroupFixture group({.node_count = 5});
+  group.cluster.kill_node(group.members[1]);
+  EXPECT_TRUE(group.commit_order());
+  group.cluster.run_for(4s);
+  EXPECT_FALSE(group.is_member(group.members[1]));
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
+}
+
+TEST(MembershipTest, RestartedMemberBecomesAnOriginalAgain) {
+  GroupFixture group;
+  for (const std::size_t member : {1, 2}) {
+    group.cluster.kill_node(member);
+    group.cluster.get_disk(member).erase_files();
+    group.cluster.restart_node(member);
+    group.cluster.run_for(50ms);
+  }
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(MembershipTest, DrainedMembersRedirectAfterARestart) {
+  GroupFixture group({.node_count = 6});
+  for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], true);
+  for (const std::size_t slot : {1, 2}) EXPECT_FALSE(group.cluster.get_log(group.members[slot]).is_drained());
+  for (const std::size_t slot : {1, 2}) {
+    const ReplicatedLog& log = group.cluster.get_log(group.members[slot]);
+    ASSERT_TRUE(group.cluster.run_until([&] { return log.is_drained(); }));
+    EXPECT_EQ(log.get_status().membership_count, 0U);
+  }
+  EXPECT_TRUE(group.commit_order());
+  const std::vector<std::size_t> new_members = group.cluster.list_members(0);
+  group.cluster.kill_node(0);
+  for (const std::size_t slot : {1, 2}) group.cluster.restart_node(group.members[slot]);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
+  group.workload.check_disks({new_members[1], new_members[2]});
+}
+
+TEST(MembershipTest, SurvivesTheOwnersCrashAtEachStepOfAChange) {
+  for (Duration delay = 0us; delay < 3ms; delay += 100us) {
+    SCOPED_TRACE(delay.count());
+    GroupFixture group({.node_count = 6});
+    for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], true);
+    group.cluster.run_for(delay);
+    group.cluster.kill_node(0);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFenceIfSilent, 150ms),
+              make_delivered(100));
+  }
+}
+
+TEST(MembershipTest, MemberThatMissedTheCommitKeepsTheOnlyCopy) {
+  GroupFixture group({.node_count = 4});
+  const std::size_t holder = group.members[1];
+  group.cluster.set_node_isolated(group.members[2], true);
+  group.workload.deliver_order(group.ownership);
+  group.cluster.set_drain_mark(group.members[2], true);
+  ASSERT_TRUE(group.cluster.run_until([&] { return !group.is_member(group.members[2]); }));
+  // The holder has acknowledged the order and the end of the generation, and next hears of the new one.
+  group.cluster.restart_node(holder);
+  group.cluster.run_for(20ms);
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
+  group.workload.check_disks({1, 2, 3});
+}
+
+TEST(MembershipTest, RollingRestartNeverStallsTheOtherOwners) {
+  for (const std::size_t node_count : {3, 4}) {
+    GroupFixture group({.node_count = node_count});
+    for (std::size_t node_index = 1; node_index < node_count; ++node_index) {
+      EXPECT_TRUE(group.stop_node(node_index, 100ms));
+      EXPECT_TRUE(group.commit_order());
+      group.cluster.restart_node(node_index);
+      EXPECT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(node_index).can_commit(); }));
+    }
+    EXPECT_TRUE(group.wait_for_full_replication());
+  }
+}
+
+TEST(MembershipTest, StoppingNodesWaitForTheLastOwner) {
+  GroupFixture group;
+  group.cluster.get_log(1).start_close();
+  group.cluster.get_log(2).start_close();
+  group.cluster.get_log(0).set_node_state(LogNodeState::kStopping);
+  group.cluster.run_for(10s);
+  EXPECT_FALSE(group.cluster.get_log(1).is_closed());
+  EXPECT_TRUE(group.commit_order());
+  for (const std::size_t member : group.members) EXPECT_TRUE(group.stop_node(member, 10ms));
+  group.cluster.restart_node(2);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
+}
+
+TEST(MembershipTest, ShrinksOnlyWhenANodeLeavesTheDirectory) {
+  GroupFixture group;
+  EXPECT_TRUE(group.stop_node(2, 100ms));
+  group.cluster.run_for(1min);
+  EXPECT_TRUE(group.is_member(2));
+  EXPECT_FALSE(group.cluster.is_fully_replicated());
+  group.cluster.remove_from_directory(2);
+  EXPECT_TRUE(group.wait_for_full_replication());
+  EXPECT_FALSE(group.is_member(2));
+  EXPECT_TRUE(group.commit_order());
+}
+
+TEST(MembershipTest, OwnerThatHasLostBothMembersStartsANewLog) {
+  GroupFixture group({.node_count = 5});
+  for (const std::size_t slot : {1, 2}) group.cluster.kill_node(group.members[slot]);
+  EXPECT_FALSE(group.commit_order(40s));
+  EXPECT_NE(group.cluster.get_process(0).incarnation, group.ownership.incarnation);
+  EXPECT_TRUE(group.cluster.get_log(0).can_commit());
+}
+
+TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
+  GroupFixture group({.answer_retention = 1s});
+  const sim::MemoryDisk::Snapshot snapshot = group.cluster.get_disk(0).take_snapshot();
+  ASSERT_TRUE(group.commit_order());
+  for (int count = 0; count < 20; ++count) {
+    for (const std::size_t member : group.members) {
+      group.cluster.restart_node(member);
+      group.cluster.run_for(1500ms);
+    }
+  }
+  ASSERT_EQ(group.cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
+  group.cluster.kill_node(0);
+  group.cluster.get_disk(0).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
+  group.cluster.restart_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+}
+
+}  // namespace
+}  // namespace hst::replication_test
