@@ -5,3 +5,4 @@ set_target_properties(hst_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINA
 target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_simulator)
 
 add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)
+add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)

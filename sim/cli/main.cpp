@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
+#include <string>
 #include <thread>
 
 #include "sim/cli/scale.h"
@@ -18,7 +20,7 @@ bool report_sweep(const SweepConfig& config, bool is_coverage_required) {
     for (const std::string& name : missing_transitions) fmt::print("{:>12} {}\n", "MISSING", name);
   }
   fmt::print("{} seeds, {} failed\n", result.seed_count, result.failure_count);
-  if (result.failure_count > 0) fmt::print("Replay one with: hst_sim --seed N --trace\n");
+  if (result.failure_count > 0) fmt::print("Replay one with: hst_sim --suite NAME --seed N --trace\n");
   return result.failure_count == 0 && missing_transitions.empty();
 }
 
@@ -29,6 +31,11 @@ int run_program(int argument_count, char** arguments) {
   SweepConfig sweep{.job_count = std::max(1U, std::thread::hardware_concurrency())};
   bool is_tracing = false;
   bool is_coverage_required = false;
+  std::string suite_name = "transport";
+  const std::map<std::string, Suite> suites = {{"transport", Suite::kTransport}, {"calls", Suite::kCalls}};
+  app.add_option("--suite", suite_name, "The kind of run that a seed selects")
+      ->transform(CLI::IsMember(suites, CLI::ignore_case))
+      ->capture_default_str();
   CLI::Option* seed_option = app.add_option("--seed", seed, "Run one seed in this process");
   app.add_flag("--trace", is_tracing, "Print every datagram, event, transition and fault")
       ->needs(seed_option);
@@ -63,9 +70,10 @@ int run_program(int argument_count, char** arguments) {
     measure_scale(scale);
     return EXIT_SUCCESS;
   }
+  sweep.suite = suites.at(suite_name);
   if (*seed_option) {
     Coverage coverage;
-    if (!check_seed(seed, is_tracing, coverage)) return EXIT_FAILURE;
+    if (!check_seed(sweep.suite, seed, is_tracing, coverage)) return EXIT_FAILURE;
     fmt::print("seed {}: passed\n", seed);
     return EXIT_SUCCESS;
   }

@@ -23,7 +23,7 @@ constexpr std::uint64_t kProbeOrderCount = 700;
 class ScaleRun {
  public:
   explicit ScaleRun(const ScaleConfig& config) : config_(config) {
-    HostConfig server{.endpoint = {.defer_acknowledgement = true}};
+    HostConfig server{.store = StoreKind::kLocal};
     server.log.retention_size = 8 * server.log.segment_size;
     for (std::int64_t index = 0; index < config.node_count; ++index) simulation_.add_server(server);
   }
@@ -87,7 +87,7 @@ class ScaleRun {
   void measure_memory() {
     const std::int64_t initial_size = get_heap_size();
     for (HostIndex index = 0; index < config_.node_count; ++index)
-      simulation_.get_host(index).release_endpoint();
+      simulation_.get_host(index).get_program<Application>().get_monitor().destroy_endpoint();
     fmt::print("server memory per connection:  {} bytes\n",
                (initial_size - get_heap_size()) / config_.connection_count);
   }

@@ -5,6 +5,7 @@
 namespace hst::sim {
 
 struct SweepConfig {
+  Suite suite = Suite::kTransport;
   std::uint64_t first_seed = 0;
   std::uint64_t last_seed = 0;
   unsigned job_count = 1;
@@ -21,6 +22,6 @@ struct SweepResult {
 SweepResult run_sweep(const SweepConfig& config);
 
 // Runs `seed` in this process. Prints the violation and returns false if it fails.
-bool check_seed(std::uint64_t seed, bool is_tracing, Coverage& coverage);
+bool check_seed(Suite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage);
 
 }  // namespace hst::sim

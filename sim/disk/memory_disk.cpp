@@ -125,6 +125,10 @@ void MemoryDisk::lose_power() {
   }
 }
 
+void MemoryDisk::discard_unsynced_sectors() {
+  for (const auto& [name, inode] : entries_) inode->dirty_sectors.clear();
+}
+
 void MemoryDisk::corrupt_random_file(Corruption corruption) {
   Entries candidates = entries_;
   std::erase_if(candidates, [](const auto& entry) { return entry.second->cached.bytes.empty(); });

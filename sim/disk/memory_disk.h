@@ -68,6 +68,8 @@ class MemoryDisk final : public LogFileSystem {
   // The remaining faults require that no log is open.
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power();
+  // Makes the next lose_power() keep none of the sectors that are unsynced now.
+  void discard_unsynced_sectors();
   // Damages a random position of a random non-empty file, if there is one.
   void corrupt_random_file(Corruption corruption);
   void erase_files() { restore_snapshot({}); }

@@ -2,88 +2,67 @@
 
 #include <map>
 
-#include "hst/delivery_log.h"
-#include "sim/simulator/environment.h"
-#include "sim/simulator/event_contract.h"
-#include "sim/simulator/host_config.h"
+#include "sim/simulator/endpoint_monitor.h"
 #include "sim/simulator/stream_worker.h"
 
 namespace hst::sim {
 
-// The model application of one process. It runs each connection's Workload through the public API and reports
-// everything that it observes to the checkers. It never polls: a missing event stalls it.
-class Application {
+// The model application of one process. It runs each connection's Workload through the public API. It never
+// polls: a missing event stalls it.
+class Application final : public Program {
  public:
-  struct Process {
-    HostIndex host;
-    std::string_view name;
-    const HostConfig& config;
-    Endpoint& endpoint;
-    DeliveryLog* log;
-    // Runs a task in the process: late if it is paused, and never if it has crashed.
-    std::function<void(TimePoint, Scheduler::Task)> schedule_task;
-  };
+  Application(Process& process, EndpointConfig config)
+      : process_(process), monitor_(process, std::move(config)) {}
 
-  Application(Environment& environment, Process process)
-      : environment_(environment), process_(std::move(process)) {}
-
+  EndpointMonitor& get_monitor() { return monitor_; }
   void open_connection(ConnectionHistory& history, const HandoffTarget& server);
-  // Does nothing if an attempt is running or the connection is closing.
-  void start_handoff(ConnectionHandle handle, HostIndex target_host, const HandoffTarget& target);
   void cancel_handoff(const ConnectionHistory& history);
-  void abort_connection(ConnectionHistory& history);
+  void abort_connection(const ConnectionHistory& history);
   // Makes the ending of this side due as soon as it has written everything.
   void end_stream_early(ConnectionHistory& history);
-  // Tells the servers' applications which history belongs to each newly established connection.
-  void publish_connection_ids();
-  void handle_event(const Event& event);
-  // Compares the Endpoint's view of the handles with their histories. Requires that no event is waiting.
-  void verify_sessions();
-  std::size_t get_session_count() const { return sessions_.size(); }
+  // Makes a sequence of random calls, and then catches up with the workloads.
+  void make_random_calls();
+
+  Endpoint& get_endpoint() override { return monitor_.get_endpoint(); }
+  void handle_input() override { monitor_.record_input(); }
+  void handle_event(const Event& event) override;
+  void run_due_work() override;
+  void handle_transmit() override { monitor_.record_batch_end(); }
+  std::size_t get_session_count() const override {
+    return monitor_.get_states().size() + pending_resume_count_;
+  }
 
  private:
-  enum class Phase : std::uint8_t { kInactive, kActive, kFreezeRequested, kAwaitingSync, kFrozen };
-  struct Session {
-    ConnectionHandle handle;
-    Side side;
-    EventContract contract;
-    ConnectionHistory* history = nullptr;  // Null until an offer activates.
-    Phase phase = Phase::kInactive;
+  struct Timers {
     bool is_read_scheduled = false;
-    bool has_unacknowledged_bytes = false;
-    TimePoint scheduled_write_time = kNever;
-    Epoch attempt_epoch;
-    StreamOffset saved_offset;
+    bool is_acknowledgement_scheduled = false;
+    std::optional<Epoch> failed_freeze_epoch;
+    TimePoint write_time = kNever;
   };
+  using Action = std::function<void(const HandleState&)>;
 
   TimePoint draw_time(Duration max_delay);
-  StreamWorker get_worker(const Session& session) const;
-  // Calls `action` with the session at `time`, if it still exists.
-  template <typename Action>
-  void schedule_action(const Session& session, TimePoint time, Action action);
+  // Calls `action` at `time`, if the handle still exists.
+  void schedule_action(ConnectionHandle handle, TimePoint time, Action action);
 
-  void dispatch_event(Session& session, const Event::Details& details);
-  ConnectionInfo attach_history(Session& session);
-  void handle_freeze_request(Session& session);
-  void handle_outcome(Session& session, const HandoffFinished& finished);
-  void handle_closed(Session& session, const Closed& closed);
-  void answer_offer(Session& session);
-  void freeze_session(Session& session);
+  void dispatch_event(const HandleState& state, const Event::Details& details);
+  void answer_offer(const HandleState& state);
+  void handle_freeze_request(const HandleState& state, Epoch epoch);
+  void freeze_connection(const HandleState& state, Epoch epoch);
+  void schedule_resume(ConnectionHistory& history, std::shared_ptr<const ResumeState> resume_state);
 
-  void write_stream(Session& session);
-  void write_replies(Session& session);
-  void handle_readable(Session& session);
-  void schedule_read(Session& session);
-  void read_stream(Session& session);
-  void acknowledge_sessions();
-  void verify_session(Session& session);
+  void write_stream(const HandleState& state);
+  void schedule_read(const HandleState& state);
+  void read_stream(const HandleState& state);
+  void schedule_acknowledgement(const HandleState& state);
+  void acknowledge_stream(const HandleState& state);
 
-  Environment& environment_;
-  Process process_;
-  std::map<ConnectionHandle, Session> sessions_;
-  std::vector<ConnectionHandle> unidentified_handles_;  // Client handles whose ID is not known yet.
-  std::vector<ConnectionHandle> unacknowledged_handles_;
-  ConnectionHandle last_verified_handle_;
+  Process& process_;
+  const HostConfig& config_ = process_.get_host().get_config();
+  Scheduler& scheduler_ = process_.get_environment().scheduler;
+  EndpointMonitor monitor_;
+  std::map<ConnectionHandle, Timers> timers_;
+  std::size_t pending_resume_count_ = 0;
 };
 
 }  // namespace hst::sim

@@ -4,11 +4,10 @@
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
-namespace {
 
-constexpr std::uint64_t kFirstAttemptEpoch = 2;
-
-}  // namespace
+std::string describe_index(const ConnectionHistory* history) {
+  return history ? fmt::to_string(history->get_index()) : "?";
+}
 
 const Ownership* ConnectionHistory::find_active_owner() const {
   const bool is_active = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kActive;
@@ -19,8 +18,18 @@ Bytes ConnectionHistory::generate_stream_bytes(Side writer, std::uint64_t offset
   return generate_payload(index_ << 32 | static_cast<std::uint64_t>(writer), offset, size);
 }
 
-Bytes ConnectionHistory::generate_application_state(std::size_t size) const {
-  return generate_payload(index_ << 32 | (attempts_.size() + 1), 0, size);
+Bytes ConnectionHistory::generate_application_state(Epoch attempt_epoch, std::size_t size) const {
+  return generate_payload(index_ << 32 | attempt_epoch.get_value(), 0, size);
+}
+
+bool ConnectionHistory::has_store(Side side) const {
+  return side == Side::kServer && ownerships_.back().store != StoreKind::kNone;
+}
+
+void ConnectionHistory::record_write(Side writer, std::size_t size) {
+  StreamHistory& stream = get_mutable_stream(writer);
+  stream.written_offset += size;
+  if (!has_store(writer)) stream.released_offset = stream.written_offset;
 }
 
 void ConnectionHistory::record_delivery(Side reader, const ConnectionInfo& info, ByteView bytes) {
@@ -32,23 +41,35 @@ void ConnectionHistory::record_delivery(Side reader, const ConnectionInfo& info,
                       to_text(generate_stream_bytes(get_peer(reader), stream.consumed_offset, bytes.size())),
               "P1: connection {}: the {} read bytes [{}, {}) that differ from those written", index_,
               to_string(reader), stream.consumed_offset, end_offset);
+  SIM_REQUIRE(end_offset <= stream.released_offset,
+              "durability: connection {}: the {} read up to {}, but the bytes from {} on depend on "
+              "uncommitted records",
+              index_, to_string(reader), end_offset, stream.released_offset);
   SIM_REQUIRE(!stream.closed || end_offset <= stream.closed->sent_offset.get_value(),
               "P2: connection {}: the {} read up to {}, beyond the sent_offset of the peer's Closed event",
               index_, to_string(reader), end_offset);
   stream.consumed_offset = end_offset;
+  if (!has_store(reader)) stream.committed_offset = end_offset;
   if (reader == Side::kClient) return;
   ownerships_.back().end_offset = end_offset;
   verify_final_offset();
 }
 
 void ConnectionHistory::record_acknowledgement(Side reader, std::uint64_t offset) {
-  get_mutable_stream(get_peer(reader)).acknowledged_offset = offset;
+  StreamHistory& stream = get_mutable_stream(get_peer(reader));
+  stream.confirmed_offset = std::max(stream.confirmed_offset, offset);
+  update_acknowledged_offset(get_peer(reader));
+}
+
+void ConnectionHistory::update_acknowledged_offset(Side writer) {
+  StreamHistory& stream = get_mutable_stream(writer);
+  stream.acknowledged_offset = std::min(stream.committed_offset, stream.confirmed_offset);
 }
 
 void ConnectionHistory::record_finish_received(Side reader, std::size_t unread_size) {
   StreamHistory& stream = get_mutable_stream(get_peer(reader));
   // `unread_size` is also 0 while delivery is stopped.
-  SIM_REQUIRE(stream.is_finished &&
+  SIM_REQUIRE((stream.is_finished || stream.is_finish_requested) &&
                   (unread_size == 0 || stream.consumed_offset + unread_size == stream.written_offset),
               "P1: connection {}: the {} saw the stream end at {}, but written_offset={} and is_finished={}",
               index_, to_string(reader), stream.consumed_offset + unread_size, stream.written_offset,
@@ -74,6 +95,12 @@ void ConnectionHistory::verify_offsets(Side side, const ConnectionInfo& info) co
       outgoing.consumed_offset <= info.sent_offset.get_value() && info.sent_offset <= info.written_offset,
       "P2: connection {}: the {} has sent_offset={}, outside [{}, {}]", index_, to_string(side),
       info.sent_offset.get_value(), outgoing.consumed_offset, outgoing.written_offset);
+  SIM_REQUIRE(info.sent_offset.get_value() <= outgoing.released_offset &&
+                  info.acknowledged_offset.get_value() <= incoming.acknowledged_offset,
+              "durability: connection {}: the {} has sent_offset={} and acknowledged_offset={}, but its "
+              "commits allow only {} and {}",
+              index_, to_string(side), info.sent_offset.get_value(), info.acknowledged_offset.get_value(),
+              outgoing.released_offset, incoming.acknowledged_offset);
 }
 
 void ConnectionHistory::record_closed(Side side, const Closed& closed) {
@@ -95,7 +122,8 @@ bool ConnectionHistory::is_ended_by(Side side) const {
 
 void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) const {
   const auto is_complete = [](const StreamHistory& stream) {
-    return stream.is_finished && stream.acknowledged_offset == stream.written_offset;
+    return (stream.is_finished || stream.is_finish_requested) &&
+           stream.acknowledged_offset == stream.written_offset;
   };
   bool is_justified = may_fail_;
   if (closed.cause == CloseCause::kCompleted) {
@@ -103,8 +131,8 @@ void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) cons
                    closed.saved_offset.get_value() == get_stream(side).written_offset;
   } else if (closed.cause == CloseCause::kClosedLocally) {
     is_justified = is_ended_by(side);
-  } else if (closed.cause == CloseCause::kClosedByPeer && closed.reason == kCloseReason) {
-    is_justified = is_ended_by(get_peer(side));
+  } else if (closed.cause == CloseCause::kClosedByPeer && closed.reason_code == make_close_reason().code) {
+    is_justified = is_ended_by(get_peer(side)) && closed.reason == make_close_reason().text;
   } else if (closed.cause == CloseCause::kFenced) {
     // A client that closes also asks for the final offset, and that query may overtake its CLOSE.
     is_justified = may_client_leave();
@@ -118,6 +146,8 @@ void ConnectionHistory::record_resolution(const FinalOffsetResolved& resolution)
       resolution.final_offset || may_lack_final_offset_ || (may_client_leave() && has_server_without_log_),
       "final offset: connection {}: it is unknown, although every owner could answer", index_);
   resolution_ = resolution;
+  if (resolution.final_offset && !ownerships_.empty() && ownerships_.back().store == StoreKind::kReplicated)
+    apply_replicated_fence(client_epoch_, resolution.final_offset->get_value());
   verify_final_offset();
 }
 
@@ -133,33 +163,40 @@ void ConnectionHistory::verify_final_offset() const {
       index_, final_offset, delivered_offset, saved_offset);
 }
 
-void ConnectionHistory::record_accept(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info) {
-  SIM_REQUIRE(ownerships_.empty() && host == first_server_, "P3: connection {}: it was accepted twice",
+void ConnectionHistory::record_accept(const Ownership& owner, const ConnectionInfo& info) {
+  SIM_REQUIRE(ownerships_.empty() && owner.host == first_server_, "P3: connection {}: it was accepted twice",
               index_);
-  ownerships_.push_back({host, handle, Epoch{1}});
+  add_ownership(owner, info);
+}
+
+void ConnectionHistory::add_ownership(Ownership owner, const ConnectionInfo& info) {
+  owner.epoch = info.epoch;
+  owner.begin_offset = owner.end_offset = get_stream(Side::kClient).consumed_offset;
+  ownerships_.push_back(owner);
   verify_offsets(Side::kServer, info);
 }
 
-Epoch ConnectionHistory::record_handoff_start(HostIndex target, TimePoint now) {
-  attempts_.push_back({.source = ownerships_.back().host, .target = target, .start_time = now});
-  return Epoch{kFirstAttemptEpoch + attempts_.size() - 1};
-}
-
-void ConnectionHistory::record_freeze(std::size_t state_size, TimePoint now) {
+void ConnectionHistory::record_freeze(Epoch attempt_epoch, std::size_t state_size, TimePoint now) {
   const StreamHistory& stream = get_stream(Side::kClient);
-  SIM_REQUIRE(stream.acknowledged_offset == stream.consumed_offset,
+  SIM_REQUIRE(
+      !attempts_.empty() && attempts_.back().epoch == attempt_epoch && attempts_.back().freeze_time == kNever,
+      "P4: connection {}: freeze() succeeded for epoch {}, which awaits none", index_,
+      attempt_epoch.get_value());
+  SIM_REQUIRE(stream.confirmed_offset == stream.consumed_offset,
               "P2: connection {}: freeze() succeeded with acknowledged_offset={} and consumed_offset={}",
-              index_, stream.acknowledged_offset, stream.consumed_offset);
+              index_, stream.confirmed_offset, stream.consumed_offset);
   ownerships_.back().state = Ownership::State::kFrozen;
   attempts_.back().freeze_time = now;
   attempts_.back().state_size = state_size;
+  attempts_.back().written_offset = get_stream(Side::kServer).written_offset;
 }
 
 HandoffAttempt& ConnectionHistory::get_attempt(Epoch epoch) {
-  const std::uint64_t attempt_index = epoch.get_value() - kFirstAttemptEpoch;
-  SIM_REQUIRE(attempt_index < attempts_.size(), "P4: connection {}: no attempt has epoch {}", index_,
+  // After a resume, an attempt may have the epoch of an earlier one of which the client never learned.
+  const auto attempt = std::ranges::find(attempts_.rbegin(), attempts_.rend(), epoch, &HandoffAttempt::epoch);
+  SIM_REQUIRE(attempt != attempts_.rend(), "P4: connection {}: no attempt has epoch {}", index_,
               epoch.get_value());
-  return attempts_[attempt_index];
+  return *attempt;
 }
 
 void ConnectionHistory::record_decision(Epoch epoch, bool is_committed, std::string_view party) {
@@ -174,22 +211,20 @@ void ConnectionHistory::record_decision(Epoch epoch, bool is_committed, std::str
   attempt.is_committed = is_committed;
 }
 
-void ConnectionHistory::record_activation(HostIndex host, ConnectionHandle handle, const ConnectionInfo& info,
-                                          ByteView state, TimePoint now) {
+void ConnectionHistory::record_activation(const Ownership& owner, const ConnectionInfo& info, ByteView state,
+                                          TimePoint now) {
   record_decision(info.epoch, true, "target");
   HandoffAttempt& attempt = get_attempt(info.epoch);
-  SIM_REQUIRE(attempt.target == host && attempt.activation_time == kNever &&
+  SIM_REQUIRE(attempt.target == owner.host && attempt.activation_time == kNever &&
                   ownerships_.back().state == Ownership::State::kFrozen,
               "P3: connection {}: epoch {} activated beside another owner", index_, info.epoch.get_value());
   SIM_REQUIRE(
-      to_text(state) == to_text(generate_application_state(attempt.state_size)),
+      to_text(state) == to_text(generate_application_state(info.epoch, attempt.state_size)),
       "P4: connection {}: epoch {} received {} bytes of application state that differ from the {} frozen",
       index_, info.epoch.get_value(), state.size(), attempt.state_size);
   attempt.activation_time = now;
-  const std::uint64_t offset = get_stream(Side::kClient).consumed_offset;
-  ownerships_.push_back(
-      {.host = host, .handle = handle, .epoch = info.epoch, .begin_offset = offset, .end_offset = offset});
-  verify_offsets(Side::kServer, info);
+  verify_state_is_committed(info.epoch);
+  add_ownership(owner, info);
 }
 
 void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finished) {
@@ -200,8 +235,16 @@ void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finishe
   if (side == Side::kServer && !is_committed) ownerships_.back().state = Ownership::State::kActive;
 }
 
-void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, CloseCause cause, TimePoint now) {
+void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, const Closed& closed,
+                                                    TimePoint now) {
   HandoffAttempt& attempt = get_attempt(attempt_epoch);
+  const std::uint64_t read_offset =
+      std::min(attempt.written_offset, get_stream(Side::kServer).consumed_offset);
+  SIM_REQUIRE(
+      read_offset <= closed.sent_offset.get_value(),
+      "events: connection {}: a source closed with sent_offset={}, but the client read its bytes up to {}",
+      index_, closed.sent_offset.get_value(), read_offset);
+  const CloseCause cause = closed.cause;
   // A source whose last reply was lost cannot reach a client that has since ended or changed its address.
   // A target may crash before it confirms, even after it has handed the connection on.
   const bool may_lack_confirmation = may_client_leave() || get_stream(Side::kClient).closed ||
@@ -226,7 +269,10 @@ void ConnectionHistory::record_crash(HostIndex host) {
   const bool may_have_voted = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kFrozen &&
                               host == attempts_.back().target;
   has_client_crashed_ |= host == client_;
-  for (HandoffAttempt& attempt : attempts_) attempt.has_target_crashed |= attempt.target == host;
+  for (HandoffAttempt& attempt : attempts_) {
+    attempt.has_target_crashed |= attempt.target == host;
+    has_source_crashed_ |= attempt.source == host;
+  }
   may_fail_ |= host == client_ || is_owner || may_have_voted;
   if (is_owner && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
 }
@@ -248,11 +294,11 @@ void ConnectionHistory::record_recovered_log(Epoch epoch, std::uint64_t end_offs
     rolled_back_offsets_.push_back(end_offset);
     return;
   }
-  const std::uint64_t acknowledged_offset =
-      std::min(ownership.end_offset, get_stream(Side::kClient).acknowledged_offset);
-  SIM_REQUIRE(acknowledged_offset <= end_offset && end_offset <= ownership.end_offset,
+  const std::uint64_t committed_offset =
+      std::min(ownership.end_offset, get_stream(Side::kClient).committed_offset);
+  SIM_REQUIRE(committed_offset <= end_offset && end_offset <= ownership.end_offset,
               "P2: connection {}: the recovered log of epoch {} ends at {}, outside [{}, {}]", index_,
-              epoch.get_value(), end_offset, acknowledged_offset, ownership.end_offset);
+              epoch.get_value(), end_offset, committed_offset, ownership.end_offset);
   ownership.end_offset = end_offset;
   verify_final_offset();
 }
@@ -262,6 +308,7 @@ void ConnectionHistory::verify_termination() const {
   SIM_REQUIRE(has_client_crashed_ || (closed && (closed->cause == CloseCause::kCompleted || resolution_)),
               "events: connection {}: the client has neither completed nor resolved its final offset",
               index_);
+  if (workload_.failover_timeout && resolution_) verify_resume_was_impossible();
   if (may_client_leave()) return;
   SIM_REQUIRE(get_stream(Side::kServer).closed, "P4: connection {}: it was lost between two owners", index_);
 }

@@ -10,10 +10,13 @@
 
 namespace hst::sim {
 
+class Host;
+
 // Observers run inside a host's step, so they act on hosts only by scheduling a task.
 struct Observers {
   std::function<void(HostIndex, const TraceRecord&)> on_transition;
   std::function<void(const KeyLogRecord&)> on_keys;
+  std::function<void(HostIndex)> on_crash;
   // Not called for a handoff offer that never activates.
   std::function<void(HostIndex, ConnectionHistory&, const Event::Details&)> on_event;
   std::function<void(const ConnectionHistory&, Side reader)> on_delivery;
@@ -25,8 +28,11 @@ struct Environment {
 
   Scheduler scheduler;
   Network network{scheduler};
+  std::vector<Host*> servers;
   std::deque<ConnectionHistory> histories;
   absl::flat_hash_map<ConnectionId, ConnectionHistory*> histories_by_id;
+  // The handles of all processes that make random calls, past ones included.
+  std::vector<ConnectionHandle> issued_handles;
   Observers observers;
 };
 

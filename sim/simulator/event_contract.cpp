@@ -1,15 +1,13 @@
 #include "sim/simulator/event_contract.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
 
-void EventContract::record_handoff_start(Epoch epoch) {
-  pending_epochs_.push_back(epoch);
-  is_freeze_expected_ = true;
-}
+void EventContract::record_handoff_start(Epoch epoch) { pending_epochs_.push_back(epoch); }
 
 void EventContract::record_event(const Event::Details& details) {
   static constexpr std::array kPhaseNames = {"connecting", "connected", "resolving", "unannounced",
@@ -23,8 +21,10 @@ void EventContract::record_event(const Event::Details& details) {
                  [&](const Accepted&) { return advance_phase(Phase::kUnannounced, Phase::kOwning); },
                  [&](const HandoffOffered&) { return advance_phase(Phase::kUnannounced, Phase::kOffered); },
                  [&](const HandoffActivated&) { return advance_phase(Phase::kOffered, Phase::kOwning); },
-                 [&](const FreezeRequested&) {
-                   return std::exchange(is_freeze_expected_, false) && has_pending_attempt();
+                 [&](const FreezeRequested& request) {
+                   return phase == Phase::kOwning &&
+                          std::ranges::count(pending_epochs_, request.epoch) == 1 &&
+                          std::exchange(latest_announced_epoch_, request.epoch) < request.epoch;
                  },
                  [&](const HandoffPreparing& preparing) {
                    pending_epochs_.push_back(preparing.epoch);
@@ -75,7 +75,8 @@ std::string describe_event(const Event::Details& details) {
       Overloaded{[](const Readable&) { return "Readable"; }, [](const Writable&) { return "Writable"; },
                  [](const Connected&) { return "Connected"; }, [](const Accepted&) { return "Accepted"; },
                  [](const HandoffOffered& offered) {
-                   return fmt::format("HandoffOffered(by {})", offered.source_name);
+                   return fmt::format("HandoffOffered(by {})",
+                                      offered.is_resume ? "the client" : offered.source_name);
                  },
                  [](const HandoffActivated&) { return "HandoffActivated"; },
                  [](const FreezeRequested&) { return "FreezeRequested"; },
@@ -92,10 +93,10 @@ std::string describe_event(const Event::Details& details) {
                                       closed.sent_offset.get_value());
                  },
                  [](const FinalOffsetResolved& resolved) {
-                   return fmt::format("FinalOffsetResolved({})",
-                                      resolved.final_offset
-                                          ? fmt::to_string(resolved.final_offset->get_value())
-                                          : "unknown");
+                   return fmt::format(
+                       "FinalOffsetResolved({}{})",
+                       resolved.final_offset ? fmt::to_string(resolved.final_offset->get_value()) : "unknown",
+                       resolved.resume_state ? ", resumable" : "");
                  }},
       details);
 }

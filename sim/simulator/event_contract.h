@@ -20,7 +20,7 @@ class EventContract {
     kEnded
   };
 
-  // kConnecting for the result of connect(), and kUnannounced for any other handle.
+  // kConnecting for the result of connect() or resume(), and kUnannounced for any other handle.
   explicit EventContract(Phase phase) : phase_(phase) {}
 
   void record_handoff_start(Epoch epoch);
@@ -34,8 +34,7 @@ class EventContract {
   bool accept_closed(CloseCause cause);
 
   Phase phase_;
-  bool is_freeze_expected_ = false;
-  Epoch latest_announced_epoch_;
+  Epoch latest_announced_epoch_;       // Of HandoffPreparing or FreezeRequested.
   std::vector<Epoch> pending_epochs_;  // Each awaits its HandoffFinished.
 };
 

@@ -14,8 +14,8 @@ FaultInjector::FaultInjector(Simulation& simulation)
       has_long_outages_(random_.draw_bool(0.25)),
       remaining_fault_count_(random_.draw_log_uniform(1, 15)) {
   using enum Kind;
-  for (const Kind kind :
-       {kPause, kCut, kIsolation, kCrash, kDiskDamage, kDiskFailure, kRebinding, kCancellation, kAbort}) {
+  for (const Kind kind : {kPause, kCut, kIsolation, kCrash, kDiskDamage, kDiskFailure, kSyncStall, kRebinding,
+                          kCancellation, kAbort}) {
     if (random_.draw_bool(0.35)) kinds_.push_back(kind);
   }
 }
@@ -45,6 +45,8 @@ void FaultInjector::inject_fault(ConnectionHistory& history) {
       return damage_disk(host);
     case Kind::kDiskFailure:
       return fail_disk(host);
+    case Kind::kSyncStall:
+      return stall_disk(host);
     case Kind::kRebinding:
       return rebind_port(history.get_client());
     case Kind::kCancellation:
@@ -83,7 +85,7 @@ void FaultInjector::record_outage(Duration duration) {
 
 void FaultInjector::register_connection(ConnectionHistory& history) const {
   if (total_outage_ > kMaxToleratedOutage) history.allow_failure();
-  if (total_outage_ > EndpointConfig{}.final_offset_timeout - kMaxToleratedOutage)
+  if (total_outage_ + total_stall_ > EndpointConfig{}.final_offset_timeout - kMaxToleratedOutage)
     history.allow_unknown_final_offset();
 }
 
@@ -119,6 +121,16 @@ void FaultInjector::fail_disk(Host& host) {
   } else {
     disk.set_full(true);
   }
+}
+
+// A stall is no outage: however long it lasts, it justifies no failure.
+void FaultInjector::stall_disk(Host& host) {
+  if (!host.get_storage()) return;
+  const Duration duration = random_.draw_log_uniform(random_.draw_bool(0.5) ? 10ms : 1s, 40s);
+  host.get_storage()->stall_syncs(duration);
+  total_stall_ += duration;
+  recovery_time_ = std::max(recovery_time_, simulation_.get_time() + duration);
+  record_outage({});
 }
 
 void FaultInjector::rebind_port(HostIndex client) {

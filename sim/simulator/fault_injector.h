@@ -24,6 +24,7 @@ class FaultInjector {
     kCrash,
     kDiskDamage,
     kDiskFailure,
+    kSyncStall,
     kRebinding,
     kCancellation,
     kAbort
@@ -35,6 +36,7 @@ class FaultInjector {
   void cut_link(HostIndex host, HostIndex peer);
   void damage_disk(Host& host);
   void fail_disk(Host& host);
+  void stall_disk(Host& host);
   void rebind_port(HostIndex client);
 
   Simulation& simulation_;
@@ -43,6 +45,7 @@ class FaultInjector {
   bool has_long_outages_;
   std::uint64_t remaining_fault_count_;
   Duration total_outage_{};
+  Duration total_stall_{};
   TimePoint recovery_time_;
 };
 

@@ -2,22 +2,33 @@
 
 #include "hst/delivery_log.h"
 #include "hst/endpoint_config.h"
+#include "sim/simulator/program.h"
 #include "sim/simulator/scheduler.h"
 
 namespace hst::sim {
 
+enum class StoreKind : std::uint8_t { kNone, kLocal, kReplicated };
+
 // Each delay is drawn uniformly from zero to its maximum.
 struct HostConfig {
-  // The host supplies the credentials, the delivery store, the random source and the callbacks. A server has
-  // a delivery log if it defers acknowledgement.
+  // The host supplies the credentials, the delivery store, the random source and the callbacks.
   EndpointConfig endpoint;
+  StoreKind store = StoreKind::kNone;
+  ProgramFactory program_factory;  // By default the model Application.
   bool uses_tls = false;
-  Duration max_wakeup_delay{};      // Datagrams that arrive meanwhile are handled as one batch.
-  Duration max_sync_delay = 200us;  // From consume() to a deferred acknowledge().
-  Duration max_offer_delay{};       // From HandoffOffered to its answer.
-  Duration max_freeze_delay{};      // From FreezeRequested to freeze(), if everything is acknowledged.
+  bool has_torn_writes = false;            // A power loss keeps some unsynced sectors, instead of none.
+  Duration max_wakeup_delay{};             // Datagrams that arrive meanwhile are handled as one batch.
+  Duration min_sync_delay{};               // Added to each delay of the next line.
+  Duration max_sync_delay = 200us;         // Of each background task of the log, such as a commit.
+  Duration max_acknowledge_delay = 200us;  // From consume() to a deferred acknowledge().
+  Duration max_offer_delay{};              // From HandoffOffered to its answer.
+  Duration max_freeze_delay{};             // From FreezeRequested to freeze(), if everything is acknowledged.
+  Duration max_resume_delay{};             // From FinalOffsetResolved to resume().
   double refusal_probability = 0;
+  double state_refusal_probability = 0;
   std::size_t max_state_size = 64;
+  // Of a sequence of random calls after each event.
+  double random_call_probability = 0;
   DeliveryLogConfig log{.segment_size = 16 << 10};
 };
 

@@ -1,36 +1,64 @@
 #include "sim/simulator/log_storage.h"
 
+#include "sim/simulator/host.h"
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
 
-LogStorage::LogStorage(Environment& environment, HostIndex host, const DeliveryLogConfig& config)
+std::string_view to_string(DiskFault fault) {
+  static constexpr std::array kNames = {"intact",       "without power", "erased",
+                                        "a stale copy", "a stale image", "corrupted"};
+  return kNames[static_cast<std::size_t>(fault)];
+}
+
+LogStorage::LogStorage(Environment& environment, Host& host)
     : environment_(environment),
       host_(host),
-      config_(config),
       disk_(environment.scheduler.get_random().draw_bits(),
-            [&environment] { return environment.scheduler.get_time(); }) {}
+            [&environment] { return environment.scheduler.get_time(); }) {
+  disk_.set_sync_delay([this] { return draw_sync_delay(); });
+}
 
-std::unique_ptr<DeliveryLog> LogStorage::recover_log(DiskFault fault) {
+Duration LogStorage::draw_sync_delay() {
+  Scheduler& scheduler = environment_.scheduler;
+  const HostConfig& config = host_.get_config();
+  return std::max(stall_end_time_ - scheduler.get_time(),
+                  config.min_sync_delay + scheduler.get_random().draw_duration(config.max_sync_delay));
+}
+
+void LogStorage::stall_syncs(Duration duration) {
+  SIM_TRACE(environment_.scheduler, host_.get_name(), "FAULT syncs stall for {:.6f} s", to_seconds(duration));
+  stall_end_time_ = std::max(stall_end_time_, environment_.scheduler.get_time() + duration);
+}
+
+void LogStorage::apply_fault(DiskFault fault) {
   disk_.clear_faults();
+  if (fault == DiskFault::kNone) return;
   if (fault == DiskFault::kPowerLoss) {
-    disk_.lose_power();
-  } else if (fault != DiskFault::kNone) {
-    report_contents();
-    damage_disk(fault);
+    if (!host_.get_config().has_torn_writes) disk_.discard_unsynced_sectors();
+    return disk_.lose_power();
   }
-  auto log = std::make_unique<DeliveryLog>(disk_, config_);
+  if (host_.get_config().store == StoreKind::kLocal) report_damage();
+  damage_disk(fault);
+}
+
+OpenLog LogStorage::open_log() {
+  OpenLog log{.local = std::make_unique<DeliveryLog>(disk_, host_.get_config().log)};
   report_contents();
   return log;
 }
 
-void LogStorage::damage_disk(DiskFault fault) {
+void LogStorage::report_damage() {
+  report_contents();
   for (ConnectionHistory& history : environment_.histories) {
-    history.record_disk_damage(host_);
+    history.record_disk_damage(host_.get_index());
     for (const Ownership& ownership : history.get_ownerships()) {
       damaged_ownerships_.emplace(history.get_index(), ownership.epoch);
     }
   }
+}
+
+void LogStorage::damage_disk(DiskFault fault) {
   using enum MemoryDisk::Corruption;
   using enum MemoryDisk::RestoreMode;
   if (fault == DiskFault::kErased) {
@@ -44,6 +72,7 @@ void LogStorage::damage_disk(DiskFault fault) {
 }
 
 void LogStorage::report_contents() {
+  if (environment_.histories.empty()) return;
   std::map<std::pair<std::size_t, Epoch>, std::uint64_t> end_offsets;
   if (!disk_.list_files().empty()) {
     replay_delivery_log(disk_, [&](const ReplayedRecord& record) {
@@ -58,7 +87,7 @@ void LogStorage::report_contents() {
   }
   for (ConnectionHistory& history : environment_.histories) {
     for (const Ownership& ownership : history.get_ownerships()) {
-      if (ownership.host != host_) continue;
+      if (ownership.host != host_.get_index()) continue;
       const std::pair key{history.get_index(), ownership.epoch};
       history.record_recovered_log(ownership.epoch, end_offsets[key], damaged_ownerships_.contains(key));
     }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "hst/delivery_log.h"
+#include "hst/replicated_store.h"
 #include "sim/disk/memory_disk.h"
 #include "sim/simulator/environment.h"
 
@@ -10,27 +11,39 @@ namespace hst::sim {
 
 // What happens to a disk between a crash and the restart.
 enum class DiskFault : std::uint8_t { kNone, kPowerLoss, kErased, kStaleCopy, kStaleImage, kCorrupted };
+std::string_view to_string(DiskFault fault);
 
-// A server's disk. It reports what each recovered log contains to the connection histories.
+// At most one is set, according to HostConfig::store.
+struct OpenLog {
+  std::unique_ptr<DeliveryLog> local;
+  std::unique_ptr<ReplicatedStore> replicated;
+};
+
+// A server's disk. It reports what each recovered one-copy log contains to the connection histories.
 class LogStorage {
  public:
-  LogStorage(Environment& environment, HostIndex host, const DeliveryLogConfig& config);
+  LogStorage(Environment& environment, Host& host);
 
   MemoryDisk& get_disk() { return disk_; }
   // Sets the state that kStaleCopy and kStaleImage restore, which is initially an empty disk.
   void take_snapshot() { snapshot_ = disk_.take_snapshot(); }
-  // Requires that the previous log has been destroyed.
-  std::unique_ptr<DeliveryLog> recover_log(DiskFault fault);
+  // A sync that starts within `duration` returns only after it.
+  void stall_syncs(Duration duration);
+  // Both require that the previous log has been destroyed.
+  void apply_fault(DiskFault fault);
+  OpenLog open_log();
 
  private:
+  Duration draw_sync_delay();
   void damage_disk(DiskFault fault);
+  void report_damage();
   void report_contents();
 
   Environment& environment_;
-  HostIndex host_;
-  DeliveryLogConfig config_;
+  Host& host_;
   MemoryDisk disk_;
   MemoryDisk::Snapshot snapshot_;
+  TimePoint stall_end_time_;
   // (connection index, epoch) of each ownership that began before some damage.
   std::set<std::pair<std::size_t, Epoch>> damaged_ownerships_;
 };

@@ -53,14 +53,19 @@ LinkConditions draw_link_conditions(Random& random, Duration min_delay, Duration
 HostConfig draw_host_config(Random& random, Side side) {
   HostConfig config;
   EndpointConfig& endpoint = config.endpoint;
-  endpoint.defer_acknowledgement = random.draw_bool(side == Side::kServer ? 0.85 : 0.2);
+  endpoint.defer_acknowledgement = random.draw_bool(side == Side::kServer ? 0.4 : 0.2);
   endpoint.send_buffer_size = draw_buffer_size(random, endpoint.send_buffer_size);
   endpoint.receive_buffer_size = draw_buffer_size(random, endpoint.receive_buffer_size);
   if (random.draw_bool(0.1)) endpoint.max_buffered_bytes = random.draw_log_uniform(64 << 10, 256 << 10);
   if (random.draw_bool(0.2)) endpoint.max_mtu = random.draw_choice({1280, 9000});
   if (random.draw_bool(0.3)) config.max_wakeup_delay = random.draw_log_uniform(10us, 10ms);
-  config.max_sync_delay = random.draw_log_uniform(10us, random.draw_bool(0.1) ? 500ms : 10ms);
+  config.max_acknowledge_delay = random.draw_log_uniform(10us, random.draw_bool(0.1) ? 500ms : 10ms);
   if (side == Side::kClient) return config;
+
+  if (random.draw_bool(0.85)) config.store = StoreKind::kLocal;
+  config.has_torn_writes = true;
+  config.max_sync_delay = random.draw_log_uniform(10us, random.draw_bool(0.1) ? 500ms : 10ms);
+  if (random.draw_bool(0.2)) endpoint.max_uncommitted_bytes = random.draw_log_uniform(1, 4000);
 
   if (random.draw_bool(0.15)) endpoint.prepare_timeout = random.draw_log_uniform(1ms, 1s);
   if (random.draw_bool(0.15)) endpoint.freeze_timeout = random.draw_log_uniform(1ms, 100ms);
@@ -69,6 +74,7 @@ HostConfig draw_host_config(Random& random, Side side) {
   if (random.draw_bool(0.2)) config.max_offer_delay = random.draw_log_uniform(100us, 8s);
   if (random.draw_bool(0.3)) config.max_freeze_delay = random.draw_log_uniform(100us, 3s);
   if (random.draw_bool(0.15)) config.refusal_probability = 0.4;
+  if (random.draw_bool(0.1)) config.state_refusal_probability = 0.4;
   if (random.draw_bool(0.2)) config.max_state_size = random.draw_log_uniform(500, 100'000);
   if (random.draw_bool(0.15)) endpoint.max_application_state_size = config.max_state_size;
   config.log.segment_size = random.draw_choice({4 << 10, 16 << 10});
@@ -107,13 +113,15 @@ std::string describe_link(const LinkConditions& link) {
 std::string describe_host(const HostConfig& config) {
   const EndpointConfig& endpoint = config.endpoint;
   return fmt::format(
+      "store={} max_uncommitted_bytes={} "
       "defer_acknowledgement={} send_buffer_size={} receive_buffer_size={} max_buffered_bytes={} max_mtu={} "
       "max_pending_handshakes={} max_connections={} liveness_timeout={:.3f} prepare_timeout={:.3f} "
       "freeze_timeout={:.3f} vote_timeout={:.3f}",
-      endpoint.defer_acknowledgement, endpoint.send_buffer_size, endpoint.receive_buffer_size,
-      endpoint.max_buffered_bytes, endpoint.max_mtu, endpoint.max_pending_handshakes,
-      endpoint.max_connections, to_seconds(endpoint.liveness_timeout), to_seconds(endpoint.prepare_timeout),
-      to_seconds(endpoint.freeze_timeout), to_seconds(endpoint.vote_timeout));
+      static_cast<int>(config.store), endpoint.max_uncommitted_bytes, endpoint.defer_acknowledgement,
+      endpoint.send_buffer_size, endpoint.receive_buffer_size, endpoint.max_buffered_bytes, endpoint.max_mtu,
+      endpoint.max_pending_handshakes, endpoint.max_connections, to_seconds(endpoint.liveness_timeout),
+      to_seconds(endpoint.prepare_timeout), to_seconds(endpoint.freeze_timeout),
+      to_seconds(endpoint.vote_timeout));
 }
 
 std::string describe_workload(const SideWorkload& workload) {

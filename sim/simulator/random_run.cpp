@@ -8,9 +8,11 @@ namespace {
 
 class RandomRun {
  public:
-  RandomRun(std::uint64_t seed, bool is_tracing, Coverage& coverage)
-      : simulation_(seed, is_tracing), coverage_(coverage) {
-    simulation_.get_observers().on_transition = [this](HostIndex, const TraceRecord& record) {
+  RandomRun(Suite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage)
+      : suite_(suite), simulation_(seed, is_tracing), coverage_(coverage) {
+    simulation_.get_observers().on_transition = [this](HostIndex host, const TraceRecord& record) {
+      if (has_random_calls_ && random_.draw_bool(0.5))
+        schedule_random_calls(simulation_.get_host(host), random_.draw_choice<Duration>({0us, 500us}));
       handle_transition(record);
     };
     simulation_.get_observers().on_event = std::bind_front(&RandomRun::handle_event, this);
@@ -26,6 +28,9 @@ class RandomRun {
       simulation_.run_for(faults_.get_recovery_time() - simulation_.get_time() + duration_);
     }
     is_healed_ = true;
+    for (const auto& hosts : {servers_, clients_}) {
+      for (Host* host : hosts) host->get_config().random_call_probability = 0;
+    }
     simulation_.get_network().heal_links();
     simulation_.run_to_completion();
     coverage_["total connections"] += simulation_.get_histories().size();
@@ -56,6 +61,7 @@ class RandomRun {
 
   HostConfig draw_config(Side side) {
     HostConfig config = draw_host_config(random_, side);
+    if (has_random_calls_) config.random_call_probability = random_.draw_choice({0.0, 0.05, 0.2});
     if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
     // Keeps attempts in the focused state for long enough that a timeout or a message can end it.
     if (has_slow_offers()) config.max_offer_delay = 20s;
@@ -84,6 +90,8 @@ class RandomRun {
                          .write_interval = duration_ / 20,
                          .flushes_before_freeze = focused_state_ == "transferring"};
     }
+    // A random finish() may end a stream inside a message.
+    if (has_random_calls_) workload.client.message_size = workload.server.message_size = 1;
     ConnectionHistory& history = simulation_.open_connection(client, draw_host(servers_), workload);
     SIM_TRACE(scheduler_, client.get_name(), "connection {}: client {}; server {}", history.get_index(),
               describe_workload(workload.client), describe_workload(workload.server));
@@ -93,6 +101,14 @@ class RandomRun {
       schedule_handoff(history, duration_);
     for (std::uint64_t count = random_.draw_integer(0, 1); count > 0; --count)
       schedule_fault(history, duration_);
+    for (std::uint64_t count = has_random_calls_ ? random_.draw_log_uniform(4, 63) : 0; count > 0; --count)
+      schedule_random_calls(random_.draw_bool(0.3) ? client : draw_host(servers_), duration_);
+  }
+
+  void schedule_random_calls(Host& host, Duration max_delay) {
+    host.schedule_task(simulation_.get_time() + random_.draw_duration(max_delay), [this, &host] {
+      if (!is_healed_) host.get_program<Application>().make_random_calls();
+    });
   }
 
   void schedule_handoff(ConnectionHistory& history, Duration max_delay) {
@@ -147,11 +163,13 @@ class RandomRun {
 
   static constexpr std::size_t kMaxAttemptCount = 10;
 
+  Suite suite_;
   Simulation simulation_;
   Coverage& coverage_;
   Scheduler& scheduler_ = simulation_.get_scheduler();
   Random& random_ = scheduler_.get_random();
   FaultInjector faults_{simulation_};
+  bool has_random_calls_ = suite_ == Suite::kCalls;
   std::string_view focused_state_ = draw_handoff_state(random_);
   bool has_tight_limits_ = random_.draw_bool(has_slow_offers() || has_large_transfers() ? 0.5 : 0.1);
   double chain_probability_ = has_large_transfers() ? 0.5 : random_.draw_choice({0.0, 0.5, 0.9});
@@ -164,8 +182,8 @@ class RandomRun {
 
 }  // namespace
 
-void run_seed(std::uint64_t seed, bool is_tracing, Coverage& coverage) {
-  RandomRun(seed, is_tracing, coverage).run_phases();
+void run_seed(Suite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+  RandomRun(suite, seed, is_tracing, coverage).run_phases();
 }
 
 }  // namespace hst::sim

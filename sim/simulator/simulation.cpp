@@ -18,13 +18,17 @@ ConnectionHistory* Simulation::find_history(ConnectionId id) {
 
 Host& Simulation::add_server(const HostConfig& config) {
   const std::string name = fmt::format("server{}", hosts_.size());
-  return hosts_.emplace_back(environment_, PeerIdentity{PeerRole::kServer, name}, name, config);
+  Host& server = hosts_.emplace_back(environment_, PeerIdentity{PeerRole::kServer, name}, name, config);
+  environment_.servers.push_back(&server);
+  server.start_process();
+  return server;
 }
 
 Host& Simulation::add_client(const HostConfig& config, const LinkConditions& access_link) {
   Host& client =
       hosts_.emplace_back(environment_, PeerIdentity{}, fmt::format("client{}", hosts_.size()), config);
   environment_.network.get_access_link(client.get_index()) = access_link;
+  client.start_process();
   return client;
 }
 
@@ -32,33 +36,32 @@ ConnectionHistory& Simulation::open_connection(Host& client, const Host& server,
   ConnectionHistory& history = environment_.histories.emplace_back(
       environment_.histories.size(), client.get_index(), server.get_index(), workload, get_time());
   if (!server.get_storage()) history.record_server_without_log();
-  client.schedule_task(get_time(),
-                       [&] { client.get_application().open_connection(history, server.get_target()); });
+  client.schedule_task(
+      get_time(), [&] { client.get_program<Application>().open_connection(history, server.get_target()); });
   return history;
 }
 
 void Simulation::start_handoff(ConnectionHistory& history, const Host& target) {
   const Ownership* owner = history.find_active_owner();
   if (!owner || owner->host == target.get_index()) return;
-  if (!target.get_storage()) history.record_server_without_log();
   Host& source = hosts_[owner->host];
   source.schedule_task(get_time(), [&, handle = owner->handle] {
-    source.get_application().start_handoff(handle, target.get_index(), target.get_target());
+    source.get_program<Application>().get_monitor().start_handoff(handle, target);
   });
 }
 
 void Simulation::cancel_handoff(ConnectionHistory& history) {
   if (history.get_attempts().empty()) return;
   Host& source = hosts_[history.get_attempts().back().source];
-  source.schedule_task(get_time(), [&] { source.get_application().cancel_handoff(history); });
+  source.schedule_task(get_time(), [&] { source.get_program<Application>().cancel_handoff(history); });
 }
 
 void Simulation::abort_connection(ConnectionHistory& history, Host& host) {
-  host.schedule_task(get_time(), [&] { host.get_application().abort_connection(history); });
+  host.schedule_task(get_time(), [&] { host.get_program<Application>().abort_connection(history); });
 }
 
 void Simulation::end_stream_early(ConnectionHistory& history, Host& host) {
-  host.schedule_task(get_time(), [&] { host.get_application().end_stream_early(history); });
+  host.schedule_task(get_time(), [&] { host.get_program<Application>().end_stream_early(history); });
 }
 
 void Simulation::run_for(Duration duration) {
@@ -80,6 +83,7 @@ void Simulation::run_to_completion() {
   do {
     const std::uint64_t acknowledged_bytes = sum_acknowledged_bytes();
     run_for(kPollInterval);
+    repeat_lost_calls();
     if (sum_acknowledged_bytes() > acknowledged_bytes) progress_time = get_time();
     SIM_REQUIRE(get_time() - progress_time < kProgressTimeout,
                 "progress: handles are open, but no byte was saved in {} s{}", to_seconds(kProgressTimeout),
@@ -89,9 +93,18 @@ void Simulation::run_to_completion() {
   for (const ConnectionHistory& history : environment_.histories) history.verify_termination();
 }
 
+// The next owner's application does not end a stream that a frozen source has ended.
+void Simulation::repeat_lost_calls() {
+  for (ConnectionHistory& history : environment_.histories) {
+    const Ownership* owner = history.find_active_owner();
+    if (owner && history.may_lose_frozen_call()) abort_connection(history, hosts_[owner->host]);
+  }
+}
+
 bool Simulation::has_sessions() {
-  return std::ranges::any_of(
-      hosts_, [](Host& host) { return host.is_running() && host.get_application().get_session_count() > 0; });
+  return std::ranges::any_of(hosts_, [](Host& host) {
+    return host.is_running() && host.get_process().get_program().get_session_count() > 0;
+  });
 }
 
 std::uint64_t Simulation::sum_acknowledged_bytes() const {

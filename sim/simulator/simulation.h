@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/simulator/application.h"
 #include "sim/simulator/host.h"
 
 namespace hst::sim {
@@ -21,7 +22,7 @@ class Simulation {
   Host& add_server(const HostConfig& config);
   Host& add_client(const HostConfig& config, const LinkConditions& access_link);
 
-  // The next four act in the responsible host's next step. `client` must be running.
+  // The next five act in the responsible host's next step. `client` must be running.
   ConnectionHistory& open_connection(Host& client, const Host& server, const Workload& workload);
   // Does nothing unless another server owns the connection and has no attempt running.
   void start_handoff(ConnectionHistory& history, const Host& target);
@@ -37,6 +38,7 @@ class Simulation {
 
  private:
   bool has_sessions();
+  void repeat_lost_calls();
   std::uint64_t sum_acknowledged_bytes() const;
   std::string describe_open_connections() const;
   void verify_no_leaks();

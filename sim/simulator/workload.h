@@ -1,6 +1,8 @@
 // What the model applications do with one connection.
 #pragma once
 
+#include <optional>
+
 #include "hst/types.h"
 
 namespace hst::sim {
@@ -34,6 +36,8 @@ struct SideWorkload {
 struct Workload {
   SideWorkload client;
   SideWorkload server;
+  // If set, the client resumes the connection after each failure.
+  std::optional<Duration> failover_timeout;
 };
 
 inline constexpr std::uint64_t kOrderSize = 100;

@@ -15,26 +15,31 @@ using testing::ThrowsMessage;
 constexpr HostIndex kSource = 0;
 constexpr HostIndex kTarget = 1;
 constexpr HostIndex kClient = 2;
+constexpr std::uint64_t kStateDigest = 7;
 
 // The client has written 30 bytes. The source has saved 10 of them and has started a handoff.
 class ConnectionHistoryTest : public testing::Test {
  protected:
-  ConnectionHistoryTest() {
-    history.record_accept(kSource, ConnectionHandle{1}, {.epoch = Epoch{1}});
+  explicit ConnectionHistoryTest(StoreKind store = StoreKind::kLocal) {
+    history.record_accept({.host = kSource, .store = store}, {.epoch = Epoch{1}});
     history.record_write(Side::kClient, 30);
     deliver_bytes(0, 0);
     history.record_acknowledgement(Side::kServer, 10);
-    history.record_handoff_start(kTarget, {});
+    history.record_commit(history.record_batch(kStateDigest));
+    history.record_handoff_start({.epoch = Epoch{2}, .source = kSource, .target = kTarget});
   }
 
-  void deliver_bytes(std::uint64_t reported_offset, std::uint64_t payload_offset) {
+  void deliver_bytes(std::uint64_t reported_offset, std::uint64_t payload_offset,
+                     std::uint64_t written_offset = 0) {
     history.record_delivery(Side::kServer,
-                            {.epoch = Epoch{1}, .consumed_offset = StreamOffset{reported_offset}},
+                            {.epoch = Epoch{1},
+                             .written_offset = StreamOffset{written_offset},
+                             .consumed_offset = StreamOffset{reported_offset}},
                             history.generate_stream_bytes(Side::kClient, payload_offset, 10));
   }
   void activate_target() {
-    history.record_activation(kTarget, ConnectionHandle{1},
-                              {.epoch = Epoch{2}, .consumed_offset = StreamOffset{10}}, {}, {});
+    history.record_activation({.host = kTarget}, {.epoch = Epoch{2}, .consumed_offset = StreamOffset{10}}, {},
+                              {});
   }
   void time_out_client(std::uint64_t saved_offset) {
     history.record_closed(Side::kClient,
@@ -44,7 +49,7 @@ class ConnectionHistoryTest : public testing::Test {
     return ThrowsMessage<Violation>(StartsWith(property));
   }
 
-  ConnectionHistory history{0, kClient, kSource, {}, {}};
+  ConnectionHistory history{0, kClient, kSource, {.failover_timeout = 1s}, {}};
 };
 
 TEST_F(ConnectionHistoryTest, RejectsGapsDuplicatesAndReordering) {
@@ -66,12 +71,12 @@ TEST_F(ConnectionHistoryTest, RejectsALogWithoutAcknowledgedBytes) {
 
 TEST_F(ConnectionHistoryTest, RejectsTwoOwners) {
   EXPECT_THAT([&] { activate_target(); }, throws_violation("P3"));
-  history.record_freeze(0, {});
+  history.record_freeze(Epoch{2}, 0, {});
   EXPECT_THAT([&] { deliver_bytes(10, 10); }, throws_violation("P3"));
 }
 
 TEST_F(ConnectionHistoryTest, RejectsDifferentOutcomes) {
-  history.record_freeze(0, {});
+  history.record_freeze(Epoch{2}, 0, {});
   activate_target();
   const HandoffFinished aborted{Epoch{2}, HandoffOutcome::kAborted};
   EXPECT_THAT([&] { history.record_outcome(Side::kServer, aborted); }, throws_violation("P4"));
@@ -91,6 +96,75 @@ TEST_F(ConnectionHistoryTest, RejectsAWrongFinalOffsetAndLaterDelivery) {
   EXPECT_THAT([&] { history.record_resolution({StreamOffset{0}}); }, throws_violation("final offset"));
   history.record_resolution({StreamOffset{10}});
   EXPECT_THAT([&] { deliver_bytes(10, 10); }, throws_violation("final offset"));
+}
+
+TEST_F(ConnectionHistoryTest, RejectsAnAcknowledgementBeforeItsCommit) {
+  deliver_bytes(10, 10);
+  history.record_acknowledgement(Side::kServer, 20);
+  history.allow_failure();
+  const std::uint64_t batch = history.record_batch({});
+  EXPECT_THAT([&] { time_out_client(20); }, throws_violation("P2"));
+  history.record_commit(batch);
+  EXPECT_NO_THROW(time_out_client(20));
+}
+
+TEST_F(ConnectionHistoryTest, RejectsAReplyBeforeItsCommit) {
+  history.record_write(Side::kServer, 5);
+  deliver_bytes(10, 10, 5);
+  const std::uint64_t batch = history.record_batch({});
+  const auto read_reply = [&] {
+    history.record_delivery(Side::kClient,
+                            {.sent_offset = StreamOffset{30}, .written_offset = StreamOffset{30}},
+                            history.generate_stream_bytes(Side::kServer, 0, 5));
+  };
+  EXPECT_THAT(read_reply, throws_violation("durability"));
+  history.record_commit(batch);
+  EXPECT_NO_THROW(read_reply());
+}
+
+TEST_F(ConnectionHistoryTest, RejectsStateBeforeItsCommitAndAStaleFreeze) {
+  history.record_batch({});
+  EXPECT_THAT([&] { history.record_freeze(Epoch{1}, 0, {}); }, throws_violation("P4"));
+  history.record_freeze(Epoch{2}, 0, {});
+  EXPECT_THAT([&] { activate_target(); }, throws_violation("durability"));
+}
+
+// The source has also consumed the bytes up to 20 in a batch that is not known to be committed, and crashed.
+class ReplicatedHistoryTest : public ConnectionHistoryTest {
+ protected:
+  ReplicatedHistoryTest() : ConnectionHistoryTest(StoreKind::kReplicated) {
+    deliver_bytes(10, 10);
+    history.record_batch(kStateDigest + 1);
+    history.record_client_epoch(Epoch{2});
+    history.record_crash(kSource);
+    time_out_client(0);
+  }
+
+  void activate_resume(std::uint64_t epoch, std::uint64_t consumed_offset, std::uint64_t state_digest) {
+    history.record_resume_activation(
+        {.host = kTarget, .store = StoreKind::kReplicated},
+        {.epoch = Epoch{epoch}, .consumed_offset = StreamOffset{consumed_offset}}, state_digest);
+  }
+};
+
+TEST_F(ReplicatedHistoryTest, AcceptsOnlyTheEndOfABatchAsTheFinalOffset) {
+  for (const std::uint64_t offset : {0, 15, 30}) {
+    EXPECT_THAT([&] { history.record_resolution({StreamOffset{offset}}); }, throws_violation("final offset"));
+  }
+  history.record_resolution({StreamOffset{10}});
+  EXPECT_THAT([&] { history.record_fence(Epoch{1}, {DeliveryState::kDelivered, StreamOffset{20}}); },
+              throws_violation("P6"));
+  EXPECT_THAT([&] { history.verify_termination(); }, throws_violation("availability"));
+}
+
+TEST_F(ReplicatedHistoryTest, RejectsAResumeWithAnotherOffsetOrStateAndASecondResume) {
+  EXPECT_THAT([&] { activate_resume(3, 10, kStateDigest); }, throws_violation("P3"));
+  history.record_resolution({StreamOffset{10}});
+  history.record_resume_start();
+  EXPECT_THAT([&] { activate_resume(3, 20, kStateDigest + 1); }, throws_violation("P6"));
+  EXPECT_THAT([&] { activate_resume(3, 10, kStateDigest + 1); }, throws_violation("P6"));
+  activate_resume(3, 10, kStateDigest);
+  EXPECT_THAT([&] { activate_resume(4, 10, kStateDigest); }, throws_violation("P3"));
 }
 
 TEST(EventContractTest, RejectsTheLastEventOfEachInvalidSequence) {
@@ -119,11 +193,14 @@ TEST(EventContractTest, RejectsTheLastEventOfEachInvalidSequence) {
   }
 }
 
-TEST(RandomRunTest, SeedDeterminesTheWholeTrace) {
+class RandomRunTest : public testing::TestWithParam<Suite> {};
+INSTANTIATE_TEST_SUITE_P(EachSuite, RandomRunTest, testing::Values(Suite::kTransport, Suite::kCalls));
+
+TEST_P(RandomRunTest, SeedDeterminesTheWholeTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     Coverage coverage;
     testing::internal::CaptureStdout();
-    EXPECT_NO_THROW(run_seed(seed, /*is_tracing=*/true, coverage));
+    EXPECT_NO_THROW(run_seed(GetParam(), seed, /*is_tracing=*/true, coverage));
     return testing::internal::GetCapturedStdout();
   };
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

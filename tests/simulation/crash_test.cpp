@@ -52,6 +52,26 @@ TEST(CrashTest, RestartedOwnerCreatesNoConnectionFromMidStreamPackets) {
   EXPECT_EQ(history.get_resolution()->final_offset, StreamOffset{kOrderSize});
 }
 
+// The client asks for the owner's status once an answer is overdue by 100 ms, and repeats that within a
+// quarter of the silence so far.
+TEST(CrashTest, BusyClientNoticesARestartWithinOneRtt) {
+  for (const Duration order_interval : {5ms, 10ms, 33ms}) {
+    for (const Duration downtime : {1ms, 300ms, 2000ms}) {
+      SCOPED_TRACE(fmt::format("order_interval={} ms downtime={} ms", order_interval / 1ms, downtime / 1ms));
+      Testbed testbed;
+      const ConnectionHistory& history =
+          testbed.establish_connection(make_order_workload(10'000, order_interval));
+      testbed.run_for(1s);
+      const TimePoint crash_time = testbed.get_time();
+      testbed.source.crash_process(downtime);
+      testbed.wait_until([&] { return history.get_stream(Side::kClient).closed.has_value(); });
+      const Duration expected_delay = std::max<Duration>(downtime, kRtt + 100ms) + order_interval + kRtt;
+      EXPECT_LE(to_seconds(testbed.get_time() - crash_time),
+                to_seconds(expected_delay + std::max(kRtt, downtime / 4)));
+    }
+  }
+}
+
 TEST(CrashTest, ClientFailsPromptlyAfterSourceAndTargetRestart) {
   test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
     testbed.source.crash_process(1s);
@@ -75,9 +95,9 @@ TEST(CrashTest, FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes) {
 
 TEST(CrashTest, ConnectionSurvivesTheSourceOnceStateHasLeft) {
   test_each_handoff_step([](Testbed& testbed, ConnectionHistory& history) {
-    const bool has_frozen = history.get_ownerships()[0].state == Ownership::State::kFrozen;
+    const bool has_state_left = history.get_ownerships().size() > 1 || is_state_released(history);
     testbed.source.crash_process(1s, DiskFault::kPowerLoss);
-    if (has_frozen) return testbed.expect_exact_streams(history);
+    if (has_state_left) return testbed.expect_exact_streams(history);
     testbed.run_to_completion();
     EXPECT_EQ(history.get_resolution().value().final_offset,
               StreamOffset{history.get_stream(Side::kClient).acknowledged_offset});

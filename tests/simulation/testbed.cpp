@@ -26,7 +26,7 @@ void Testbed::complete_handoff(ConnectionHistory& history, const Host& next_owne
 
 void Testbed::freeze_connection(ConnectionHistory& history) {
   start_handoff(history, target);
-  wait_until([&] { return history.get_ownerships().back().state == Ownership::State::kFrozen; });
+  wait_until([&] { return is_state_released(history); });
 }
 
 void Testbed::wait_until(const std::function<bool()>& condition) {
@@ -58,6 +58,11 @@ void Testbed::replay_capture() {
   for (const Datagram& datagram : std::exchange(captured_datagrams, {})) {
     get_network().send_datagram(datagram.sender, datagram.destination, datagram.bytes);
   }
+}
+
+bool is_state_released(const ConnectionHistory& history) {
+  return history.get_ownerships().back().state == Ownership::State::kFrozen &&
+         !history.has_uncommitted_batch();
 }
 
 void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory&)>& test) {

@@ -10,7 +10,7 @@ inline constexpr Duration kRtt = 30ms;
 
 struct TestbedConfig {
   std::uint64_t seed = 1;
-  HostConfig server{.endpoint = {.defer_acknowledgement = true}};
+  HostConfig server{.store = StoreKind::kLocal};
   HostConfig client;
   LinkConditions access_link{.delay = kRtt / 2};
   LinkConditions server_link;
@@ -26,7 +26,7 @@ class Testbed : public Simulation {
   ConnectionHistory& establish_connection(const Workload& workload);
   // Runs until `next_owner` has activated.
   void complete_handoff(ConnectionHistory& history, const Host& next_owner);
-  // Starts a handoff to `target`, and runs until the source has frozen and sent what it could.
+  // Starts a handoff to `target`, and runs until the source has frozen, committed and sent what it could.
   void freeze_connection(ConnectionHistory& history);
   // Throws Violation if `condition` is still false after 200 s.
   void wait_until(const std::function<bool()>& condition);
@@ -45,6 +45,9 @@ class Testbed : public Simulation {
   Host& client;
   std::vector<Datagram> captured_datagrams;
 };
+
+// Whether the latest owner is frozen and has committed its records, so that STATE may leave.
+bool is_state_released(const ConnectionHistory& history);
 
 // Starts a handoff from `source` to `target` under order traffic, and calls `test` on a new testbed for each
 // simulator step from the request to the confirmation.

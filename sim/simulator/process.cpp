@@ -1,0 +1,178 @@
+#include "sim/simulator/process.h"
+
+#include <utility>
+
+#include "sim/simulator/application.h"
+#include "sim/simulator/host.h"
+#include "sim/simulator/violation.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr std::size_t kSocketBufferDatagramCount = 512;
+constexpr std::size_t kMaxImmediateStepCount = 100;
+constexpr std::size_t kMaxOutputCountPerStep = 1'000'000;
+
+}  // namespace
+
+Process::Process(Environment& environment, Host& host, LogStorage* storage)
+    : environment_(environment),
+      host_(host),
+      storage_(storage),
+      clock_offset_(environment.scheduler.get_random().draw_duration(1000h)) {}
+
+void Process::start_program(EndpointConfig config) {
+  if (storage_) {
+    log_ = storage_->open_log();
+    monitored_store_ = log_.replicated ? monitor_store(*log_.replicated, store_observations_)
+                                       : monitor_store(*log_.local, store_observations_);
+    config.delivery_store = monitored_store_.get();
+  }
+  const ProgramFactory& factory = host_.get_config().program_factory;
+  program_ =
+      factory ? factory(*this, std::move(config)) : std::make_unique<Application>(*this, std::move(config));
+  program_->get_endpoint().set_wakeup_callback([this] {
+    has_woken_ = true;
+    schedule_step({});
+  });
+  // A task, unlike schedule_step(), also repeats a step that is running.
+  program_->get_endpoint().set_commit_callback([this] { schedule_task({}, [] {}); });
+  has_woken_ = true;
+  schedule_step({});
+}
+
+void Process::pause_until(TimePoint resume_time) {
+  resume_time_ = std::max(resume_time_, resume_time);
+  step_time_ = kNever;
+  schedule_step(resume_time_);
+}
+
+void Process::schedule_task(TimePoint time, Scheduler::Task task) {
+  if (time <= environment_.scheduler.get_time()) {
+    due_tasks_.push_back(std::move(task));
+    schedule_step(time);
+    return;
+  }
+  environment_.scheduler.schedule_at(time, [self = weak_from_this(), due = std::move(task)]() mutable {
+    if (const auto process = self.lock()) process->schedule_task({}, std::move(due));
+  });
+}
+
+void Process::receive_datagram(Datagram datagram) {
+  if (socket_buffer_.size() == kSocketBufferDatagramCount) return;
+  socket_buffer_.push_back(std::move(datagram));
+  Scheduler& scheduler = environment_.scheduler;
+  schedule_step(scheduler.get_time() +
+                scheduler.get_random().draw_duration(host_.get_config().max_wakeup_delay));
+}
+
+void Process::schedule_call(TimePoint time, void (Process::*method)()) {
+  environment_.scheduler.schedule_at(time, [self = weak_from_this(), method] {
+    if (const auto process = self.lock()) std::invoke(method, *process);
+  });
+}
+
+void Process::schedule_step(TimePoint time) {
+  time = std::max({time, resume_time_, environment_.scheduler.get_time()});
+  if (time >= step_time_) return;
+  step_time_ = time;
+  schedule_call(time, &Process::run_step_if_due);
+}
+
+void Process::schedule_disk_work() {
+  if (!storage_) return;
+  const TimePoint time =
+      std::max(storage_->get_disk().get_next_deadline(), environment_.scheduler.get_time());
+  if (time >= disk_work_time_) return;
+  disk_work_time_ = time;
+  schedule_call(time, &Process::run_disk_work);
+}
+
+// This is outside the steps, so a commit reaches the Endpoint only through the commit callback.
+void Process::run_disk_work() {
+  if (disk_work_time_ != environment_.scheduler.get_time()) return;
+  disk_work_time_ = kNever;
+  storage_->get_disk().run_due_workers();
+  schedule_disk_work();
+  run_step_if_due();
+}
+
+void Process::run_step_if_due() {
+  if (step_time_ != environment_.scheduler.get_time()) return;
+  try {
+    const auto start_time = std::chrono::steady_clock::now();
+    run_step();
+    host_.add_busy_time(std::chrono::steady_clock::now() - start_time);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kStorage) throw;
+    host_.handle_storage_failure(error);
+  }
+}
+
+void Process::run_step() {
+  Endpoint& endpoint = program_->get_endpoint();
+  const std::string& name = host_.get_name();
+  const TimePoint now = get_local_time();
+  // An application's timer may call an Endpoint whose time is stale and whose datagrams are still unread.
+  if (environment_.scheduler.get_random().draw_bool(0.5)) run_due_tasks();
+  endpoint.advance_time(now);
+  for (const Datagram& datagram : socket_buffer_) endpoint.handle_datagram(datagram.source, datagram.bytes);
+  socket_buffer_.clear();
+  program_->handle_input();
+  const std::size_t event_count = dispatch_events();
+  program_->run_due_work();
+  const bool is_due = endpoint.get_next_deadline() <= now;
+  const std::size_t datagram_count = flush_datagrams();
+  SIM_REQUIRE(is_due || datagram_count == 0, "driver: {} had a datagram waiting, but a future deadline",
+              name);
+  SIM_REQUIRE(has_woken_ || event_count + datagram_count == 0,
+              "driver: {} produced {} events and {} datagrams without a wakeup", name, event_count,
+              datagram_count);
+
+  const TimePoint deadline =
+      due_tasks_.empty() ? std::min(endpoint.get_next_deadline(), program_->get_next_deadline()) : now;
+  has_woken_ = endpoint.get_next_deadline() <= now;
+  immediate_step_count_ = deadline <= now ? immediate_step_count_ + 1 : 0;
+  SIM_REQUIRE(immediate_step_count_ < kMaxImmediateStepCount,
+              "busy loop: the deadline of {} has not advanced in {} steps", name, immediate_step_count_);
+  step_time_ = kNever;
+  if (deadline != kNever) schedule_step(std::max(deadline, now) - clock_offset_);
+  schedule_disk_work();
+}
+
+void Process::run_due_tasks() {
+  for (; !due_tasks_.empty(); due_tasks_.pop_front()) due_tasks_.front()();
+}
+
+// Tasks run before waiting events, so the application also acts on outdated knowledge, as a real one does.
+std::size_t Process::dispatch_events() {
+  for (std::size_t event_count = 0;; ++event_count) {
+    SIM_REQUIRE(event_count < kMaxOutputCountPerStep, "busy loop: poll_event() of {} is never empty",
+                host_.get_name());
+    run_due_tasks();
+    const std::optional<Event> event = program_->get_endpoint().poll_event();
+    if (!event) return event_count;
+    program_->handle_event(*event);
+  }
+}
+
+std::size_t Process::flush_datagrams() {
+  std::size_t datagram_count = 0;
+  while (transmit_datagram()) {
+    SIM_REQUIRE(++datagram_count < kMaxOutputCountPerStep, "busy loop: poll_transmit() of {} is never empty",
+                host_.get_name());
+  }
+  return datagram_count;
+}
+
+bool Process::transmit_datagram() {
+  std::array<std::uint8_t, kMaxDatagramSize> buffer;
+  const std::optional<Transmit> transmit = program_->get_endpoint().poll_transmit(buffer);
+  program_->handle_transmit();
+  if (!transmit) return false;
+  environment_.network.send_datagram(host_.get_index(), transmit->destination,
+                                     ByteView(buffer).first(transmit->size));
+  return true;
+}
+
+}  // namespace hst::sim
