@@ -57,10 +57,12 @@ void Consensus::handle_message(std::size_t slot, const GapReport& report) {
 }
 
 void Consensus::handle_message(std::size_t, const Rejection& rejection) {
-  // A candidate's own term is rejected if another process of its node has had that member's vote for it.
-  if (rejection.promised_term > replica_.get_promised_term() ||
-      (rejection.promised_term == replica_.get_promised_term() && std::holds_alternative<Candidate>(role_))) {
+  const Term term = replica_.get_promised_term();
+  if (rejection.promised_term > term) {
     become_follower(rejection.promised_term, {});
+  } else if (rejection.promised_term == term && std::holds_alternative<Candidate>(role_)) {
+    // The member may have voted for another process of this node. The later term releases the other voters.
+    become_follower(term + 1, {});
   }
 }
 
@@ -70,13 +72,14 @@ void Consensus::handle_message(std::size_t slot, const Poll& poll) {
   if (!poll.min_silence) return;
   context_.peers.send_message(group_.get_member(slot),
                               PollReply{poll.header, replica_.get_progress(), replica_.get_promised_term(),
-                                        is_leader_lost(slot, *poll.min_silence)});
+                                        should_grant_pre_vote(slot, poll)});
 }
 
-bool Consensus::is_leader_lost(std::size_t asking_slot, Duration min_silence) {
-  if (min_silence == 0s || get_term_slot(replica_.get_promised_term()) == asking_slot) return true;
+bool Consensus::should_grant_pre_vote(std::size_t slot, const Poll& poll) {
+  const Term term = replica_.get_promised_term();
+  if (poll.min_silence == 0s || poll.highest_term > term || get_term_slot(term) == slot) return true;
   Follower* follower = find_follower();
-  return follower ? follower->check_leader_lost(min_silence) : !find_leader();
+  return follower ? follower->check_leader_lost(*poll.min_silence) : !find_leader();
 }
 
 void Consensus::catch_up_member(std::size_t slot, const Progress& progress) {

@@ -50,7 +50,7 @@ class Consensus {
   void send_messages(const SyncedState& synced);
 
  private:
-  bool is_leader_lost(std::size_t asking_slot, Duration min_silence);
+  bool should_grant_pre_vote(std::size_t slot, const Poll& poll);
   void become_follower(Term term, Incarnation leader);
 
   Context& context_;

@@ -146,7 +146,8 @@ struct Poll {
   Progress progress;
   // Set for a pre-vote, which is granted if the leader has been silent for this long. Zero preempts it.
   std::optional<Duration> min_silence;
-  HST_WIRE_FIELDS(header, progress, min_silence)
+  Term highest_term = 0;  // That some member has promised. The leader of an earlier one may have given up.
+  HST_WIRE_FIELDS(header, progress, min_silence, highest_term)
 };
 
 // It has the header of the message that it answers.

@@ -18,11 +18,11 @@ class PreVote {
     const std::size_t local_slot = *group.get_local_slot();
     const bool can_vote = context.peers.is_usable(context.peers.get_local_peer());
     supporters_[local_slot] = can_vote ? context.incarnation : Incarnation{};
-    if (group.is_quorum(supporters_)) {
-      return get_next_term(std::max(highest_term_, replica.get_promised_term()), local_slot);
-    }
+    highest_term_ = std::max(highest_term_, replica.get_promised_term());
+    if (group.is_quorum(supporters_)) return get_next_term(highest_term_, local_slot);
     if (timer_.poll_due(context.schedule)) {
-      group.send_to_other_members(Poll{replica.get_header(), replica.get_progress(), min_silence});
+      group.send_to_other_members(
+          Poll{replica.get_header(), replica.get_progress(), min_silence, highest_term_});
     }
     return std::nullopt;
   }
