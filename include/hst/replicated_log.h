@@ -106,8 +106,8 @@ class ReplicatedLog final : public ReplicatedStore {
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
   // driving the Endpoint until is_closed(), and then call flush_changes().
   void start_close();
-  // True once the seal is committed and no running owner needs this node, or after member_timeout. An owner
-  // that is stopping too, and has no quorum without this node, extends the wait to at most seal_timeout.
+  // True once the seal is committed and no other log needs this node, or after at most twice member_timeout.
+  // An owner that is stopping too, and has no quorum without this node, extends that to seal_timeout.
   bool is_closed() const;
   // Waits for the disk.
   void flush_changes();

@@ -16,15 +16,14 @@ bool is_replaceable(const Context& context, const HeldLog& log) {
          });
 }
 
-bool is_stopping(const Peer& peer) { return peer.get_health().state == LogNodeState::kStopping; }
-
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.
 bool is_seal_delivered(const Context& context, const HeldLog& log) {
   const Group& group = log.get_group();
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     const Peer& peer = group.get_member(slot);
     // A stopping member may have exited without confirming it.
-    if (context.peers.is_responsive(peer) && !is_stopping(peer) && context.peers.get_backlog_size(peer) > 0) {
+    if (context.peers.is_responsive(peer) && !peer.is_stopping() &&
+        context.peers.get_backlog_size(peer) > 0) {
       return false;
     }
   }
@@ -32,16 +31,20 @@ bool is_seal_delivered(const Context& context, const HeldLog& log) {
 }
 
 // How long a closing node waits for `log`, in its current state.
-Duration get_close_timeout(const Context& context, const HeldLog& log) {
+Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint start_time) {
   const Group& group = log.get_group();
   if (log.get_id() == context.incarnation) {
     const bool is_done =
         log.get_table().is_sealed() ? is_seal_delivered(context, log) : !group.has_usable_quorum();
     return is_done ? 0s : context.config.member_timeout;
   }
-  if (!has_other_running_owner(context, log)) return 0s;
-  const bool is_needed = !group.has_usable_quorum([](const Peer& peer) { return !is_stopping(peer); });
-  if (is_needed && is_stopping(group.get_member(kOwnerSlot)) && group.has_usable_quorum()) {
+  if (log.get_table().is_sealed() || (log.is_orphaned() && !group.has_usable_quorum())) return 0s;
+  const Peer& owner = group.get_member(kOwnerSlot);
+  const bool is_needed = !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+  // One timeout shows that the owner has failed, and the other is for the seal.
+  if (log.is_orphaned()) return is_needed ? 2 * context.config.member_timeout : 0s;
+  if (owner.get_receive_time() <= start_time) return 2 * context.config.member_timeout;
+  if (is_needed && owner.is_stopping() && group.has_usable_quorum()) {
     return context.config.seal_timeout;
   }
   // If the whole cluster stops, the owner is about to stop too.
@@ -56,9 +59,16 @@ bool has_left_groups(const Context& context, const LogRegistry& registry) {
   });
 }
 
-bool is_close_complete(const Context& context, const LogRegistry& registry, Duration elapsed_time) {
+void probe_owners(Context& context, const LogRegistry& registry) {
+  for (const auto& [id, log] : registry.get_logs()) {
+    if (has_other_running_owner(context, log))
+      context.peers.send_ping(log.get_group().get_member(kOwnerSlot), 0s);
+  }
+}
+
+bool is_close_complete(const Context& context, const LogRegistry& registry, TimePoint start_time) {
   return std::ranges::all_of(registry.get_logs(), [&](const auto& entry) {
-    return elapsed_time >= get_close_timeout(context, entry.second);
+    return context.schedule.get_time() >= start_time + get_close_timeout(context, entry.second, start_time);
   });
 }
 

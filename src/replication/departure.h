@@ -7,7 +7,9 @@ namespace hst::replication {
 
 // Whether this node is in no open group that has a running owner and could take another node instead.
 bool has_left_groups(const Context& context, const LogRegistry& registry);
-// As ReplicatedLog::is_closed(), `elapsed_time` after start_close().
-bool is_close_complete(const Context& context, const LogRegistry& registry, Duration elapsed_time);
+// Call it at the start of a close, which waits until each owner has answered or its log is sealed.
+void probe_owners(Context& context, const LogRegistry& registry);
+// As ReplicatedLog::is_closed(), after a start_close() at `start_time`.
+bool is_close_complete(const Context& context, const LogRegistry& registry, TimePoint start_time);
 
 }  // namespace hst::replication

@@ -16,7 +16,10 @@ HeldLog::HeldLog(Context& context, Replica replica, OwnershipTable table)
       applied_index_(get_replica().get_begin_index() + 1),
       owner_monitor_(context, get_generation()) {}
 
-void HeldLog::mark_recovered() { writer_.adopt_recovered(get_mutable_replica()); }
+void HeldLog::mark_recovered() {
+  writer_.adopt_recovered(get_mutable_replica());
+  recovered_commit_index_ = get_replica().get_commit_index();
+}
 
 void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
 
@@ -35,7 +38,8 @@ DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::Obs
   if (answer.state != DeliveryState::kPending) return answer;
   owner_monitor_.handle_query(failover_timeout);
   if (query == QueryKind::kFence ||
-      (query == QueryKind::kFenceIfSilent && owner_monitor_.is_lost(owner_monitor_.get_min_silence()))) {
+      (query == QueryKind::kFenceIfSilent &&
+       owner_monitor_.is_lost(owner_monitor_.get_required_silence(failover_timeout)))) {
     add_proposal({key, FenceCommand{key}, /*requires_silent_owner=*/query == QueryKind::kFenceIfSilent});
   }
   return answer;
@@ -250,6 +254,12 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   table_.apply_seal(index, command);
   context_.storage.mark_sealed(id_, index + 1);
   expiry_time_ = context_.schedule.get_time() + context_.config.answer_retention;
+  if (index < recovered_commit_index_) {
+    // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
+    expiry_time_ -=
+        std::max<Duration>(context_.file_system.get_time() - get_replica().get_entry(index).time, 0s);
+    return;
+  }
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
                                          command.may_lack_entries ? ", and may lack committed records" : ""));

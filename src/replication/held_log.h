@@ -79,6 +79,7 @@ class HeldLog {
   ReplicaWriter writer_;
   OwnershipTable table_;
   std::uint64_t applied_index_;
+  std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.

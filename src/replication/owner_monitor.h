@@ -17,11 +17,10 @@ class OwnerMonitor {
     context_.peers.probe_peer(owner_);
     if (failover_timeout == 0s) return;
     context_.schedule.request_update_at(context_.schedule.get_time() + PeerTable::kProbeInterval);
-    // Probes start at half of the timeout. A third leaves time for lost probes and for the election.
-    const Duration min_silence = std::max(failover_timeout / 3, 2 * PeerTable::kProbeInterval);
+    const Duration min_silence = get_required_silence(failover_timeout);
     if (has_suspicion() && min_silence > suspicion_silence_) return;
     suspicion_silence_ = min_silence;
-    suspicion_end_time_ = context_.schedule.get_time() + failover_timeout;
+    suspicion_end_time_ = context_.schedule.get_time() + 3 * min_silence;
   }
 
   // Call it in every update.
@@ -33,10 +32,20 @@ class OwnerMonitor {
     if (!is_tick) return;
     // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
     const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
-    const Duration remaining_time = context_.config.seal_timeout - context_.config.member_timeout;
+    // Without the owner and a member that stops, the log would have no quorum until an operator acts.
+    const bool is_quorum_ending =
+        !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+    const Duration remaining_time =
+        is_quorum_ending ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;
   }
 
+  // Probes start at half of the timeout. A third leaves time for lost probes and for the election. The bounds
+  // keep one client's choice from causing elections, or from delaying them for the others.
+  Duration get_required_silence(Duration failover_timeout) const {
+    return std::clamp<Duration>(failover_timeout / 3, 4 * PeerTable::kProbeInterval,
+                                PeerTable::kHeartbeatInterval);
+  }
   // How long a leader must be silent before a member that needs a commit replaces it.
   Duration get_min_silence() const { return has_suspicion() ? suspicion_silence_ : kDefaultMinSilence; }
   bool is_suspicion_confirmed() const { return has_suspicion() && is_lost(suspicion_silence_); }

@@ -61,7 +61,7 @@ bool PeerTable::accept_sender(Link& link) {
     peer.previous_incarnation_ = std::exchange(peer.incarnation_, link.incarnation);
     peer.is_connected_ = false;
   }
-  peer.receive_time_ = schedule_.get_time();
+  link.receive_time = peer.receive_time_ = schedule_.get_time();
   if (!was_responsive || !peer.is_connected_) schedule_.request_tick();
   if (!peer.is_connected_) {
     peer.link_ = &link.messages;
@@ -98,9 +98,19 @@ void PeerTable::flush_links() {
   for (auto& [id, link] : links_) link.messages.flush_queue();
 }
 
+void PeerTable::close_unused_links() {
+  // Longer than any interval of heartbeats or repair rounds.
+  constexpr Duration kIdleTimeout = 1min;
+  for (auto& [id, link] : links_) {
+    if (!link.is_closed && schedule_.get_time() >= link.receive_time + kIdleTimeout) close_link(link);
+  }
+}
+
 PeerTable::Link& PeerTable::get_link(PeerLinkId link_id, const std::string& peer_name) {
   if (const auto link = links_.find(link_id); link != links_.end()) return link->second;
-  return links_.emplace(link_id, Link{MessageLink(*network_, link_id), get_peer(peer_name)}).first->second;
+  return links_
+      .emplace(link_id, Link{MessageLink(*network_, link_id), get_peer(peer_name), schedule_.get_time()})
+      .first->second;
 }
 
 void PeerTable::open_link(Peer& peer) {

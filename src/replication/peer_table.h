@@ -20,6 +20,8 @@ class Peer {
   // Of the process that sends and receives the node's messages. Zero until one has been heard.
   Incarnation get_incarnation() const { return incarnation_; }
   const NodeHealth& get_health() const { return health_; }
+  bool is_stopping() const { return health_.state == LogNodeState::kStopping; }
+  TimePoint get_receive_time() const { return receive_time_; }
 
  private:
   friend class PeerTable;
@@ -68,6 +70,7 @@ class PeerTable {
   // Whether the network has capacity for a queued message.
   bool can_flush_links() const;
   void flush_links();
+  void close_unused_links();
 
   Peer& get_peer(const std::string& name) { return peers_.try_emplace(name, name).first->second; }
   const Peer& get_local_peer() const { return local_peer_; }
@@ -77,6 +80,8 @@ class PeerTable {
     if (!peer.link_) open_link(peer);
     if (peer.link_) send_on_link(*peer.link_, message);
   }
+  // Does nothing while the previous ping is unanswered, or younger than `min_interval`.
+  void send_ping(Peer& peer, Duration min_interval);
   // A peer's silence is measured only while it is monitored in every tick, or probed.
   void monitor_peer(Peer& peer) { send_ping(peer, kHeartbeatInterval); }
   void probe_peer(Peer& peer) { send_ping(peer, kProbeInterval); }
@@ -105,6 +110,7 @@ class PeerTable {
   struct Link {
     MessageLink messages;
     Peer& peer;
+    TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first Heartbeat.
     bool is_closed = false;
   };
@@ -119,7 +125,6 @@ class PeerTable {
   void close_link(Link& link);
   void detach_link(Link& link);
   void send_heartbeat(MessageLink& link, bool is_ping);
-  void send_ping(Peer& peer, Duration min_interval);
   void dispatch_message(Link& link, const Message& message);
   // Returns whether the process at the other end of `link` represents its node.
   bool accept_sender(Link& link);

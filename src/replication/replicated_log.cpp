@@ -67,7 +67,10 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
            context.peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       context.peers.flush_links();
-      if (is_tick) check_storage();
+      if (is_tick) {
+        context.peers.close_unused_links();
+        check_storage();
+      }
       owner.run_update(is_tick);
       registry.run_update(is_tick);
       owner.observe_commits();
@@ -176,13 +179,13 @@ void ReplicatedLog::start_close() {
   set_node_state(LogNodeState::kStopping);
   implementation_->close_time = implementation_->context.schedule.get_time();
   implementation_->owner.request_seal();
+  probe_owners(implementation_->context, implementation_->registry);
   implementation_->context.schedule.request_update();
 }
 
 bool ReplicatedLog::is_closed() const {
   const Implementation& self = *implementation_;
-  return self.close_time &&
-         is_close_complete(self.context, self.registry, self.context.schedule.get_time() - *self.close_time);
+  return self.close_time && is_close_complete(self.context, self.registry, *self.close_time);
 }
 
 void ReplicatedLog::flush_changes() { implementation_->context.storage.flush_changes(); }

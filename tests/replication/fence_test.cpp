@@ -26,6 +26,15 @@ TEST(FenceTest, ClientCannotDeposeAnOwnerThatOneMemberReaches) {
   }
 }
 
+TEST(FenceTest, OneClientsLongTimeoutDoesNotBlockAFence) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  for (const std::size_t member : {1, 2}) {
+    group.cluster.get_log(member).answer_query(group.ownership, {}, QueryKind::kProbe, 1h);
+  }
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(FenceTest, PauseOfAllNodesIsNotASilentOwner) {
   GroupFixture group;
   group.workload.query_members(group.ownership, QueryKind::kProbe);

@@ -126,6 +126,14 @@ TEST(MembershipTest, StoppingNodesWaitForTheLastOwner) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
 }
 
+TEST(MembershipTest, StoppingMemberFirstSealsTheLogOfADeadOwner) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  group.cluster.run_for(1ms);
+  EXPECT_TRUE(group.stop_node(1, 3s));
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(MembershipTest, ShrinksOnlyWhenANodeLeavesTheDirectory) {
   GroupFixture group;
   EXPECT_TRUE(group.stop_node(2, 100ms));

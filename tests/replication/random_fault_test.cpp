@@ -20,7 +20,8 @@ ClusterOptions make_random_options(std::uint64_t seed) {
           .replica_count = replica_count,
           .seed = random(),
           .max_extra_delay = std::array<Duration, 3>{0ms, 5ms, 100ms}[random() % 3],
-          .answer_retention = 1h};
+          .answer_retention = 1h,
+          .segment_size = 64 << 10};
 }
 
 // Any node may pause, crash, lose power or be cut off at any time. Only one may lose or roll back its disk.

@@ -66,7 +66,8 @@ void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::Mem
   ReplicatedLogConfig config{.node_name = get_node_name(node_index),
                              .nodes = directory_,
                              .replica_count = options_.replica_count,
-                             .answer_retention = options_.answer_retention};
+                             .answer_retention = options_.answer_retention,
+                             .storage = {.segment_size = options_.segment_size}};
   if (std::getenv("HST_TEST_TRACE") != nullptr) {
     config.event_callback = [this, node_index](Incarnation log, const std::string& text) {
       fmt::print("{} ms, node {}, log {:x}: {}\n", (now_ - TimePoint{1h}) / 1ms, node_index, log.get_value(),

@@ -46,6 +46,7 @@ struct ClusterOptions {
   std::uint64_t seed = 1;
   Duration max_extra_delay{};  // Of one message in ten, as after a retransmission.
   Duration answer_retention = 5min;
+  std::uint64_t segment_size = DeliveryLogConfig{}.segment_size;
 };
 
 class TestCluster {
