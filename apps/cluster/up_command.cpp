@@ -5,6 +5,7 @@
 #include <list>
 
 #include "apps/cluster/cluster_options.h"
+#include "hst/cluster_controller.h"
 #include "hst/cluster_credentials.h"
 #include "support/child_process.h"
 #include "support/errors.h"
@@ -17,6 +18,7 @@ namespace hst {
 namespace {
 
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds{10};
+constexpr Duration kLogGroupsTimeout = std::chrono::seconds{10};
 constexpr Duration kStopTimeout = std::chrono::seconds{3};
 
 struct UpOptions {
@@ -115,6 +117,33 @@ ClusterConfig prepare_cluster(const UpOptions& options, PortReservation& ports) 
   return cluster;
 }
 
+// A node that started before the others is ready before it has its log group.
+bool are_log_groups_complete(EventLoop& loop, ClusterController& controller) {
+  std::optional<OperationResult> statuses;
+  controller.send_request(controller.get_node_names(), StatusRequest{},
+                          [&](const OperationResult& result) { statuses = result; });
+  while (!statuses) loop.run_once(kNever);
+  return std::ranges::all_of(statuses->replies, [](const auto& reply) {
+    const ReplicationStatus& status = std::get<NodeStatus>(reply.second).replication;
+    const auto current_count =
+        std::ranges::count(status.members, LogMemberState::kCurrent, &LogMemberStatus::state);
+    return status.log == Incarnation{} || (status.can_commit && current_count == std::ssize(status.members));
+  });
+}
+
+void wait_for_log_groups(EventLoop& loop, const ClusterConfig& cluster, const bool& is_stopping) {
+  ClusterController controller{loop, cluster};
+  const TimePoint deadline = read_clock() + kLogGroupsTimeout;
+  while (!is_stopping && !are_log_groups_complete(loop, controller)) {
+    if (read_clock() >= deadline) {
+      log_warning("a log group is incomplete; see hst ctl status");
+      break;
+    }
+    loop.run_once(read_clock() + kReadinessPollInterval);
+  }
+  controller.close_connections();
+}
+
 int run_up(const UpOptions& options) {
   set_log_source("up");
   PortReservation ports;
@@ -141,6 +170,7 @@ int run_up(const UpOptions& options) {
     loop.run_once(read_clock() + kReadinessPollInterval);
     if (is_stopping) return kExitSuccess;
   }
+  wait_for_log_groups(loop, cluster, is_stopping);
   fmt::print("ready\n");
   std::fflush(stdout);
   while (!is_stopping) {

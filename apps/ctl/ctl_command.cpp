@@ -20,7 +20,7 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                               "How long to retry after the last move is due"};
   return {
       {.name = "status",
-       .summary = "Show each node's state, connections and load",
+       .summary = "Show each node's state, connections, load and log group",
        .run = bind_method(&CtlSession::show_status)},
       {.name = "locate",
        .summary = "Show an account's placement and connections",
@@ -44,7 +44,7 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
       {.name = "move",
        .summary = "Move an account to a gateway",
        .details = "Sets an override, so that later logons and rebalances also use that gateway.",
-       .options = {account, {"NODE", &options->gateway, "Target gateway", Presence::kRequired}, timeout},
+       .options = {account, {"NODE", &options->node, "Target gateway", Presence::kRequired}, timeout},
        .run = bind_method(&CtlSession::move_account)},
       {.name = "rebalance",
        .summary = "Move every connection to its account's placement",
@@ -65,10 +65,18 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
        .run = bind_method(&CtlSession::clear_overrides)},
       {.name = "call",
        .summary = "Send a request to the application of your own node program",
-       .options = {{"NODE", &options->gateway, "Node name or range", Presence::kRequired},
+       .options = {{"NODE", &options->node, "Node name or range", Presence::kRequired},
                    {"REQUEST", &options->request_text, "Text for Application::handle_command()",
                     Presence::kRequired}},
        .run = bind_method(&CtlSession::call_application)},
+      {.name = "recover",
+       .summary = "Seal the logs of a failed node whose log group has lost its quorum",
+       .details = "Use it only if the unreachable members are lost for good and no reachable one runs on an "
+                  "old disk.\n"
+                  "Otherwise a final offset can be too low, and an order can be placed twice.",
+       .options = {{"NODE", &options->node, "The logs' owner", Presence::kRequired},
+                   {"--timeout", &options->policy.timeout, "How long to wait for the seals"}},
+       .run = bind_method(&CtlSession::recover_logs)},
       {.name = "publish",
        .summary = "Write the cluster file's node list to etcd",
        .run = bind_method(&CtlSession::publish_members)},

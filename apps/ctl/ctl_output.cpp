@@ -35,7 +35,7 @@ struct Output {
   }
 };
 
-std::string format_id(ConnectionId id) { return fmt::format("{:016x}", id.get_value()); }
+std::string format_id(auto id) { return fmt::format("{:016x}", id.get_value()); }
 
 void add_connections(Output& output, const char* list_name, std::string_view label, const std::string& name,
                      const std::vector<UnmovedConnection>& connections, std::uint64_t count) {
@@ -48,6 +48,39 @@ void add_connections(Output& output, const char* list_name, std::string_view lab
   }
   if (count > connections.size())
     output.text += fmt::format("{}: {} more on {}\n", label, count - connections.size(), name);
+}
+
+void add_log_group(Output& output, const char* list_name, const std::string& owner, Incarnation log,
+                   const std::vector<LogMemberStatus>& members, bool has_quorum) {
+  Json row{{"log", format_id(log)}, {"owner", owner}, {"has_quorum", has_quorum}, {"members", Json::array()}};
+  std::string line = fmt::format("{}  {:<15} {:<6}", format_id(log), owner, has_quorum ? "yes" : "no");
+  for (const auto& [name, state, lag_size] : members) {
+    row["members"].push_back({{"name", name}, {"state", to_string(state)}, {"lag_bytes", lag_size}});
+    line += fmt::format("  {} ({}, lag {} B)", name, to_string(state), lag_size);
+  }
+  output.add_row(list_name, std::move(row), line);
+}
+
+void add_replication_status(Output& output, const OperationResult& result) {
+  for (const char* list_name : {"log_groups", "orphaned_logs"}) output.json[list_name] = Json::array();
+  std::set<Incarnation> under_replicated_logs;
+  std::map<Incarnation, OrphanedLogStatus> orphaned_logs;
+  for (const auto& [name, reply] : result.replies) {
+    const ReplicationStatus& status = std::get<NodeStatus>(reply).replication;
+    if (status.log == Incarnation{}) continue;
+    if (output.json["log_groups"].empty())
+      output.text += fmt::format("\n{:<16}  {:<15} QUORUM  MEMBERS\n", "LOG", "OWNER");
+    add_log_group(output, "log_groups", name, status.log, status.members, status.can_commit);
+    under_replicated_logs.insert(status.under_replicated_logs.begin(), status.under_replicated_logs.end());
+    for (const OrphanedLogStatus& orphan : status.orphaned_logs)
+      orphaned_logs.try_emplace(orphan.log, orphan).first->second.has_quorum |= orphan.has_quorum;
+  }
+  if (!orphaned_logs.empty()) output.text += "Logs that have lost their owner and are not sealed yet:\n";
+  for (const auto& [log, orphan] : orphaned_logs)
+    add_log_group(output, "orphaned_logs", orphan.members.at(0).name, log, orphan.members, orphan.has_quorum);
+  output.json["under_replicated_count"] = under_replicated_logs.size();
+  if (!output.json["log_groups"].empty())
+    output.text += fmt::format("under-replicated logs: {}\n", under_replicated_logs.size());
 }
 
 }  // namespace
@@ -81,6 +114,7 @@ void print_status(OutputFormat format, const Directory& placement, const Operati
                    fmt::format(kRowFormat, node.name, to_string(status.state), to_cell(status.pid),
                                to_cell(status.connection_count), to_cell(status.order_rate), address));
   }
+  add_replication_status(output, result);
   output.add_failures(result);
   output.print_as(format);
 }

@@ -58,7 +58,7 @@ int CtlSession::undrain_nodes() {
 
 int CtlSession::move_account() {
   const std::string& account = get_account();
-  const std::string& gateway = options_.gateway;
+  const std::string& gateway = options_.node;
   controller_.check_nodes({gateway}, NodeRole::kGateway);
   const NodeState state = get_node_status(query_nodes({gateway}, StatusRequest{}), gateway).state;
   if (state != NodeState::kServing) {
@@ -131,9 +131,39 @@ int CtlSession::publish_members() {
 
 int CtlSession::call_application() {
   const OperationResult result =
-      query_nodes(expand_node_range(options_.gateway), ApplicationRequest{options_.request_text});
+      query_nodes(expand_node_range(options_.node), ApplicationRequest{options_.request_text});
   print_application_replies(format_, result);
   return finish_command(result.failures.empty() ? "" : "the request failed on a node");
+}
+
+int CtlSession::recover_logs() {
+  const OperationResult result = query_nodes(controller_.get_node_names(), RecoverRequest{options_.node});
+  if (result.replies.empty())
+    return finish_command(result.failures.begin()->first + ": " + result.failures.begin()->second);
+  std::set<Incarnation> logs;
+  NodeNames members;
+  for (const auto& [name, reply] : result.replies) {
+    const std::vector<Incarnation>& node_logs = std::get<RecoveredLogs>(reply).logs;
+    logs.insert(node_logs.begin(), node_logs.end());
+    if (!node_logs.empty()) members.push_back(name);
+  }
+  if (logs.empty())
+    return finish_command(fmt::format("no reachable node holds an orphaned log of {:?}", options_.node));
+
+  const auto has_unsealed_log = [&](const auto& reply) {
+    return std::ranges::any_of(std::get<NodeStatus>(reply.second).replication.orphaned_logs,
+                               [&](const OrphanedLogStatus& orphan) { return logs.contains(orphan.log); });
+  };
+  for (const TimePoint deadline = read_clock() + options_.policy.timeout; read_clock() < deadline;) {
+    const OperationResult statuses = query_nodes(members, StatusRequest{});
+    if (statuses.failures.empty() && std::ranges::none_of(statuses.replies, has_unsealed_log)) {
+      print_count(format_, "sealed_log_count", logs.size());
+      return finish_command();
+    }
+    for (const TimePoint time = read_clock() + kControlProgressInterval; read_clock() < time;)
+      loop_.run_once(time);
+  }
+  return finish_command("the logs were not sealed within the timeout");
 }
 
 OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {

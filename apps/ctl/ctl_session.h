@@ -12,7 +12,7 @@ struct CtlOptions {
 
   std::vector<std::string> node_ranges;
   std::string account;
-  std::string gateway;
+  std::string node;
   std::string request_text;
   MovePolicy policy;  // Its targets may be ranges.
   bool is_dry_run = false;
@@ -36,6 +36,7 @@ class CtlSession {
   int clear_overrides();
   int publish_members();
   int call_application();
+  int recover_logs();
 
  private:
   using Callback = ClusterController::Callback;

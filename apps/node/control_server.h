@@ -53,7 +53,7 @@ class ControlServer {
   ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RefuseHandoffsRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const PauseReaderRequest& request);
-  static ControlReply::Body handle_request(const Requester&, const ApplicationRequest&) {
+  static ControlReply::Body handle_request(const Requester&, const auto&) {
     return RequestFailed{"the application has no commands"};
   }
 

@@ -22,6 +22,7 @@ inline constexpr std::size_t kMaxUnmovedConnections = 1000;
 // node refuses connections until UndrainRequest either way. Control connections do not delay a drain.
 struct DrainRequest {
   MovePolicy policy;
+  bool sets_drain_mark = false;  // A node with a mark is drained only when other nodes hold all its logs.
 };
 
 // Moves connections to another gateway. If this node is the only target, they count as moved.
@@ -81,10 +82,15 @@ struct LocateRequest {
   std::string account;
 };
 
+// Calls ReplicatedLog::force_recovery(). Answered with RecoveredLogs.
+struct RecoverRequest {
+  std::string owner_name;
+};
+
 struct ControlRequest {
-  using Body =
-      std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
-                   UpdateDirectoryRequest, ApplicationRequest, RefuseHandoffsRequest, PauseReaderRequest>;
+  using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
+                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest,
+                            RefuseHandoffsRequest, PauseReaderRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -112,6 +118,7 @@ struct NodeStatus {
   std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
   double order_rate = 0;               // Per second, over the last few seconds.
   std::vector<AccountLoad> busiest_accounts;
+  ReplicationStatus replication;  // Its `log` is zero without replication.
 };
 
 struct LocatedConnection {
@@ -124,9 +131,13 @@ struct AccountLocation {
   std::vector<LocatedConnection> connections;
 };
 
+struct RecoveredLogs {
+  std::vector<Incarnation> logs;  // Their seals are in progress.
+};
+
 struct ControlReply {
-  using Body =
-      std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress, ApplicationReply>;
+  using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress,
+                            ApplicationReply, RecoveredLogs>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };

@@ -40,6 +40,7 @@ class Runtime {
   ~Runtime() = default;
 };
 
+// It runs again, after the Application's destruction, if the node was cut off until its log was sealed.
 using ApplicationFactory = std::function<std::unique_ptr<Application>(Runtime&)>;
 
 // The whole of main(): takes the options of `hst node`, prints "ready", serves until a signal ends the node,

@@ -12,10 +12,9 @@
 #include "hst/directory.h"
 #include "hst/endpoint.h"
 #include "hst/metrics.h"
+#include "hst/replicated_log.h"
 
 namespace hst {
-
-class LogSource;
 
 // The values of the cluster file's [node] table that a Server uses.
 struct ServerSettings {
@@ -45,8 +44,14 @@ struct ServerConfig {
   // SaveCallback. By default the change is applied in memory.
   std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
   LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
-  std::uint64_t process_id = 0;     // For `hst ctl status`.
+  // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
+  // and the shutdown. It must outlive the Server.
+  ReplicatedLog* replicated_log = nullptr;
+  std::uint64_t process_id = 0;  // For `hst ctl status`.
 };
+
+// For ReplicatedLogConfig::nodes.
+std::vector<LogNode> list_log_nodes(const DirectoryState& directory);
 
 enum class NodeState : std::uint8_t { kServing, kDraining, kDrained, kUnreachable };
 std::string_view to_string(NodeState state);
@@ -81,6 +86,8 @@ class Server {
   // Valid until the next set_directory().
   const Directory& get_directory() const;
   NodeState get_state() const;
+  // False while a replicated log has no quorum, as just after the start. The node then takes no connection.
+  bool can_commit() const;
   // Terminal connections that this node owns.
   std::size_t get_connection_count() const;
   TimePoint get_time() const;
@@ -104,7 +111,7 @@ class Server {
   void end_drain();
   // Drains for as long as another gateway may take a connection, and then calls close_connections().
   void start_shutdown();
-  // Closes every connection, and waits briefly for the peers to confirm that.
+  // Closes every connection and a replicated log, and waits briefly for the peers to confirm that.
   void close_connections();
   // Empty until either call has finished. Then the number of terminal connections that had to be closed.
   std::optional<std::size_t> get_shutdown_result() const;

@@ -232,8 +232,8 @@ void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& po
     send_change(name, change);
     change.drain_marks.insert(std::move(own_mark));
   }
-  send_paced_request(nodes, DrainRequest{policy}, StatusRequest{}, callback,
-                     [this, change] { update_directory(change); });
+  send_paced_request(nodes, DrainRequest{.policy = policy, .sets_drain_mark = true}, StatusRequest{},
+                     callback, [this, change] { update_directory(change); });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,

@@ -24,7 +24,7 @@ class Feed::Implementation {
         endpoint_(make_operator_endpoint_config(cluster_), read_clock()),
         driver_(loop, endpoint_, make_operator_socket_config(cluster_),
                 [this](const Event& event) { handle_event(event); }),
-        client_(endpoint_, options, /*replica_count=*/1, std::move(callback)),
+        client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
         directory_(loop, cluster_, {}, [this] { update_nodes(); }) {
     update_nodes();
   }

@@ -66,6 +66,10 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
     settings.should_verify_order_bodies = value->as_bool();
 
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
+  if (const auto value = table.find("replica_count"))
+    settings.replica_count = value->as_integer(1, LogGroup::kMaxMemberCount);
+  if (const auto value = table.find("repair_delay"))
+    settings.repair_delay = value->as_duration({}, std::chrono::days{365});
   if (const auto value = table.find("log_retention"))
     settings.log_retention = value->as_duration(std::chrono::seconds{1});
   if (const auto value = table.find("log_retention_size")) settings.log_retention_size = value->as_size(4096);

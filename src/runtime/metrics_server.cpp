@@ -37,8 +37,7 @@ std::string format_host(const SocketAddress& address) {
 }  // namespace
 
 MetricsServer::MetricsServer(EventLoop& loop, const SocketAddress& address,
-                             const std::function<std::string()>& get_metrics,
-                             const std::function<NodeState()>& get_state)
+                             const std::function<std::string()>& get_metrics, const Server& server)
     : server_(std::make_unique<httplib::Server>()) {
   server_->new_task_queue = [] { return new httplib::ThreadPool(1); };
   server_->set_keep_alive_max_count(1);
@@ -51,8 +50,9 @@ MetricsServer::MetricsServer(EventLoop& loop, const SocketAddress& address,
     const int is_enabled = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   });
-  const auto render_readiness = [get_state] {
-    const NodeState state = get_state();
+  const auto render_readiness = [&server] {
+    const NodeState state = server.get_state();
+    if (state == NodeState::kServing && !server.can_commit()) return Page{kStatusUnavailable, "no_quorum\n"};
     return Page{state == NodeState::kServing ? kStatusOk : kStatusUnavailable,
                 fmt::format("{}\n", to_string(state))};
   };

@@ -17,7 +17,7 @@ class MetricsServer {
  public:
   // Throws Error if `address` cannot be bound.
   MetricsServer(EventLoop& loop, const SocketAddress& address,
-                const std::function<std::string()>& get_metrics, const std::function<NodeState()>& get_state);
+                const std::function<std::string()>& get_metrics, const Server& server);
   ~MetricsServer();
 
  private:

@@ -13,9 +13,9 @@ int run_node(const runtime::NodeOptions& options, const ApplicationFactory& fact
   set_log_source(options.name);
   const BackgroundLogging background_logging;
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then gives an error message, as a full disk does.
-  runtime::NodeProcess node(options, factory);
+  std::optional<runtime::NodeProcess> node{std::in_place, options, factory};
   std::cout << "ready" << std::endl;
-  node.run_until_stopped();
+  while (!node->run_until_stopped()) node.emplace(options, factory);
   return kExitSuccess;
 }
 

@@ -10,19 +10,38 @@ namespace {
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
 
+std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, const std::string& name,
+                                                  const DirectoryState& directory,
+                                                  LogFileSystem& file_system) {
+  using Log = std::variant<DeliveryLog, ReplicatedLog>;
+  const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
+                                  .retention_size = settings.log_retention_size,
+                                  .retention_age = settings.log_retention,
+                                  .commit_interval = settings.log_commit_interval};
+  if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
+
+  ReplicatedLogConfig config{.node_name = name,
+                             .nodes = list_log_nodes(directory),
+                             .replica_count = settings.replica_count,
+                             .seal_timeout = settings.endpoint.liveness_timeout,
+                             .repair_delay = settings.repair_delay,
+                             .storage = storage,
+                             .event_callback = [](Incarnation log, const std::string& text) {
+                               log_info("replication",
+                                        {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
+                             }};
+  // Twice the time for which a client with the cluster's settings asks, in case it was paused.
+  config.answer_retention = std::max(config.answer_retention, 2 * (settings.endpoint.liveness_timeout +
+                                                                   settings.endpoint.final_offset_timeout));
+  return Log{std::in_place_type<ReplicatedLog>, file_system, std::move(config)};
+}
+
 }  // namespace
 
-NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node,
-                 const std::filesystem::path& archive_directory,
-                 const std::vector<Runtime::FileSystemWrapper>& wrappers)
-    : file_system_(make_posix_file_system(node.log_directory, archive_directory)) {
-  for (const Runtime::FileSystemWrapper& wrapper : wrappers) file_system_ = wrapper(std::move(file_system_));
-  const DeliveryLogConfig config{.segment_size = settings.log_segment_size,
-                                 .retention_size = settings.log_retention_size,
-                                 .retention_age = settings.log_retention,
-                                 .commit_interval = settings.log_commit_interval};
-  log_ = std::make_unique<DeliveryLog>(*file_system_, config);
-  for (const std::string& warning : log_->get_recovery_warnings())
+NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const DirectoryState& directory,
+                 std::unique_ptr<LogFileSystem> file_system)
+    : file_system_(std::move(file_system)), log_(open_log(settings, node.name, directory, *file_system_)) {
+  for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))
     log_warning("log recovery", {{"detail", warning}});
   std::error_code error;  // The capacity is then the largest value.
   reserved_size_ = std::min(kReservedSegmentCount * settings.log_segment_size,
@@ -30,13 +49,22 @@ NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node,
 }
 
 void NodeLog::configure_server(ServerConfig& config) {
-  config.endpoint.delivery_store = log_.get();
-  config.log_source = &log_->get_source();
+  config.replicated_log = std::get_if<ReplicatedLog>(&log_);
+  std::visit(
+      [&](auto& log) {
+        config.endpoint.delivery_store = &log;
+        config.log_source = &log.get_source();
+      },
+      log_);
 }
 
 LogStatistics NodeLog::poll_statistics() {
-  for (const Duration duration : log_->take_sync_durations()) sync_duration_.add_sample(duration);
-  return log_->get_statistics();
+  return std::visit(
+      [this](auto& log) {
+        for (const Duration duration : log.take_sync_durations()) sync_duration_.add_sample(duration);
+        return log.get_statistics();
+      },
+      log_);
 }
 
 void NodeLog::collect_metrics(MetricWriter& writer) {
@@ -47,6 +75,15 @@ void NodeLog::collect_metrics(MetricWriter& writer) {
   writer.write_value("hst_log_size_bytes", "Size of the retained delivery log.", statistics.retained_size);
 }
 
-void NodeLog::close_log() { log_->close(); }
+bool NodeLog::needs_restart() const {
+  const auto* log = std::get_if<ReplicatedLog>(&log_);
+  return log != nullptr && log->needs_restart();
+}
+
+void NodeLog::close_log() {
+  std::visit(
+      Overloaded{[](DeliveryLog& log) { log.close(); }, [](ReplicatedLog& log) { log.flush_changes(); }},
+      log_);
+}
 
 }  // namespace hst::runtime

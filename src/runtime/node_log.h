@@ -1,17 +1,18 @@
 #pragma once
 
-#include "hst/delivery_log.h"
+#include <variant>
+
+#include "hst/replicated_log.h"
 #include "hst/runtime.h"
 
 namespace hst::runtime {
 
-// The log in a node's log_directory.
+// The log in a node's log_directory: a DeliveryLog if replica_count is 1, and otherwise a ReplicatedLog.
 class NodeLog {
  public:
   // Recovers the log, which waits for the disk. Throws Error.
-  NodeLog(const NodeSettings& settings, const ClusterNode& node,
-          const std::filesystem::path& archive_directory,
-          const std::vector<Runtime::FileSystemWrapper>& wrappers);
+  NodeLog(const NodeSettings& settings, const ClusterNode& node, const DirectoryState& directory,
+          std::unique_ptr<LogFileSystem> file_system);
 
   void configure_server(ServerConfig& config);
   // Call it periodically, because the log keeps a bounded number of sync durations.
@@ -19,12 +20,13 @@ class NodeLog {
   // The free space below which the node should drain, before a commit fails.
   std::uint64_t get_reserved_size() const { return reserved_size_; }
   void collect_metrics(MetricWriter& writer);
+  bool needs_restart() const;
   // Waits for the disk.
   void close_log();
 
  private:
   std::unique_ptr<LogFileSystem> file_system_;
-  std::unique_ptr<DeliveryLog> log_;
+  std::variant<DeliveryLog, ReplicatedLog> log_;
   std::uint64_t reserved_size_ = 0;
   DurationHistogram sync_duration_;
 };

@@ -16,6 +16,8 @@
 namespace hst::runtime {
 namespace {
 
+// Running nodes form a log group with one handshake and a few syncs, each of some milliseconds.
+constexpr Duration kLogGroupTimeout = std::chrono::milliseconds{100};
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 // Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
 constexpr double kHeapTrimCpuShare = 0.0002;
@@ -41,25 +43,41 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
   application_ = factory(*this);
   if (!application_) throw_invalid_input("the ApplicationFactory returned null");
   cluster_.application_settings.reject_unknown_keys();
-  if (cluster_.settings.is_log_enabled)
-    log_.emplace(cluster_.settings, self_, options.log_archive_directory, file_system_wrappers_);
+  if (cluster_.settings.is_log_enabled) {
+    auto file_system = make_posix_file_system(self_.log_directory, options.log_archive_directory);
+    for (const FileSystemWrapper& wrapper : file_system_wrappers_)
+      file_system = wrapper(std::move(file_system));
+    log_.emplace(cluster_.settings, self_, directory_.get_directory().get_state(), std::move(file_system));
+  }
   server_.emplace(make_server_config(options), *application_);
   bind_sockets();
   loop_.add_batch_callback([this] { server_->run_due_work(); });
   log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});
 }
 
-void NodeProcess::run_until_stopped() {
+void NodeProcess::wait_until_ready() {
+  const TimePoint deadline = read_clock() + kLogGroupTimeout;
+  while (!server_->can_commit() && read_clock() < deadline)
+    loop_.run_once(std::min(deadline, server_->get_next_deadline()));
+}
+
+bool NodeProcess::run_until_stopped() try {
   loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); });
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
   if (log_) log_->close_log();
   const std::size_t closed_count = *server_->get_shutdown_result();
-  if (closed_count > 0 && is_terminating_) {
+  if (closed_count > 0 && must_move_connections_) {
     throw Error(ErrorKind::kSystem,
                 fmt::format("{} closed connections that no gateway took: {}", self_.name, closed_count));
   }
   log_info("node stopped", {{"connection_count", closed_count}});
+  return true;
+} catch (const Error& error) {
+  if (!log_ || !log_->needs_restart() || is_stopping_) throw;
+  log_error("the log cannot continue; dropping all connections and starting a new one",
+            {{"reason", error.what()}});
+  return false;
 }
 
 SocketStatistics NodeProcess::get_socket_statistics() const {
@@ -109,16 +127,15 @@ void NodeProcess::bind_sockets() {
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { server_->handle_event(event); });
   if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
-    metrics_server_.emplace(
-        loop_, *self_.metrics_address, [this] { return format_metrics(); },
-        [this] { return server_->get_state(); });
+    metrics_server_.emplace(loop_, *self_.metrics_address, [this] { return format_metrics(); }, *server_);
   }
 }
 
 void NodeProcess::handle_signal(int signal) {
   if (signal == SIGHUP) return credentials_worker_.post_task([this] { reload_credentials(); });
+  is_stopping_ = true;
   if (signal == SIGINT) return server_->close_connections();
-  is_terminating_ = true;
+  must_move_connections_ = true;
   server_->start_shutdown();
 }
 

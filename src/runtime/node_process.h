@@ -15,9 +15,11 @@ class NodeProcess final : private Runtime {
   // Recovers the log and binds the sockets. Throws Error.
   NodeProcess(const NodeOptions& options, const ApplicationFactory& factory);
 
+  // Serves until the log can commit, or briefly, because the other nodes may start only after this one.
+  void wait_until_ready();
   // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
-  // leaves a connection.
-  void run_until_stopped();
+  // leaves a connection. Returns false if the node needs a new incarnation, which is a new NodeProcess.
+  [[nodiscard]] bool run_until_stopped();
 
  private:
   const ClusterConfig& get_cluster() const override { return cluster_; }
@@ -53,7 +55,8 @@ class NodeProcess final : private Runtime {
   std::optional<Server> server_;
   std::optional<UdpDriver> driver_;
   std::optional<MetricsServer> metrics_server_;
-  bool is_terminating_ = false;
+  bool is_stopping_ = false;
+  bool must_move_connections_ = false;  // After SIGTERM.
   BackgroundWorker credentials_worker_;
 };
 

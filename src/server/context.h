@@ -12,6 +12,8 @@ namespace hst::server {
 // What the components of one Server share. It outlives them.
 struct Context {
   TimePoint get_time() const { return timers.get_time(); }
+  bool can_commit() const { return replicated_log == nullptr || replicated_log->can_commit(); }
+  bool is_log_drained() const { return replicated_log == nullptr || replicated_log->is_drained(); }
 
   const ClusterNode& self;
   const ServerSettings& settings;
@@ -23,6 +25,7 @@ struct Context {
   SessionTable& sessions;
   ServerMetrics& metrics;
   std::mt19937_64& random_generator;
+  ReplicatedLog* replicated_log;  // May be null.
 };
 
 }  // namespace hst::server

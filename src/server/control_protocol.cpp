@@ -27,12 +27,22 @@ struct nlohmann::adl_serializer<hst::StrongInteger<Tag>> {
   }
 };
 
+template <>
+struct nlohmann::adl_serializer<std::optional<std::string>> {
+  static void to_json(json& value, const std::optional<std::string>& text) {
+    value = text ? json(*text) : json();
+  }
+  static void from_json(const json& value, std::optional<std::string>& text) {
+    text = value.is_null() ? std::nullopt : std::optional{value.get<std::string>()};
+  }
+};
+
 namespace hst {
 
 // Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, sets_drain_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, account_prefix, fraction, hop_count,
                                                 reference_connection_count, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebalanceRequest, is_dry_run, policy)
@@ -45,8 +55,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApplicationRequest, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApplicationReply, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestFailed, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLoad, account, order_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoverRequest, owner_name)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecoveredLogs, logs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogMemberStatus, name, state, lag_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OrphanedLogStatus, log, members, has_quorum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generation, members, can_commit,
+                                                disk_failure, membership_count, orphaned_logs,
+                                                under_replicated_logs, election_count, member_change_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
-                                                busiest_accounts)
+                                                busiest_accounts, replication)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnmovedConnection, id, account, reason)
@@ -60,10 +77,10 @@ using TypeNames = std::span<const std::string_view>;
 
 // In the order of the variants' alternatives.
 constexpr std::string_view kRequestTypes[] = {
-    "status",    "locate",           "drain",       "undrain",         "move",
-    "rebalance", "update_directory", "application", "refuse_handoffs", "pause_reader"};
-constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",   "status",
-                                            "location",     "progress", "application"};
+    "status",           "locate",  "drain",       "undrain",         "move",        "rebalance",
+    "update_directory", "recover", "application", "refuse_handoffs", "pause_reader"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",   "location",
+                                            "progress",     "application", "recovered"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
 static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
 

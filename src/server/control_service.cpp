@@ -60,7 +60,8 @@ void ControlService::close_connections(const Reason& reason) {
 
 NodeState ControlService::get_node_state() const {
   if (!drainer_.is_draining()) return NodeState::kServing;
-  const bool can_exit = context_.sessions.is_empty() && context_.endpoint.is_quiescent(channels_.size());
+  const bool can_exit = context_.sessions.is_empty() && context_.endpoint.is_quiescent(channels_.size()) &&
+                        context_.is_log_drained();
   return can_exit ? NodeState::kDrained : NodeState::kDraining;
 }
 
@@ -132,6 +133,8 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
     return result;
   }
   if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
+  if (context_.sessions.is_empty() && !context_.is_log_drained())
+    return RequestFailed{"the timeout expired while the node's logs were still being copied to other nodes"};
   return RequestFailed{
       "the timeout expired while connections were still logging on, closing or confirming their handoff"};
 }
@@ -154,7 +157,9 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
                     .state = get_node_state(),
                     .connection_count = context_.sessions.select_hosts(is_counted).size(),
                     .order_rate = context_.metrics.order_rate.get_rate(now),
-                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit)};
+                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit),
+                    .replication = context_.replicated_log != nullptr ? context_.replicated_log->get_status()
+                                                                      : ReplicationStatus{}};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {
@@ -170,6 +175,10 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Locate
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
   drainer_.start_drain(request.policy);
+  // The operator's UpdateDirectoryRequest follows, and reports a failure to save the mark.
+  if (request.sets_drain_mark)
+    config_.directory_change_callback({.drain_marks = {{context_.self.name, true}}},
+                                      [](const std::string&) {});
   drain_requesters_.push_back(requester);
   progress_timer_.set_timeout(kControlProgressInterval);
   return drainer_.get_counts();
@@ -226,6 +235,11 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
   return MoveProgress{};
 } catch (const std::exception& error) {
   return RequestFailed{error.what()};
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const RecoverRequest& request) {
+  if (context_.replicated_log == nullptr) return RequestFailed{"the node's log is not replicated"};
+  return RecoveredLogs{context_.replicated_log->force_recovery(request.owner_name)};
 }
 
 }  // namespace hst::server

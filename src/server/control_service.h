@@ -60,6 +60,7 @@ class ControlService {
   ControlReply::Body handle_request(const Requester& requester, const MoveRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RebalanceRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const RecoverRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const ApplicationRequest& request);
   static ControlReply::Body handle_request(const Requester&, const auto&) {
     return RequestFailed{"only a scenario's node has this request"};

@@ -14,6 +14,7 @@ void Drainer::start_drain(const MovePolicy& policy) {
   if (!is_draining()) {
     log_info("drain started");
     progress_ = {};
+    if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kDraining);
   } else if (!is_burst(policy) || !policy.targets.empty()) {
     // The requests of the replaced drain would ignore the new pace and targets.
     scheduler_.cancel_requests(MoveCause::kDrain);
@@ -26,6 +27,7 @@ void Drainer::end_drain() {
   if (!is_draining() || is_shutting_down_) return;
   log_info("drain ended; serving again");
   operation_.reset();
+  if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kServing);
   scheduler_.cancel_requests(MoveCause::kDrain);
 }
 

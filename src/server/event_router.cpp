@@ -57,6 +57,8 @@ std::optional<Reason> EventRouter::get_refusal() const {
   if (drainer.is_draining()) return drainer.get_refusal();
   if (context.sessions.get_count() >= context.endpoint_config.max_connections)
     return Reason{ReasonCode::kConnectionLimit, "the node has reached max_connections"};
+  if (!context.can_commit())
+    return Reason{ReasonCode::kStorageUnavailable, "the node cannot reach a majority of its log group"};
   return std::nullopt;
 }
 

@@ -81,8 +81,9 @@ class Server::Implementation {
   std::mt19937_64 random_generator{draw_seed(config.endpoint)};
   server::ServerMetrics metrics;
   server::SessionTable sessions;
-  const server::Context context{self,     config.settings, config.endpoint, directory, application,
-                                endpoint, timers,          sessions,        metrics,   random_generator};
+  const server::Context context{
+      self,   config.settings, config.endpoint, directory,        application,          endpoint,
+      timers, sessions,        metrics,         random_generator, config.replicated_log};
   server::SessionRunner runner{context};
   server::TargetSelector targets{context};
   server::LinkOpener link_opener{context};
@@ -95,6 +96,19 @@ class Server::Implementation {
   server::Shutdown shutdown{context, targets, scheduler, drainer, control};
   const server::EventRouter router{context, runner, scheduler, admission, drainer, reconciler, control};
 };
+
+std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {
+  std::vector<LogNode> nodes;
+  for (const ClusterNode& node : directory.members) {
+    const SocketAddress host{.ip = node.control_address.ip};
+    nodes.push_back({.name = node.name,
+                     .peer_address = node.peer_address,
+                     .public_address = node.public_address,
+                     .failure_domain = node.failure_domain.empty() ? to_string(host) : node.failure_domain,
+                     .is_draining = directory.drain_marks.contains(node.name)});
+  }
+  return nodes;
+}
 
 Server& Application::get_server() const {
   if (server_ == nullptr)
@@ -111,6 +125,10 @@ Server::Server(ServerConfig config, Application& application) {
       set_directory(std::move(state));
       callback({});
     };
+  }
+  if (config.replicated_log != nullptr) {
+    config.endpoint.delivery_store = config.replicated_log;
+    config.log_source = &config.replicated_log->get_source();
   }
   implementation_ = std::make_unique<Implementation>(std::move(config), application);
   implementation_->drainer.follow_drain_mark();
@@ -156,6 +174,8 @@ const Directory& Server::get_directory() const { return implementation_->directo
 
 NodeState Server::get_state() const { return implementation_->control.get_node_state(); }
 
+bool Server::can_commit() const { return implementation_->context.can_commit(); }
+
 std::size_t Server::get_connection_count() const {
   return implementation_->sessions.select_hosts(&SessionHost::is_owned).size();
 }
@@ -188,6 +208,8 @@ void Server::set_directory(DirectoryState state) {
   Implementation& parts = *implementation_;
   parts.directory = Directory{std::move(state)};
   parts.endpoint.apply_peer_filter();
+  if (ReplicatedLog* log = parts.config.replicated_log)
+    log->set_nodes(list_log_nodes(parts.directory.get_state()));
   parts.drainer.follow_drain_mark();
   for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned))
     parts.reconciler.check_placement(*host);
@@ -202,7 +224,7 @@ void Server::end_drain() { implementation_->drainer.end_drain(); }
 
 void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
 
-void Server::close_connections() { implementation_->shutdown.close_connections(); }
+void Server::close_connections() { implementation_->shutdown.stop_promptly(); }
 
 std::optional<std::size_t> Server::get_shutdown_result() const {
   return implementation_->shutdown.get_result();
@@ -218,6 +240,8 @@ void Server::collect_metrics(MetricWriter& writer) const {
                      get_pending_move_count());
   implementation_->metrics.collect_metrics(writer);
   server::collect_transport_metrics(writer, implementation_->endpoint.get_statistics());
+  if (const ReplicatedLog* log = implementation_->config.replicated_log)
+    server::collect_replication_metrics(writer, log->get_status());
   implementation_->application.collect_metrics(writer);
 }
 

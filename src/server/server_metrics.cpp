@@ -85,5 +85,25 @@ void collect_transport_metrics(MetricWriter& writer, const EndpointStatistics& s
   writer.write_value("hst_buffered_bytes", "Bytes in stream buffers.", statistics.buffered_bytes);
 }
 
+void collect_replication_metrics(MetricWriter& writer, const ReplicationStatus& status) {
+  writer.write_value("hst_log_can_commit", "1 while the node reaches a quorum of its log group.",
+                     status.can_commit);
+  writer.write_value("hst_log_disk_failed", "1 if the node's disk has failed.",
+                     status.disk_failure.has_value());
+  for (const LogMemberStatus& member : status.members) {
+    writer.write_values("hst_log_member_lag_bytes", "Bytes of the node's log that a member has not synced.",
+                        "member", {{member.name, member.lag_size}});
+  }
+  writer.write_value("hst_log_memberships", "Open logs of other incarnations that the node holds.",
+                     status.membership_count);
+  writer.write_value("hst_under_replicated_logs", "Logs of which the node knows a part with too few copies.",
+                     status.under_replicated_logs.size());
+  writer.write_value("hst_logs_without_quorum", "Logs that have lost their owner and cannot be sealed.",
+                     std::ranges::count(status.orphaned_logs, false, &OrphanedLogStatus::has_quorum));
+  writer.write_value("hst_log_elections_total", "Elections that the node has won.", status.election_count);
+  writer.write_value("hst_log_member_changes_total", "Changes of the node's log group.",
+                     status.member_change_count);
+}
+
 }  // namespace server
 }  // namespace hst

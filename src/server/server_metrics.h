@@ -5,6 +5,7 @@
 #include "hst/endpoint_statistics.h"
 #include "hst/metrics.h"
 #include "hst/move.h"
+#include "hst/replicated_log.h"
 #include "server/rate_meter.h"
 
 namespace hst::server {
@@ -31,5 +32,6 @@ struct ServerMetrics {
 };
 
 void collect_transport_metrics(MetricWriter& writer, const EndpointStatistics& statistics);
+void collect_replication_metrics(MetricWriter& writer, const ReplicationStatus& status);
 
 }  // namespace hst::server

@@ -17,9 +17,14 @@ void Shutdown::start_drain() {
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
 }
 
-void Shutdown::close_connections() {
-  if (phase_ > Phase::kDraining) return;
+void Shutdown::stop_promptly() {
+  is_prompt_ = true;
   start_drain();
+  if (phase_ == Phase::kDraining) close_connections();
+  if (phase_ == Phase::kClosingLog) enter_phase(Phase::kClosingLog, {});
+}
+
+void Shutdown::close_connections() {
   const Reason reason = drainer_.get_refusal().value();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     if (host.is_owned()) ++closed_count_;
@@ -33,9 +38,14 @@ void Shutdown::close_connections() {
 }
 
 void Shutdown::advance_phase() {
+  ReplicatedLog* log = context_.replicated_log;
   const auto is_expired = [this] { return context_.get_time() >= phase_deadline_; };
   if (phase_ == Phase::kDraining && (is_expired() || is_drain_finished())) close_connections();
   if (phase_ == Phase::kClosingConnections && (is_expired() || context_.endpoint.is_quiescent())) {
+    if (log != nullptr) log->start_close();
+    enter_phase(Phase::kClosingLog, is_prompt_ ? kCloseTimeout : context_.endpoint_config.liveness_timeout);
+  }
+  if (phase_ == Phase::kClosingLog && (is_expired() || log == nullptr || log->is_closed())) {
     phase_ = Phase::kFinished;
     context_.application.handle_stop();
   }

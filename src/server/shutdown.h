@@ -12,7 +12,8 @@ class Shutdown {
       : context_(context), targets_(targets), scheduler_(scheduler), drainer_(drainer), control_(control) {}
 
   void start_drain();
-  void close_connections();
+  // Skips or ends the drain, and does not wait for nodes that still need this one's log.
+  void stop_promptly();
   // Call it once in each iteration.
   void advance_phase();
   std::optional<std::size_t> get_result() const {
@@ -20,9 +21,10 @@ class Shutdown {
   }
 
  private:
-  enum class Phase : std::uint8_t { kRunning, kDraining, kClosingConnections, kFinished };
+  enum class Phase : std::uint8_t { kRunning, kDraining, kClosingConnections, kClosingLog, kFinished };
 
   void enter_phase(Phase phase, Duration timeout);
+  void close_connections();
   bool is_drain_finished() const;
 
   const Context& context_;
@@ -31,6 +33,7 @@ class Shutdown {
   Drainer& drainer_;
   ControlService& control_;
   Phase phase_ = Phase::kRunning;
+  bool is_prompt_ = false;
   TimePoint phase_start_time_;
   TimePoint phase_deadline_ = kNever;
   std::size_t closed_count_ = 0;

@@ -83,13 +83,13 @@ TEST_F(AdmissionTest, OnlyTheOperatorCanIssueControlRequests) {
 
 TEST_F(AdmissionTest, ClientOnTheAddressOfAGatewayReceivesNoHandoff) {
   create_cluster(2);
-  start_node("gateway-1");
   for (const auto& credentials : {load_terminal_credentials(cluster_), load_operator_credentials(cluster_)}) {
     Endpoint client({.credentials = credentials}, read_clock());
     const UdpDriver driver(loop_, client, {cluster_.get_node("gateway-0").listen_address}, [](Event&) {
       ADD_FAILURE() << "an endpoint without a server certificate got an event";
     });
-    start_node("admission-0");
+    for (const char* name : {"gateway-1", "admission-0"}) nodes_.erase(name);
+    for (const char* name : {"gateway-1", "admission-0"}) start_node(name);
     const Terminal& terminal = log_on(choose_account("gateway-0"));
     EXPECT_EQ(terminal.get_info().peer_address, cluster_.get_node("gateway-1").public_address);
     EXPECT_GT(client.get_statistics().datagrams_received, 0);
@@ -119,6 +119,7 @@ TEST_F(AdmissionTest, LogonAvoidsAGatewayThatOnlyTheClientCannotReach) {
   cluster_.nodes[0].public_address = ports_.reserve_address();
   cluster_ = write_cluster_file(cluster_.path, cluster_.nodes, "prepare_timeout = '1s'");
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
   exchange_order(log_on(choose_account("gateway-0")));
   EXPECT_EQ(get_status("gateway-1").connection_count, 1);
 }
@@ -136,8 +137,16 @@ TEST_F(AdmissionTest, LogonIsRejectedIfEveryGatewayHasADrainMark) {
   EXPECT_THAT(wait_for_close_reason(start_logon("alice")), HasSubstr("no gateway accepted the connection"));
 }
 
-TEST_F(AdmissionTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
-  start_cluster(1, "liveness_timeout = '12s'\nprepare_timeout = '2s'\nvote_timeout = '1h'");
+// The parameter is replica_count.
+class FrozenLogonTest : public NodeFixture, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, FrozenLogonTest, testing::Values(1, 3));
+
+TEST_P(FrozenLogonTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
+  // With replication, a second admission node keeps the quorum while the gateway is paused.
+  start_cluster(1,
+                "liveness_timeout = '12s'\nprepare_timeout = '2s'\nvote_timeout = '1h'\nreplica_count = " +
+                    std::to_string(GetParam()),
+                GetParam() == 1 ? 1 : 2);
   auto& gateway = nodes_.at("gateway-0").get_process();
   // A late answer to the offer makes the peer link outlast the logon's deadline.
   gateway.send_signal(SIGSTOP);
@@ -158,6 +167,7 @@ TEST_F(AdmissionTest, LogonOutlastsAnAttemptThatIsLongerThanLivenessTimeout) {
   cluster_ =
       write_cluster_file(cluster_.path, cluster_.nodes, "liveness_timeout = '3s'\nprepare_timeout = '4s'");
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
   const Terminal& terminal = start_logon(choose_account("gateway-0"));
   run_loop_until([&] { return terminal.is_logged_on || terminal.closed; });
   EXPECT_EQ(terminal.rejection_reason, "");

@@ -8,7 +8,15 @@
 namespace hst::node {
 namespace {
 
-using DirectoryTest = NodeFixture;
+class DirectoryTest : public NodeFixture {
+ protected:
+  // The node is draining while other nodes copy its logs.
+  void expect_drained(const std::string& name) {
+    NodeState state{};
+    EXPECT_TRUE(wait_until([&] { return (state = get_status(name).state) != NodeState::kDraining; }));
+    EXPECT_EQ(state, NodeState::kDrained);
+  }
+};
 
 TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
   start_cluster(2);
@@ -16,13 +24,13 @@ TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
   ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
   start_node("gateway-0");
   exchange_order(log_on(choose_account("gateway-0")));
-  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  expect_drained("gateway-0");
   EXPECT_EQ(get_status("gateway-1").connection_count, 1);
 
   ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
   write_file_atomically(cluster_.directory_file, "drained = []");
   start_node("gateway-0");
-  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  expect_drained("gateway-0");
   send_request("gateway-0", UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", false}}}});
   ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
   start_node("gateway-0");
@@ -33,6 +41,7 @@ TEST_F(DirectoryTest, DrainFromAnotherCopyOfTheFilesSurvivesADeployment) {
   create_cluster(2);
   create_symlink(directory_.write_file("first.toml", "drained = []"), cluster_.directory_file);
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
   const ClusterConfig copy =
       write_cluster_file(get_path("copy/cluster.toml"), cluster_.nodes, "", cluster_.credentials_directory);
   ASSERT_EQ(run_program({"ctl", "--cluster", copy.path, "drain", "gateway-0"}).exit_status, 0);
@@ -53,6 +62,7 @@ TEST_F(DirectoryTest, NodeWithACertificateButNoEntryInTheClusterFileIsNotAPeer) 
   cluster_.nodes.pop_back();
   cluster_ = write_cluster_file(cluster_.path, cluster_.nodes, "");
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
   log_on("alice");
 
   cluster_ = other_cluster;
@@ -71,7 +81,7 @@ TEST_F(DirectoryTest, AnAcknowledgedChangeSurvivesACrash) {
   send_request("gateway-0", UpdateDirectoryRequest{change});
   stop_node("gateway-0", SIGKILL);
   start_node("gateway-0");
-  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  expect_drained("gateway-0");
 }
 
 TEST_F(DirectoryTest, CtlFailsIfANodeCannotSaveTheChange) {
@@ -82,7 +92,7 @@ TEST_F(DirectoryTest, CtlFailsIfANodeCannotSaveTheChange) {
   EXPECT_EQ(drain.exit_status, 1);
   EXPECT_THAT(drain.errors, testing::ContainsRegex("node=gateway-0.*cannot write.*directory-view.toml"));
   exchange_order(terminal);
-  EXPECT_EQ(get_status("gateway-0").state, NodeState::kDrained);
+  expect_drained("gateway-0");
 }
 
 TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
@@ -100,6 +110,7 @@ TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
                         fmt::format("{}\n[etcd]\nendpoints = ['{}']\n", read_file(cluster_.path), url));
   ASSERT_TRUE(wait_until([&] { return run_command({"ctl", "publish"}).exit_status == 0; }));
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
   ASSERT_EQ(run_command({"ctl", "drain", "gateway-2"}).exit_status, 0);
   Terminal& early_terminal = log_on(choose_account("gateway-0"));
 
@@ -111,7 +122,7 @@ TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
   exchange_order(early_terminal);
   exchange_order(late_terminal);
   EXPECT_EQ(get_status("gateway-1").connection_count, 2);
-  EXPECT_EQ(get_status("gateway-2").state, NodeState::kDrained);
+  expect_drained("gateway-2");
 }
 
 }  // namespace

@@ -104,7 +104,7 @@ TEST_F(GatewayTest, PauseAndReadRateLimitDelayOrdersFairly) {
 }
 
 TEST_F(GatewayTest, OrderIsNeitherAcknowledgedNorAnsweredIfItsCommitFails) {
-  start_cluster(1);
+  start_cluster(1, "replica_count = 1");
   Terminal& terminal = log_on("alice");
   exchange_order(terminal);
   const StreamOffset logged_offset = terminal.get_info().written_offset;
@@ -118,6 +118,24 @@ TEST_F(GatewayTest, OrderIsNeitherAcknowledgedNorAnsweredIfItsCommitFails) {
   EXPECT_EQ(terminal.answered_count, 1);
   EXPECT_EQ(terminal.closed->saved_offset, logged_offset);
   EXPECT_EQ(terminal.resolution->final_offset, logged_offset);
+}
+
+TEST_F(GatewayTest, ReplicatedOrderIsAnsweredWithOneFailedDiskButNotWithTwo) {
+  start_cluster(2);
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  const auto fail_disk = [&](const std::string& name) {
+    const rlimit limit{};
+    ASSERT_EQ(prlimit(nodes_.at(name).get_process().get_pid(), RLIMIT_FSIZE, &limit, nullptr), 0);
+  };
+  fail_disk("gateway-0");
+  exchange_order(terminal);
+  const StreamOffset logged_offset = terminal.get_info().written_offset;
+  fail_disk("gateway-1");
+  terminal.send_order();
+  run_loop_until([&] { return read_metric("gateway-0", "hst_log_can_commit") == 0; });
+  EXPECT_EQ(read_metric("gateway-0", "hst_log_disk_failed"), 1);
+  EXPECT_FALSE(run_until(loop_, [&] { return terminal.answered_count > 1; }, 500ms));
+  EXPECT_EQ(terminal.get_info().saved_offset, logged_offset);
 }
 
 }  // namespace

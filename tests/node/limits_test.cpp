@@ -139,6 +139,7 @@ TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
       start_with_small_disk({HST_PROGRAM_PATH, "node", "--cluster", cluster_.path, "--name", "gateway-0"});
   run_loop_until([&] { return read_file(get_path("output")) == "ready\n"; });
   for (const char* name : {"gateway-1", "admission-0"}) start_node(name);
+  run_loop_until([&] { return fetch_page("gateway-0", "/readyz").status == 200; });
   Terminal& terminal = log_on(choose_account("gateway-0"));
   exchange_order(terminal);
   EXPECT_EQ(get_status("gateway-0").connection_count, 1);
@@ -151,7 +152,8 @@ TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
 }
 
 TEST_F(LimitsTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
-  create_cluster(1, "max_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'");
+  create_cluster(1,
+                 "replica_count = 1\nmax_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'");
   start_node("gateway-0");
   Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0"),
                    .application_protocol = "orders",

@@ -94,6 +94,7 @@ TEST_F(MonitoringTest, SortedTracesFollowAConnectionAcrossNodes) {
     extra_node_arguments_ = {"--trace-file", get_path(node.name + ".trace")};
     start_node(node.name);
   }
+  wait_for_log_groups();
   const std::string id = format_id(log_on(choose_account("gateway-0")));
   run_move("gateway-0", MoveRequest{});
   std::string traces;

@@ -24,6 +24,20 @@ void NodeFixture::start_cluster(std::size_t gateway_count, std::string_view sett
                                 std::size_t admission_count) {
   create_cluster(gateway_count, settings_toml, admission_count);
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  wait_for_log_groups();
+}
+
+void NodeFixture::wait_for_log_groups() {
+  const auto has_log_group = [this](const auto& node) {
+    const ReplicationStatus status = get_status(node.first).replication;
+    const auto is_joining = [this](const LogMemberStatus& member) {
+      return member.state != LogMemberState::kCurrent && nodes_.contains(member.name);
+    };
+    return status.log == Incarnation{} ||
+           (status.can_commit && std::ranges::none_of(status.members, is_joining));
+  };
+  if (!wait_until([&] { return std::ranges::all_of(nodes_, has_log_group); }))
+    throw std::runtime_error("a log group is incomplete");
 }
 
 void NodeFixture::start_node(const std::string& name) {

@@ -23,6 +23,7 @@ class NodeFixture : public testing::Test {
   void start_cluster(std::size_t gateway_count, std::string_view settings_toml = {},
                      std::size_t admission_count = 1);
   void start_node(const std::string& name);
+  void wait_for_log_groups();
   // Returns the exit status. The terminals run meanwhile.
   int stop_node(const std::string& name, int signal);
   int wait_for_exit(const std::string& name);

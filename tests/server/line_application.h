@@ -11,6 +11,7 @@ struct ApplicationProbe {
   ApplicationProtocol protocol{.name = "lines"};
   std::string undecodable_account;
   std::string undelivered_output;
+  std::size_t saved_size = 0;  // Of all results of save_state().
   std::vector<ActivationCause> activations;
   std::vector<SessionEnd> ends;
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
@@ -26,7 +27,10 @@ class LineSession : public Base {
   void handle_timer(std::uint64_t key) override { this->write("timer " + std::to_string(key) + '\n'); }
   void handle_undelivered_output(ByteView output) override { probe_.undelivered_output += to_text(output); }
   void handle_deactivation(const SessionEnd& end) override { probe_.ends.push_back(end); }
-  Bytes save_state() const override { return {text_.begin(), text_.end()}; }
+  Bytes save_state() const override {
+    probe_.saved_size += text_.size();
+    return {text_.begin(), text_.end()};
+  }
 
   std::size_t handle_input(ByteView input) override {
     const std::size_t size = to_text(input).find('\n');

@@ -69,6 +69,14 @@ void ServerFixture::start_node(TestNode& node) {
                       .clock = [this] { return now_; }};
   config.endpoint.credentials = create_credentials({PeerRole::kServer, node.member.name});
   config.endpoint.status_secret = Secret{static_cast<std::uint8_t>(node.member.peer_address.port)};
+  if (is_replicated_) {
+    node.log.reset();
+    if (!node.disk)
+      node.disk = std::make_unique<sim::MemoryDisk>(node.member.peer_address.port, config.clock);
+    node.log = std::make_unique<ReplicatedLog>(
+        *node.disk, ReplicatedLogConfig{node.member.name, list_log_nodes(directory_)});
+    config.replicated_log = node.log.get();
+  }
   node.server = std::make_unique<Server>(std::move(config), *node.application);
 }
 
@@ -161,6 +169,7 @@ void ServerFixture::run_step(TimePoint limit) {
   TimePoint deadline = sent_datagrams_.empty() ? limit : now_;
   for (const TestNode& node : nodes_) {
     if (!node.server) continue;
+    if (node.disk) deadline = std::min(deadline, node.disk->get_next_deadline());
     deadline = std::min(
         {deadline, node.server->get_next_deadline(), node.server->get_endpoint().get_next_deadline()});
   }
@@ -171,6 +180,7 @@ void ServerFixture::run_step(TimePoint limit) {
   arriving_datagrams_ = std::exchange(sent_datagrams_, {});
   for (const TestNode& node : nodes_) {
     if (!node.server) continue;
+    if (node.disk) node.disk->run_due_workers();
     Endpoint& endpoint = node.server->get_endpoint();
     drive_endpoint(endpoint, node.member.peer_address, node.is_cut_off, [&] {
       while (const std::optional<Event> event = endpoint.poll_event()) node.server->handle_event(*event);

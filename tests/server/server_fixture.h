@@ -6,6 +6,7 @@
 
 #include "hst/control.h"
 #include "hst/logon.h"
+#include "sim/disk/memory_disk.h"
 #include "tests/server/line_application.h"
 
 namespace hst::server {
@@ -20,6 +21,8 @@ struct TestNode {
   ClusterNode member;
   ApplicationProbe probe;
   bool is_cut_off = false;
+  std::unique_ptr<sim::MemoryDisk> disk;
+  std::unique_ptr<ReplicatedLog> log;
   std::unique_ptr<Application> application;
   std::unique_ptr<Server> server;
 };
@@ -72,6 +75,7 @@ class ServerFixture : public testing::Test, private Authenticator {
   void run_for(Duration duration);
 
   TimePoint now_{1h};
+  bool is_replicated_ = false;  // Otherwise the nodes have no log.
   DirectoryState directory_;
   ServerSettings settings_;
   EndpointConfig server_endpoint_config_;

@@ -1,0 +1,123 @@
+#include "hst/log_payload.h"
+#include "tests/server/server_fixture.h"
+
+namespace hst::server {
+namespace {
+
+class FailoverTest : public ServerFixture {
+ protected:
+  FailoverTest() {
+    is_replicated_ = true;
+    connect_options_.failover_timeout = 200ms;
+    server_endpoint_config_.send_buffer_size = 4096;
+    start_cluster(2);
+    run_for(1s);
+  }
+
+  // Returns the node that has resumed the session.
+  TestNode& crash_and_resume(TestNode& owner, TestTerminal& terminal) {
+    run_for(100ms);
+    owner.server.reset();
+    for (TestNode& node : nodes_) node.probe.activations.clear();
+    terminal.write_text("\n");
+    run_until([&] { return terminal.resume_state != nullptr; });
+    terminal.handle = terminal.endpoint->resume(*std::exchange(terminal.resume_state, nullptr));
+    terminal.closed.reset();
+    const auto has_resumed = [](const TestNode& node) {
+      return std::ranges::count(node.probe.activations, ActivationCause::kResume) > 0;
+    };
+    run_until([&] { return std::ranges::any_of(nodes_, has_resumed); });
+    return *std::ranges::find_if(nodes_, has_resumed);
+  }
+};
+
+TEST_F(FailoverTest, StateTimersAndQueuedOutputSurviveAndTheSessionReturns) {
+  for (const char* account : {"plain", "incremental"}) {
+    TestTerminal& terminal = log_on(account);
+    terminal.is_reading = false;
+    for (const char* line :
+         {"add a\n", "timer 30\n", "timer 20\n", "cancel 20\n", "add b\n", "fill 10000\n"}) {
+      terminal.write_text(line);
+      run_for(20ms);
+    }
+    get_gateway(0).get_session(account).write("outside a handler\n");
+    crash_and_resume(get_gateway(0), terminal);
+    terminal.write_text("add c\nget\n");
+    terminal.is_reading = true;
+    expect_output(terminal, std::string(10'000, 'x') + "outside a handler\nabc\n");
+    run_until([&] { return !get_gateway(1).server->find_sessions(account).empty(); });
+
+    start_node(get_gateway(0));
+    run_for(6s);
+    EXPECT_EQ(get_gateway(0).server->find_sessions(account).size(), 1);
+    expect_output(terminal, "timer 30\n");
+  }
+}
+
+TEST_F(FailoverTest, AdmissionNodeAndDrainingGatewayServeResumesUntilAGatewayIsAvailable) {
+  std::set<std::string> resuming_nodes;
+  get_gateway(1).server->start_drain();
+  // The client's choice of a member is random.
+  for (int count = 0; count < 30 && resuming_nodes.size() < 2; ++count) {
+    TestTerminal& terminal = log_on("alice");
+    terminal.write_text("add a\n");
+    resuming_nodes.insert(crash_and_resume(get_gateway(0), terminal).member.name);
+    terminal.write_text("get\n");
+    expect_output(terminal, "a\n");
+    start_node(get_gateway(0));
+    run_for(3s);
+    EXPECT_EQ(get_gateway(0).server->get_connection_count(), 1);
+    terminal.write_text("close\n");
+    run_until([&] { return terminal.closed.has_value(); });
+  }
+  EXPECT_THAT(resuming_nodes, ElementsAre("admission-0", "gateway-1"));
+}
+
+TEST_F(FailoverTest, OrdersOfAnIncrementalSessionDoNotSaveItsState) {
+  constexpr std::size_t kStateSize = 10'000;
+  constexpr std::size_t kOrderCount = 100;
+  const auto measure_saved_size = [&](const std::string& account) {
+    TestTerminal& terminal = log_on(account);
+    terminal.write_text("add " + std::string(kStateSize, 'a') + '\n');
+    get_gateway(0).probe.saved_size = 0;
+    for (std::size_t count = 0; count <= kOrderCount; ++count) {
+      run_for(20ms);
+      terminal.write_text("add b\n");
+    }
+    return get_gateway(0).probe.saved_size;
+  };
+  EXPECT_LT(measure_saved_size("incremental"), 3 * kStateSize);
+  EXPECT_GT(measure_saved_size("plain"), kOrderCount * kStateSize);
+}
+
+TEST_F(FailoverTest, NoHandlerRunsWhileTheLogCannotCommit) {
+  connect_options_ = {};
+  TestTerminal& terminal = log_on("alice");
+  get_admission().is_cut_off = get_gateway(1).is_cut_off = true;
+  terminal.write_text("timer 10\n");
+  run_until([&] { return get_gateway(0).server->get_endpoint().is_delivery_stalled(); });
+  terminal.write_text("add a\n");
+  run_for(12s);
+  get_gateway(0).get_session("alice").write("before the timer\n");
+  EXPECT_EQ(get_gateway(0).get_session("alice").save_state(), Bytes{});
+  get_admission().is_cut_off = get_gateway(1).is_cut_off = false;
+  terminal.write_text("get\n");
+  expect_output(terminal, "before the timer\ntimer 10\na\n");
+}
+
+TEST_F(FailoverTest, LogHasTheReplacedRecords) {
+  TestTerminal& terminal = log_on("alice");
+  for (const char* lines : {"add a\nrecord x\nrecord \nget\n", "record \n", "add b\nthrow\n"}) {
+    terminal.write_text(lines);
+    run_for(2s);
+  }
+  std::vector<std::string> records;
+  replay_delivery_log(*get_gateway(0).disk, [&](const ReplayedRecord& record) {
+    if (const auto payload = parse_log_payload(record.payload))
+      records.emplace_back(to_text(payload->stream_bytes));
+  });
+  EXPECT_THAT(records, ElementsAre("add a\nxget\n", "add b\n"));
+}
+
+}  // namespace
+}  // namespace hst::server
