@@ -30,7 +30,7 @@ function(check_include source header)
   endif()
   # The benchmark peers use the library's own cipher, so that it cannot decide a comparison.
   if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/" AND NOT header_layer STREQUAL src/support
-     AND NOT header STREQUAL src/runtime/node_command.h AND NOT source_layer STREQUAL apps/node
+     AND NOT header STREQUAL src/runtime/node_command.h
      AND NOT "${source_layer} ${header_layer}" STREQUAL "bench/transports src/crypto")
     message(SEND_ERROR " ${source} includes ${header}, but may use only the public API and src/support")
   elseif(source_layer STREQUAL src/server AND header IN_LIST io_headers)

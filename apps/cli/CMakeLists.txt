@@ -5,7 +5,7 @@ target_link_libraries(hst_program PRIVATE
   hst_runtime
   hst_venue
   hst_log
-  hst_node
+  hst_scenario_node
   hst_connect
   hst_ctl
   hst_proxy

@@ -6,11 +6,11 @@
 #include "apps/connect/connect_command.h"
 #include "apps/ctl/ctl_command.h"
 #include "apps/log/log_command.h"
-#include "apps/node/node_command.h"
 #include "apps/venue/application.h"
 #include "loadtest/proxy/proxy_command.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/run_command.h"
+#include "loadtest/scenario_node/scenario_node_command.h"
 #include "loadtest/terminals/terminals_command.h"
 #include "runtime/node_command.h"
 
@@ -24,7 +24,7 @@ std::vector<Command> make_commands() {
   commands.push_back(make_init_command());
   commands.push_back(make_token_command());
   commands.push_back(make_node_command("node", venue::make_venue_application));
-  commands.push_back(make_node_command());
+  commands.push_back(scenario_node::make_scenario_node_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());
   commands.push_back(terminals::make_terminals_command());

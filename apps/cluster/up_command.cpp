@@ -124,10 +124,7 @@ bool are_log_groups_complete(EventLoop& loop, ClusterController& controller) {
                           [&](const OperationResult& result) { statuses = result; });
   while (!statuses) loop.run_once(kNever);
   return std::ranges::all_of(statuses->replies, [](const auto& reply) {
-    const ReplicationStatus& status = std::get<NodeStatus>(reply.second).replication;
-    const auto current_count =
-        std::ranges::count(status.members, LogMemberState::kCurrent, &LogMemberStatus::state);
-    return status.log == Incarnation{} || (status.can_commit && current_count == std::ssize(status.members));
+    return has_complete_log_group(std::get<NodeStatus>(reply.second));
   });
 }
 

@@ -27,15 +27,7 @@ struct DrainRequest {
 
 // Moves connections to another gateway. If this node is the only target, they count as moved.
 struct MoveRequest {
-  std::vector<std::string> accounts;  // If empty, every account that starts with `account_prefix`.
-  std::string account_prefix;
-  // The random share of those connections to move. If the policy has both a rate and a duration, the node
-  // instead moves a random one of its current matching connections at that rate, for that duration.
-  double fraction = 1;
-  std::uint64_t hop_count = 1;  // Each further hop starts when the previous target activates.
-  // With a rate and a duration: if nonzero, the rate applies to this many matching connections and scales
-  // with the node's current number, so that the cluster's total rate stays constant while connections move.
-  std::uint64_t reference_connection_count = 0;
+  std::vector<std::string> accounts;  // If empty, every account.
   MovePolicy policy;
 };
 
@@ -61,15 +53,7 @@ struct ApplicationRequest {
   std::string text;
 };
 
-// --- Requests that are answered once, with Acknowledged unless stated.
-
-struct RefuseHandoffsRequest {
-  Duration duration{};
-};
-
-struct PauseReaderRequest {
-  Duration duration{};
-};
+// --- Requests that are answered once.
 
 // Answered with NodeStatus.
 struct StatusRequest {
@@ -89,8 +73,7 @@ struct RecoverRequest {
 
 struct ControlRequest {
   using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
-                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest,
-                            RefuseHandoffsRequest, PauseReaderRequest>;
+                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -142,6 +125,8 @@ struct ControlReply {
   Body body;
 };
 
+// Whether every member of the node's log group is current. True without replication.
+bool has_complete_log_group(const NodeStatus& status);
 bool is_operator(const PeerIdentity& peer);
 // Throws Error if a value is out of range.
 void check_move_policy(const MovePolicy& policy);

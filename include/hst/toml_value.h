@@ -61,8 +61,8 @@ class TomlValue {
   }
 
   [[noreturn]] void fail(std::string_view problem) const;
-  // This table as a TOML document.
-  std::string to_toml() const;
+  // This table as a TOML document, under the header `table_name` unless that is empty.
+  std::string to_toml(std::string_view table_name = {}) const;
 
  private:
   struct Document;

@@ -10,7 +10,7 @@ namespace hst::history {
 namespace {
 
 struct OwnedRange : DeliveredRange {
-  const IncarnationHistory* owner;
+  const LogCopy* owner;
 };
 using OwnedRanges = std::span<const OwnedRange>;
 
@@ -32,11 +32,37 @@ struct StreamPrefix {
   bool operator==(const StreamPrefix&) const = default;
 };
 
+// Returns one copy of each generation, and verifies that the copies of the same entries are equal.
+std::vector<const LogCopy*> select_longest_copies(const History& history, Violations& violations) {
+  std::map<std::pair<Incarnation, std::uint64_t>, std::vector<const LogCopy*>> generations;
+  for (const LogCopy& copy : history.log_copies) {
+    auto& copies = generations[{copy.incarnation, copy.generation}];
+    const auto is_conflicting = [&](const LogCopy* other) {
+      return other->begin_index == copy.begin_index && other->end_index == copy.end_index &&
+             other->ranges != copy.ranges;
+    };
+    if (std::ranges::any_of(copies, is_conflicting)) {
+      violations.add_violation(
+          ViolationKind::kReplicaMismatch,
+          fmt::format("two copies of entries {} to {} of log {:016x} of {} differ", copy.begin_index,
+                      copy.end_index, copy.incarnation.get_value(), copy.node_name));
+    }
+    copies.push_back(&copy);
+  }
+  std::vector<const LogCopy*> longest_copies;
+  longest_copies.reserve(generations.size());
+  for (const auto& [key, copies] : generations) {
+    longest_copies.push_back(std::ranges::max(
+        copies, {}, [](const LogCopy* copy) { return copy->end_index - copy->begin_index; }));
+  }
+  return longest_copies;
+}
+
 // Sorted by connection, then by offset.
-std::vector<OwnedRange> sort_ranges(const History& history) {
+std::vector<OwnedRange> sort_ranges(const std::vector<const LogCopy*>& copies) {
   std::vector<OwnedRange> ranges;
-  for (const IncarnationHistory& owner : history.incarnations) {
-    for (const DeliveredRange& range : owner.ranges) ranges.push_back({range, &owner});
+  for (const LogCopy* owner : copies) {
+    for (const DeliveredRange& range : owner->ranges) ranges.push_back({range, owner});
   }
   std::ranges::sort(ranges, {}, [](const OwnedRange& range) {
     return std::tuple{range.connection, range.begin_offset, range.epoch};
@@ -77,7 +103,7 @@ class ConnectionChecker {
         add_violation(ViolationKind::kEpochOrder, "{} delivered offset {} in epoch {}, after epoch {} began",
                       range.owner->node_name, range.begin_offset.get_value(), range.epoch.get_value(),
                       previous.epoch.get_value());
-      } else if (range.epoch == previous.epoch && range.owner != previous.owner) {
+      } else if (range.epoch == previous.epoch && range.owner->incarnation != previous.owner->incarnation) {
         add_violation(ViolationKind::kMultipleOwners, "processes of {} and {} both delivered in epoch {}",
                       previous.owner->node_name, range.owner->node_name, range.epoch.get_value());
       }
@@ -87,7 +113,7 @@ class ConnectionChecker {
   void check_rejection() {
     if (!connection_.is_rejected) return;
     for (const OwnedRange& range : ranges_) {
-      if (!range.owner->is_gateway && range.order_count == 0) continue;
+      if (range.owner->node_name.starts_with("admission-") && range.order_count == 0) continue;
       add_violation(ViolationKind::kRejectedLogonDelivered,
                     "{} delivered offsets {} to {} of a rejected logon", range.owner->node_name,
                     range.begin_offset.get_value(), range.end_offset.get_value());
@@ -220,7 +246,7 @@ void check_unknown_connections(const History& history, OwnedRanges ranges, const
 
 CheckResult check_history(const History& history, const CheckOptions& options) {
   CheckResult result{.connection_count = history.connections.size()};
-  const std::vector<OwnedRange> all_ranges = sort_ranges(history);
+  const std::vector<OwnedRange> all_ranges = sort_ranges(select_longest_copies(history, result.violations));
   std::vector<SequenceRange> placed;
   for (const ConnectionHistory& connection : history.connections) {
     const OwnedRanges ranges =

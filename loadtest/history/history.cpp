@@ -19,7 +19,7 @@ Digest compute_digest(venue::AccountHash account, StreamOffset begin_offset, con
 
 void History::merge(History other) {
   std::ranges::move(other.connections, std::back_inserter(connections));
-  std::ranges::move(other.incarnations, std::back_inserter(incarnations));
+  std::ranges::move(other.log_copies, std::back_inserter(log_copies));
   violations.merge(other.violations);
 }
 

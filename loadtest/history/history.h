@@ -51,19 +51,24 @@ struct DeliveredRange {
   std::uint64_t first_sequence = 0;
   std::uint64_t order_count = 0;
   Digest digest = 0;
+
+  bool operator==(const DeliveredRange&) const = default;
 };
 
-// Everything that one start of one node logged.
-struct IncarnationHistory {
-  std::string node_name;
-  bool is_gateway = true;
-  std::vector<DeliveredRange> ranges;
+// What one disk holds of one generation of a log. A log without replication has one generation.
+struct LogCopy {
+  std::string node_name;  // Of the node that delivered the bytes.
+  Incarnation incarnation;
+  std::uint64_t generation = 0;
+  std::uint64_t begin_index = 0;  // The entries from the first to the last one with a record.
+  std::uint64_t end_index = 0;
+  std::vector<DeliveredRange> ranges;  // Sorted by connection and epoch.
 };
 
 // The history of one process, one machine or a whole run.
 struct History {
   std::vector<ConnectionHistory> connections;
-  std::vector<IncarnationHistory> incarnations;
+  std::vector<LogCopy> log_copies;
   Violations violations;  // Those that one side can detect alone.
 
   void merge(History other);

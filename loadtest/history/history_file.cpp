@@ -81,10 +81,18 @@ static void from_json(const nlohmann::json& row, DeliveredRange& range) {
   range.digest = row.at(6);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IncarnationHistory, node_name, is_gateway, ranges)
+static void to_json(nlohmann::json& row, const LogCopy& copy) {
+  row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.begin_index, copy.end_index,
+         copy.ranges};
+}
+
+static void from_json(const nlohmann::json& row, LogCopy& copy) {
+  copy = {row.at(0), Incarnation{row.at(1).get<std::uint64_t>()}, row.at(2), row.at(3), row.at(4), row.at(5)};
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, entries)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, connections, incarnations, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, connections, log_copies, violations)
 
 void write_history(const std::filesystem::path& path, const History& history) {
   write_result_file(path, history);

@@ -6,15 +6,14 @@
 
 namespace hst::history {
 
-struct NodeLogs {
-  std::string name;
-  bool is_gateway = true;
-  // The node's log directory and any copies of it, in any order. A record that several hold counts once.
-  std::vector<std::filesystem::path> directories;
+struct LogDisk {
+  std::string node_name;
+  std::filesystem::path directory;
+  std::filesystem::path archive_directory;  // The segments that retention has moved out of `directory`.
 };
 
 // Reduces the delivery logs of stopped nodes, in parallel, and writes logs-INDEX.history.
-void summarize_logs(const std::vector<NodeLogs>& nodes, const std::filesystem::path& output_directory,
+void summarize_logs(const std::vector<LogDisk>& disks, const std::filesystem::path& output_directory,
                     std::uint64_t machine_index);
 
 }  // namespace hst::history

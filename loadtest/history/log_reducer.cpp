@@ -25,10 +25,8 @@ void append_range(std::vector<DeliveredRange>& ranges, const DeliveredRange& nex
 }  // namespace
 
 void LogReducer::add_record(const ReplayedRecord& record) {
-  Ownership& ownership =
-      incarnations_[record.incarnation][{record.connection.get_value(), record.epoch.get_value()}];
-  if (!advance_copy(ownership, record)) return;
-
+  std::vector<DeliveredRange>& ranges =
+      extend_generation(record).ownerships[{record.connection, record.epoch}];
   StreamOffset offset = record.begin_offset;
   if (const std::optional<LogPayload> payload = parse_log_payload(record.payload)) {
     const venue::AccountHash account = venue::hash_account(payload->account);
@@ -37,25 +35,28 @@ void LogReducer::add_record(const ReplayedRecord& record) {
       const venue::ParsedMessage parsed = venue::parse_message(bytes, DeliveryRecord::kMaxPayloadSize);
       const auto* order = std::get_if<venue::Order>(&parsed.message);
       if (order == nullptr || !venue::verify_body(account, *order, parsed.body)) break;
-      append_range(ownership.ranges, {record.connection, record.epoch, offset, offset + parsed.size,
-                                      order->sequence, 1, compute_digest(account, offset, *order)});
+      append_range(ranges, {record.connection, record.epoch, offset, offset + parsed.size, order->sequence, 1,
+                            compute_digest(account, offset, *order)});
       offset += parsed.size;
       bytes = bytes.subspan(parsed.size);
     }
     if (!bytes.empty()) add_content_violation(record, offset);
   }
   if (offset < record.end_offset)
-    append_range(ownership.ranges, {record.connection, record.epoch, offset, record.end_offset});
+    append_range(ranges, {record.connection, record.epoch, offset, record.end_offset});
 }
 
-// Returns false if an earlier copy has `record`. A duplicate within one copy is a second delivery.
-bool LogReducer::advance_copy(Ownership& ownership, const DeliveryRecord& record) const {
-  if (std::exchange(ownership.copy_index, copy_index_) != copy_index_) ownership.copy_end_offset = {};
-  if (record.begin_offset < ownership.copy_end_offset) return true;
-  ownership.copy_end_offset = record.end_offset;
-  return copy_index_ == 0 || std::ranges::none_of(ownership.ranges, [&](const DeliveredRange& range) {
-           return range.begin_offset <= record.begin_offset && record.end_offset <= range.end_offset;
-         });
+LogReducer::Generation& LogReducer::extend_generation(const ReplayedRecord& record) {
+  const auto [entry, is_new] = generations_.try_emplace({record.incarnation, record.generation});
+  LogCopy& copy = entry->second.copy;
+  if (is_new) {
+    copy = {.node_name = record.node_name.empty() ? node_name_ : std::string{record.node_name},
+            .incarnation = record.incarnation,
+            .generation = record.generation,
+            .begin_index = record.entry_index};
+  }
+  copy.end_index = record.entry_index + 1;
+  return entry->second;
 }
 
 void LogReducer::add_content_violation(const DeliveryRecord& record, StreamOffset offset) {
@@ -67,10 +68,10 @@ void LogReducer::add_content_violation(const DeliveryRecord& record, StreamOffse
 
 History LogReducer::make_history() const {
   History history{.violations = violations_};
-  for (const auto& [incarnation, ownerships] : incarnations_) {
-    auto& ranges = history.incarnations.emplace_back(IncarnationHistory{node_name_, is_gateway_}).ranges;
-    for (const auto& [key, ownership] : ownerships)
-      ranges.insert(ranges.end(), ownership.ranges.begin(), ownership.ranges.end());
+  for (const auto& [key, generation] : generations_) {
+    LogCopy& copy = history.log_copies.emplace_back(generation.copy);
+    for (const auto& [ownership, ranges] : generation.ownerships)
+      copy.ranges.insert(copy.ranges.end(), ranges.begin(), ranges.end());
   }
   return history;
 }

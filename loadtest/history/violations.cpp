@@ -27,6 +27,7 @@ std::string_view to_string(ViolationKind kind) {
                                      "rejected_logon_delivered",
                                      "unknown_connection",
                                      "resume_mismatch",
+                                     "replica_mismatch",
                                      "invalid_reply"};
   static_assert(kNames.size() == static_cast<std::size_t>(ViolationKind::kInvalidReply) + 1);
   return kNames.at(static_cast<std::size_t>(kind));

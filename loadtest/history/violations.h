@@ -23,6 +23,7 @@ enum class ViolationKind : std::uint8_t {
   kRejectedLogonDelivered,
   kUnknownConnection,
   kResumeMismatch,
+  kReplicaMismatch,
   kInvalidReply,
 };
 

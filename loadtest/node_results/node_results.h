@@ -1,4 +1,4 @@
-// The file of `hst node --results-file`: JSON lines, to which each start of the node appends.
+// The file of `hst scenario-node --results-file`: JSON lines, to which each start of the node appends.
 #pragma once
 
 #include <filesystem>

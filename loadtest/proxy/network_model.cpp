@@ -35,6 +35,11 @@ NetworkModel::NetworkModel(const scenario::Scenario& scenario,
     class_links_.push_back(create_link(index));
   for (const scenario::Event& event : scenario.events) {
     if (const auto* cut = std::get_if<scenario::Cut>(&event.action)) cuts_.emplace_back(event.at, *cut);
+    if (const auto* clone = std::get_if<scenario::Clone>(&event.action)) {
+      clones_.emplace_back(event.at, *clone);
+      for (const NodeIndex node : clone->nodes)
+        nodes_[scenario::get_clone_address(listen_addresses[node])] = node;
+    }
   }
 }
 
@@ -44,7 +49,7 @@ RouteToNode NetworkModel::route_to_node(const Sender& sender, NodeIndex node, st
   // The NAT is at the sender's end of the link, so a packet opens it even if the link then drops the packet.
   Mapping* mapping = aliases_.refresh_mapping(sender, node, *path.link, now);
   if (mapping == nullptr) return {};
-  return {mapping->alias, transmit_datagram(path, kToNode, *mapping, size, now)};
+  return {mapping->alias, transmit_datagram(path, kToNode, *mapping, size, now), is_cloned(node, now)};
 }
 
 RouteFromNode NetworkModel::route_from_node(NodeIndex node, Alias destination, std::size_t size,
@@ -80,6 +85,15 @@ NetworkModel::Path NetworkModel::find_path(const Sender& sender, NodeIndex node,
   }
   path.link = &find_link(path.state->periods, get_scenario_time(now));
   return path;
+}
+
+bool NetworkModel::is_cloned(NodeIndex node, TimePoint now) const {
+  const Duration time = get_scenario_time(now);
+  return std::ranges::any_of(clones_, [&](const auto& entry) {
+    const auto& [start_time, clone] = entry;
+    return time >= start_time && time < start_time + clone.duration &&
+           std::ranges::binary_search(clone.nodes, node);
+  });
 }
 
 bool NetworkModel::is_cut(const Path& path, Direction direction, TimePoint now) const {

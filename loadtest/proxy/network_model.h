@@ -11,6 +11,7 @@ namespace hst::proxy {
 struct RouteToNode {
   Alias source = 0;
   DeliveryTimes delivery_times;
+  bool is_for_clone = false;
 };
 
 struct RouteFromNode {
@@ -52,6 +53,7 @@ class NetworkModel {
 
   Duration get_scenario_time(TimePoint now) const;
   Path find_path(const Sender& sender, NodeIndex node, TimePoint now);
+  bool is_cloned(NodeIndex node, TimePoint now) const;
   bool is_cut(const Path& path, Direction direction, TimePoint now) const;
   DeliveryTimes transmit_datagram(const Path& path, Direction direction, Mapping& mapping, std::size_t size,
                                   TimePoint now);
@@ -63,6 +65,7 @@ class NetworkModel {
   LinkState server_link_;
   std::vector<LinkState> class_links_;
   std::vector<std::pair<Duration, scenario::Cut>> cuts_;  // With their start times.
+  std::vector<std::pair<Duration, scenario::Clone>> clones_;
   AliasTable aliases_;
 };
 

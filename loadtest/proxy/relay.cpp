@@ -62,7 +62,9 @@ void Relay::watch_socket(RelaySocket* socket, std::function<void(const IncomingD
 void Relay::relay_to_node(NodeIndex node, Interface interface, const IncomingDatagram& datagram) {
   const RouteToNode route = model_.route_to_node({datagram.source, interface}, node, datagram.payload.size(),
                                                  datagram.arrival_time);
-  enqueue_datagram(route.delivery_times, &sockets_.front(), nodes_[node].listen_address, route.source,
+  const SocketAddress& address = nodes_[node].listen_address;
+  enqueue_datagram(route.delivery_times, &sockets_.front(),
+                   route.is_for_clone ? scenario::get_clone_address(address) : address, route.source,
                    datagram);
 }
 

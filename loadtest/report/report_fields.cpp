@@ -38,6 +38,9 @@ Totals compute_totals(const RunResults& run, std::optional<scenario::ClassIndex>
     if (!class_index || run.scenario.classes[*class_index].name == class_name)
       totals.handoffs.merge(handoffs);
   }
+  // Another server program writes no results, so only the terminals count its handoffs.
+  if (!run.scenario.program.empty())
+    totals.handoffs.gateway.committed = totals.terminals.committed_handoff_count;
   return totals;
 }
 

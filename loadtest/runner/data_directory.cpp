@@ -19,13 +19,16 @@ constexpr const char* kLockFile = "run.lock";
 constexpr const char* kIdentityFile = "run.identity";
 constexpr const char* kScenarioFile = "run.toml";
 constexpr const char* kClusterFile = "cluster.toml";
+constexpr const char* kCloneClusterFile = "clone-cluster.toml";
 constexpr const char* kCredentials = "run-credentials";
 constexpr const char* kProcessLogs = "process-logs";
 constexpr const char* kNodeResults = "node-results";
 constexpr const char* kLogArchives = "log-archives";
 constexpr const char* kLogSnapshots = "log-snapshots";
-constexpr std::array kEntries{kIdentityFile, kScenarioFile, kClusterFile, kProcessLogs,     kNodeResults,
-                              kLogArchives,  kLogSnapshots, kCredentials, "directory.toml", "logs"};
+constexpr const char* kArchivePrefix = "event-";
+constexpr std::array kEntries{kIdentityFile, kScenarioFile,    kClusterFile, kCloneClusterFile,
+                              kProcessLogs,  kNodeResults,     kLogArchives, kLogSnapshots,
+                              kCredentials,  "directory.toml", "logs"};
 
 std::string format_identity(const RunConfig& config) {
   return fmt::format("start_unix_ns={} host_index={} host_count={} seed={}\n",
@@ -41,6 +44,14 @@ void remove_results(const fs::path& output_directory) {
         (name.ends_with(".result") || name.ends_with(".history") || name.ends_with(".start"));
     if (is_result || name == "report.json" || name == "report.html") fs::remove(entry);
   }
+}
+
+std::vector<ClusterNode> make_clones(std::vector<ClusterNode> nodes) {
+  for (ClusterNode& node : nodes) {
+    node.listen_address = scenario::get_clone_address(node.listen_address);
+    node.log_directory += "-clone";
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -85,9 +96,14 @@ void DataDirectory::acquire_lock() {
 }
 
 void DataDirectory::create_cluster(const RunConfig& config) {
-  cluster_ = write_cluster_file(
-      path_ / kClusterFile, config.plan.cluster_nodes, config.scenario.node_settings,
-      config.coordination ? fs::absolute(config.coordination->credentials_directory) : kCredentials);
+  const auto write_cluster = [&](const char* name, const std::vector<ClusterNode>& nodes) {
+    return write_cluster_file(
+        path_ / name, nodes, config.scenario.node_settings + config.scenario.application_settings,
+        config.coordination ? fs::absolute(config.coordination->credentials_directory) : kCredentials);
+  };
+  cluster_ = write_cluster(kClusterFile, config.plan.cluster_nodes);
+  if (config.scenario.has_clone())
+    clone_cluster_ = write_cluster(kCloneClusterFile, make_clones(config.plan.cluster_nodes));
   if (config.coordination) {
     // Both throw if their file is missing. A host must not create its own authority or token keys.
     load_terminal_credentials(cluster_);
@@ -120,16 +136,36 @@ fs::path DataDirectory::get_trace_file(const std::string& node_name) const {
   return path_ / kNodeResults / (node_name + ".trace");
 }
 
-fs::path DataDirectory::get_log_archive_root(const std::string& node_name) const {
-  return path_ / kLogArchives / node_name;
+fs::path DataDirectory::get_retention_directory(const fs::path& log_directory) const {
+  return path_ / kLogArchives / log_directory.filename() / "retention";
 }
 
-std::vector<fs::path> DataDirectory::list_delivery_logs(const ClusterNode& node) const {
-  std::vector<fs::path> directories;
-  const fs::path archive_root = get_log_archive_root(node.name);
-  if (fs::exists(archive_root)) directories.assign(fs::directory_iterator(archive_root), {});
-  if (fs::exists(node.log_directory)) directories.push_back(node.log_directory);
-  return directories;
+void DataDirectory::destroy_disk(const ClusterNode& node, std::size_t event_index) const {
+  const fs::path archive =
+      path_ / kLogArchives / node.name / fmt::format("{}{}", kArchivePrefix, event_index);
+  for (const auto& [directory, name] :
+       {std::pair{node.log_directory, "log"},
+        std::pair{get_retention_directory(node.log_directory), "retention"}}) {
+    if (is_replicated()) {
+      fs::remove_all(directory);
+    } else if (fs::exists(directory)) {
+      fs::create_directories(archive);
+      fs::rename(directory, archive / name);
+    }
+  }
+}
+
+std::vector<history::LogDisk> DataDirectory::list_disks(const ClusterNode& node) const {
+  std::vector<history::LogDisk> disks{
+      {node.name, node.log_directory, get_retention_directory(node.log_directory)}};
+  const fs::path archive_root = path_ / kLogArchives / node.name;
+  if (!fs::exists(archive_root)) return disks;
+  for (const fs::directory_entry& entry : fs::directory_iterator(archive_root)) {
+    const fs::path& archive = entry.path();
+    if (archive.filename().string().starts_with(kArchivePrefix))
+      disks.push_back({node.name, archive / "log", archive / "retention"});
+  }
+  return disks;
 }
 
 fs::path DataDirectory::get_log_snapshot(const std::string& node_name, std::size_t event_index) const {

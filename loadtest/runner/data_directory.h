@@ -1,5 +1,6 @@
 #pragma once
 
+#include "loadtest/history/log_reader.h"
 #include "loadtest/runner/run_config.h"
 #include "support/files.h"
 
@@ -19,10 +20,16 @@ class DataDirectory {
   std::filesystem::path get_process_log(const std::string& process_name) const;
   std::filesystem::path get_node_results_file(const std::string& node_name) const;
   std::filesystem::path get_trace_file(const std::string& node_name) const;
-  // Each subdirectory is a delivery log with records that retention or a disk fault took from the node.
-  std::filesystem::path get_log_archive_root(const std::string& node_name) const;
-  // The directories that together hold every record that `node` has logged.
-  std::vector<std::filesystem::path> list_delivery_logs(const ClusterNode& node) const;
+  // Whether a log has copies on other nodes, so that the loss of a disk must lose no record.
+  bool is_replicated() const { return cluster_.settings.replica_count > 1; }
+  // The same cluster with the addresses and log directories of the clones. Requires a clone event.
+  const ClusterConfig& get_clone_cluster() const { return clone_cluster_; }
+  // Where retention moves the segments of the log in `log_directory`. It counts as part of that disk.
+  std::filesystem::path get_retention_directory(const std::filesystem::path& log_directory) const;
+  // Deletes the disk of a stopped node or clone. Without replication, it is archived instead.
+  void destroy_disk(const ClusterNode& node, std::size_t event_index) const;
+  // The disk of `node`, and those that destroy_disk() has archived.
+  std::vector<history::LogDisk> list_disks(const ClusterNode& node) const;
   // The earlier state of a delivery log, for the restart event with this index.
   std::filesystem::path get_log_snapshot(const std::string& node_name, std::size_t event_index) const;
 
@@ -36,6 +43,7 @@ class DataDirectory {
   std::filesystem::path path_;
   OwnedDescriptor lock_;
   ClusterConfig cluster_;
+  ClusterConfig clone_cluster_;
   bool is_resumed_ = false;
 };
 

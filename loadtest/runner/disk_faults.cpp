@@ -35,9 +35,13 @@ void DiskFaults::replace_log(std::size_t event_index, NodeIndex node, scenario::
   if (disk == scenario::Disk::kKeep || !fs::exists(cluster_node.log_directory)) return;
   const fs::path snapshot = data_.get_log_snapshot(cluster_node.name, event_index);
   if (disk == scenario::Disk::kStale) snapshots_.at(snapshot).get();
-  fs::rename(cluster_node.log_directory,
-             data_.get_log_archive_root(cluster_node.name) / ("event-" + std::to_string(event_index)));
+  data_.destroy_disk(cluster_node, event_index);
   if (disk == scenario::Disk::kStale) fs::rename(snapshot, cluster_node.log_directory);
+}
+
+void DiskFaults::copy_log_to_clone(NodeIndex node) const {
+  copy_log(data_.get_cluster().nodes[node].log_directory,
+           data_.get_clone_cluster().nodes[node].log_directory);
 }
 
 Duration get_snapshot_time(const scenario::Scenario& scenario, std::size_t event_index, NodeIndex node) {

@@ -7,7 +7,7 @@
 
 namespace hst::runner {
 
-// Gives a stopped node an empty or stale delivery log, and archives the real one for the history checker.
+// Gives a stopped node an empty or stale delivery log, and a clone a copy of a paused node's.
 class DiskFaults {
  public:
   explicit DiskFaults(const DataDirectory& data) : data_(data) {}
@@ -16,6 +16,7 @@ class DiskFaults {
   void start_snapshot(std::size_t event_index, NodeIndex node);
   // Disk::kStale requires an earlier start_snapshot() with the same `event_index` and `node`.
   void replace_log(std::size_t event_index, NodeIndex node, scenario::Disk disk);
+  void copy_log_to_clone(NodeIndex node) const;
 
  private:
   const DataDirectory& data_;

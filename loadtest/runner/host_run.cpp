@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds{1};
 constexpr Duration kSampleInterval = std::chrono::milliseconds{500};
+constexpr Duration kGroupPollInterval = std::chrono::milliseconds{50};
 constexpr Duration kSyncInterval = std::chrono::seconds{5};
 constexpr Duration kStartTimeout = std::chrono::minutes{2};
 constexpr Duration kLogonTimeout = std::chrono::minutes{10};
@@ -46,6 +47,7 @@ class HostRun {
  private:
   void start_alone() {
     start_servers({});
+    wait_for_log_groups();
     if (!log_on_terminals(read_clock() + kLogonTimeout)) throw_timeout(kLogonTimeout, "the logons");
     constexpr Duration kNotificationTime = std::chrono::milliseconds{100};
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
@@ -90,6 +92,15 @@ class HostRun {
     require_within(kStartTimeout, "the start of the nodes",
                    [&] { return nodes_.get_ready_count() == nodes.size(); });
     sample_connection_counts();  // Opens the control connections, so that no event waits for a handshake.
+  }
+
+  // A node that started before the others is ready before it has its log group.
+  void wait_for_log_groups() {
+    const TimePoint deadline = read_clock() + kStartTimeout;
+    while (!wait_until(read_clock() + kGroupPollInterval, [&] { return nodes_.have_formed_log_groups(); })) {
+      if (read_clock() >= deadline) throw_timeout(kStartTimeout, "the formation of the log groups");
+      sample_connection_counts();
+    }
   }
 
   // Returns whether the setup logons finished before `deadline`.

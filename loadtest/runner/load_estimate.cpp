@@ -89,11 +89,12 @@ bool needs_terminal_proxy(const Scenario& scenario) {
   for (ClassIndex index = 0; index < scenario.classes.size(); ++index) {
     if (is_ever_impaired(scenario, index)) return true;
   }
-  return has_cut(scenario, /*is_terminal_link=*/true);
+  return has_cut(scenario, /*is_terminal_link=*/true) || scenario.has_clone();
 }
 
 bool needs_server_proxy(const Scenario& scenario) {
-  return is_ever_impaired(scenario, std::nullopt) || has_cut(scenario, /*is_terminal_link=*/false);
+  return is_ever_impaired(scenario, std::nullopt) || has_cut(scenario, /*is_terminal_link=*/false) ||
+         scenario.has_clone();
 }
 
 double estimate_terminal_process_count(const Scenario& scenario) {

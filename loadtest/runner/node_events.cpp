@@ -5,6 +5,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "loadtest/runner/move_requests.h"
+#include "loadtest/scenario_node/commands.h"
 #include "support/units.h"
 
 namespace hst::runner {
@@ -23,6 +25,8 @@ std::optional<NodeSet> find_subject_nodes(const scenario::Action& action) {
   const Overloaded find_nodes{[](const scenario::Kill& kill) -> Result { return kill.nodes; },
                               [](const scenario::Restart& restart) -> Result { return restart.nodes; },
                               [](const scenario::Pause& pause) -> Result { return pause.nodes; },
+                              [](const scenario::Clone& clone) -> Result { return clone.nodes; },
+                              [](const scenario::SlowDisk& slow_disk) -> Result { return slow_disk.nodes; },
                               [](const scenario::Cut& cut) -> Result {
                                 const auto* from = std::get_if<NodeSet>(&cut.from);
                                 const auto* to = std::get_if<NodeSet>(&cut.to);
@@ -60,6 +64,7 @@ NodeEvents::NodeEvents(const RunContext& context, NodeGroup& nodes)
     : context_(context), scenario_(context.config.scenario), nodes_(nodes), disk_faults_(context.data) {}
 
 void NodeEvents::schedule_events(TimePoint start_time, Duration elapsed_time) {
+  start_time_ = start_time;
   for (std::size_t index = 0; index < scenario_.events.size(); ++index) {
     const scenario::Event& event = scenario_.events[index];
     if (event.at < elapsed_time) continue;
@@ -77,17 +82,22 @@ void NodeEvents::schedule_events(TimePoint start_time, Duration elapsed_time) {
 void NodeEvents::apply_event(std::size_t event_index) {
   const scenario::Event& event = scenario_.events[event_index];
   context_.print_progress(event.label);
-  const auto send_request = [&](const NodeSet& nodes, const ControlRequest::Body& request) {
-    nodes_.get_controller().send_request(get_names(nodes), request, track_operation(event_index));
+  const auto send_command = [&](const NodeSet& nodes, const scenario_node::NodeCommand& command) {
+    nodes_.get_controller().send_request(scenario_.get_node_names(nodes),
+                                         ApplicationRequest{encode_command(command)},
+                                         track_operation(event_index));
   };
   const Overloaded apply_action{
       [&](const scenario::Drain& drain) { apply_drain(event_index, drain); },
       [&](const scenario::Undrain& undrain) {
         nodes_.get_controller().undrain_nodes(
-            get_names(undrain.nodes), {.targets = get_names(undrain.targets), .duration = undrain.duration},
+            scenario_.get_node_names(undrain.nodes),
+            {.targets = scenario_.get_node_names(undrain.targets), .duration = undrain.duration},
             track_operation(event_index));
       },
-      [&](const scenario::Move& move) { apply_move(event_index, move); },
+      [&](const scenario::Move& move) {
+        request_moves(scenario_, nodes_, move, track_operation(event_index));
+      },
       [&](const scenario::Kill& kill) {
         for (const NodeIndex node : select_local_nodes(kill.nodes)) kill_node(node);
       },
@@ -95,12 +105,16 @@ void NodeEvents::apply_event(std::size_t event_index) {
       [&](const scenario::Pause& pause) {
         for (const NodeIndex node : select_local_nodes(pause.nodes)) nodes_.pause_node(node, pause.duration);
       },
+      [&](const scenario::Clone& clone) { apply_clone(event_index, clone); },
+      [&](const scenario::SlowDisk& slow_disk) {
+        send_command(slow_disk.nodes, scenario_node::DelaySyncs{slow_disk.sync_delay, slow_disk.duration});
+      },
       [&](const scenario::RefuseHandoffs& refuse) {
-        send_request(refuse.nodes, RefuseHandoffsRequest{refuse.duration});
+        send_command(refuse.nodes, scenario_node::RefuseHandoffs{refuse.duration});
       },
       [&](const scenario::PauseReader& pause) {
         const auto* nodes = std::get_if<NodeSet>(&pause.readers);
-        if (nodes != nullptr) send_request(*nodes, PauseReaderRequest{pause.duration});
+        if (nodes != nullptr) send_command(*nodes, scenario_node::PauseReader{pause.duration});
       },
       [](const auto&) { /* The proxies and the terminals apply the other events. */ }};
   std::visit(apply_action, event.action);
@@ -137,24 +151,25 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
         restart_drained_node(event_index, node, *drain.restart_after);
     }
   };
-  nodes_.get_controller().drain_nodes(get_names(drain.nodes),
-                                      {.targets = get_names(drain.targets), .duration = drain.duration},
-                                      track_operation(event_index, finish_drain));
+  nodes_.get_controller().drain_nodes(
+      scenario_.get_node_names(drain.nodes),
+      {.targets = scenario_.get_node_names(drain.targets), .duration = drain.duration},
+      track_operation(event_index, finish_drain));
 }
 
-void NodeEvents::apply_move(std::size_t event_index, const scenario::Move& move) {
-  ClusterController& controller = nodes_.get_controller();
-  MoveRequest request{.fraction = move.fraction.value_or(1),
-                      .hop_count = move.hop_count,
-                      .policy = {.targets = get_names(move.targets),
-                                 .rate = move.rate.value_or(0) / move.hop_count,  // Each hop is one request.
-                                 .duration = move.duration}};
-  const auto* nodes = std::get_if<NodeSet>(&move.source);
-  if (nodes == nullptr)
-    request.account_prefix = scenario_.get_account_prefix(std::get<scenario::ClassIndex>(move.source));
-  controller.move_connections(
-      nodes != nullptr ? get_names(*nodes) : controller.get_node_names(NodeRole::kGateway), request,
-      track_operation(event_index));
+void NodeEvents::apply_clone(std::size_t event_index, const scenario::Clone& clone) {
+  for (const NodeIndex node : select_local_nodes(clone.nodes)) {
+    context_.loop.add_timer(
+        start_time_ + scenario_.events[event_index].at + clone.duration, [this, event_index, node] {
+          nodes_.kill_clone(node);
+          context_.data.destroy_disk(context_.data.get_clone_cluster().nodes[node], event_index);
+          --pending_operation_count_;
+        });
+    ++pending_operation_count_;
+    nodes_.pause_node(node, clone.duration);
+    disk_faults_.copy_log_to_clone(node);
+    nodes_.start_clone(node);
+  }
 }
 
 void NodeEvents::apply_restart(std::size_t event_index, const scenario::Restart& restart) {
@@ -231,12 +246,6 @@ ClusterController::Callback NodeEvents::track_operation(std::size_t event_index,
     }
     if (callback) callback(result);
   };
-}
-
-ClusterController::NodeNames NodeEvents::get_names(const NodeSet& nodes) const {
-  ClusterController::NodeNames names;
-  for (const NodeIndex node : nodes) names.push_back(scenario_.get_node_name(node));
-  return names;
 }
 
 NodeSet NodeEvents::select_local_nodes(NodeSet nodes) const {

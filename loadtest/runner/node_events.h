@@ -35,7 +35,7 @@ class NodeEvents {
  private:
   void apply_event(std::size_t event_index);
   void apply_drain(std::size_t event_index, const scenario::Drain& drain);
-  void apply_move(std::size_t event_index, const scenario::Move& move);
+  void apply_clone(std::size_t event_index, const scenario::Clone& clone);
   void apply_restart(std::size_t event_index, const scenario::Restart& restart);
   void kill_node(NodeIndex node, NodeGroup::Callback exit_callback = [] {});
   void restart_drained_node(std::size_t event_index, NodeIndex node, Duration delay);
@@ -46,12 +46,12 @@ class NodeEvents {
   // Returns a callback that reports the operation's failures and then runs `callback`.
   ClusterController::Callback track_operation(std::size_t event_index,
                                               ClusterController::Callback callback = {});
-  ClusterController::NodeNames get_names(const NodeSet& nodes) const;
   NodeSet select_local_nodes(NodeSet nodes) const;
 
   const RunContext& context_;
   const scenario::Scenario& scenario_;
   NodeGroup& nodes_;
+  TimePoint start_time_;
   DiskFaults disk_faults_;
   std::optional<ClusterController> remote_controller_;
   // The drain event whose restart_after governs a node. A later drain, kill or restart event supersedes it.

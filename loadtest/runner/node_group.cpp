@@ -15,24 +15,45 @@ NodeGroup::NodeGroup(const RunContext& context)
   }
 }
 
+SupervisedProcess::Options NodeGroup::make_options(const ClusterConfig& cluster, NodeIndex index) const {
+  const ClusterNode& node = cluster.nodes[index];
+  const std::filesystem::path retention_directory = context_.data.get_retention_directory(node.log_directory);
+  std::filesystem::create_directories(retention_directory.parent_path());
+  const std::string process_name = node.log_directory.filename();
+  SupervisedProcess::Options options{.name = process_name,
+                                     .arguments = {"--cluster", cluster.path, "--name", node.name,
+                                                   "--log-archive-directory", retention_directory},
+                                     .log_path = context_.data.get_process_log(process_name),
+                                     .line_callback = [](const std::string&) {}};
+  if (context_.config.scenario.program.empty()) {
+    options.arguments.insert(options.arguments.begin(), {"scenario-node", "--results-file",
+                                                         context_.data.get_node_results_file(node.name)});
+  } else {
+    options.program = context_.config.scenario.program;
+  }
+  return options;
+}
+
 void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
   Node& node = nodes_.at(index);
-  const DataDirectory& data = context_.data;
-  std::filesystem::create_directories(data.get_log_archive_root(node.name));
-  SupervisedProcess::Options options{
-      .name = node.name,
-      .arguments = {"scenario-node", "--cluster", data.get_cluster().path, "--name", node.name,
-                    "--results-file", data.get_node_results_file(node.name), "--log-archive-directory",
-                    data.get_log_archive_root(node.name) / "retention"},
-      .log_path = data.get_process_log(node.name),
-      .line_callback =
-          [ready_callback = std::move(ready_callback)](const std::string& line) {
-            if (line == "ready") ready_callback();
-          },
-      .exit_callback = [this, &node](int exit_status) { handle_exit(node, exit_status); }};
+  SupervisedProcess::Options options = make_options(context_.data.get_cluster(), index);
+  options.line_callback = [ready_callback = std::move(ready_callback)](const std::string& line) {
+    if (line == "ready") ready_callback();
+  };
+  options.exit_callback = [this, &node](int exit_status) { handle_exit(node, exit_status); };
   if (context_.config.scenario.is_traced)
-    options.arguments.insert(options.arguments.end(), {"--trace-file", data.get_trace_file(node.name)});
+    options.arguments.insert(options.arguments.end(),
+                             {"--trace-file", context_.data.get_trace_file(node.name)});
   node.process = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
+}
+
+void NodeGroup::start_clone(NodeIndex index) {
+  Node& node = nodes_.at(index);
+  SupervisedProcess::Options options = make_options(context_.data.get_clone_cluster(), index);
+  options.exit_callback = [this, &node](int exit_status) {
+    context_.report_error(node.clone->describe_exit(exit_status));
+  };
+  node.clone = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
 }
 
 void NodeGroup::stop_node(NodeIndex index, int signal, Callback exit_callback) {
@@ -79,11 +100,17 @@ void NodeGroup::poll_connection_counts(
     controller.send_request({node.name}, StatusRequest{}, [&node, callback](const OperationResult& result) {
       node.is_status_pending = false;
       if (node.process && !result.replies.empty()) {
-        node.connection_count = std::get<NodeStatus>(result.replies.at(node.name)).connection_count;
+        const auto& status = std::get<NodeStatus>(result.replies.at(node.name));
+        node.connection_count = status.connection_count;
+        node.has_formed_log_group |= has_complete_log_group(status);
       }
       callback(node.name, node.connection_count);
     });
   }
+}
+
+bool NodeGroup::is_paused(NodeIndex index) const {
+  return nodes_.at(index).resume_time > context_.loop.get_time();
 }
 
 std::uint64_t NodeGroup::sum_connection_counts() const {
@@ -97,6 +124,10 @@ std::size_t NodeGroup::get_ready_count() const {
       nodes_, [](const auto& entry) { return entry.second.process && entry.second.process->is_ready(); });
 }
 
+bool NodeGroup::have_formed_log_groups() const {
+  return std::ranges::all_of(nodes_, [](const auto& entry) { return entry.second.has_formed_log_group; });
+}
+
 bool NodeGroup::have_all_exited() const {
   return std::ranges::all_of(nodes_, [](const auto& entry) { return !entry.second.process; });
 }
@@ -106,7 +137,7 @@ ClusterController& NodeGroup::get_controller() {
   ClusterController::NodeNames paused_names;
   for (const auto& [index, node] : nodes_) {
     if (node.process) names.push_back(node.name);
-    if (node.resume_time > context_.loop.get_time()) paused_names.push_back(node.name);
+    if (is_paused(index)) paused_names.push_back(node.name);
   }
   controller_.restrict_to_nodes(names);
   controller_.set_paused_nodes(paused_names);

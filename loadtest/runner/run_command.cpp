@@ -7,6 +7,7 @@
 #include "loadtest/history/log_reader.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/host_run.h"
+#include "loadtest/runner/node_events.h"
 #include "loadtest/runner/node_totals.h"
 #include "support/errors.h"
 #include "support/port_reservation.h"
@@ -69,6 +70,8 @@ RunConfig make_run_config(const RunOptions& options, PortReservation& ports) {
   if (has_hosts) config.coordination = options.coordination;
   if (config.output_directory.empty()) config.output_directory = "output" / options.scenario_path.stem();
   if (config.data_directory.empty()) config.data_directory = config.output_directory;
+  if (has_hosts && config.scenario.has_clone())
+    throw_invalid_input("the action \"clone\" needs a run on one machine, without --hosts");
   return config;
 }
 
@@ -78,16 +81,20 @@ void write_host_results(const RunConfig& config, const DataDirectory& data, repo
   result.machine_index = config.plan.host_index;
   result.machine_count = config.plan.host_count;
   result.is_log_enabled = data.get_cluster().settings.is_log_enabled;
-  std::vector<history::NodeLogs> logs;
+  const std::set<NodeIndex> dead_nodes =
+      replay_past_events(config.scenario, config.scenario.duration).killed_nodes;
+  std::vector<history::LogDisk> disks;
   for (const NodeIndex index : config.plan.local_nodes) {
     const ClusterNode& node = data.get_cluster().nodes[index];
     const bool is_gateway = node.role == NodeRole::kGateway;
     add_node_results(node_results::read_node_results(data.get_node_results_file(node.name)), is_gateway,
                      result);
     if (data.is_resumed()) result.crashed_nodes.push_back(node.name);
-    logs.push_back({node.name, is_gateway, data.list_delivery_logs(node)});
+    // With replication, the surviving nodes must hold every record.
+    if (!data.is_replicated() || !dead_nodes.contains(index))
+      std::ranges::move(data.list_disks(node), std::back_inserter(disks));
   }
-  if (result.is_log_enabled) history::summarize_logs(logs, config.output_directory, config.plan.host_index);
+  if (result.is_log_enabled) history::summarize_logs(disks, config.output_directory, config.plan.host_index);
   report::write_machine_result(config.output_directory, data.get_scenario_file(), std::move(result));
 }
 

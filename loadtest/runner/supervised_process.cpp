@@ -33,7 +33,7 @@ SupervisedProcess::SupervisedProcess(EventLoop& loop, Options options)
     : loop_(loop), options_(std::move(options)) {
   Pipe input = create_pipe();
   Pipe output = create_pipe();
-  options_.arguments.insert(options_.arguments.begin(), get_program_path());
+  options_.arguments.insert(options_.arguments.begin(), options_.program);
   child_.emplace(ProcessOptions{.arguments = options_.arguments,
                                 .input_path = get_descriptor_path(input.read_end),
                                 .output_path = get_descriptor_path(output.write_end),

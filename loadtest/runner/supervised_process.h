@@ -8,7 +8,7 @@
 
 namespace hst::runner {
 
-// An `hst` subcommand that exchanges lines with the runner on stdin and stdout, and logs to a file. It prints
+// A process that exchanges lines with the runner on stdin and stdout, and logs to a file. It prints
 // "ready" once it has started. Destruction kills it.
 class SupervisedProcess {
  public:
@@ -19,6 +19,7 @@ class SupervisedProcess {
     std::function<void(const std::string& line)> line_callback;
     // Runs after the last line. It may destroy the process object.
     std::function<void(int exit_status)> exit_callback;
+    std::filesystem::path program = get_program_path();
   };
 
   SupervisedProcess(EventLoop& loop, Options options);

@@ -60,6 +60,18 @@ struct Pause {
   Duration duration{};
 };
 
+// Pauses the nodes. Meanwhile another process with a copy of each one's disk has its name and addresses.
+struct Clone {
+  NodeSet nodes;
+  Duration duration{};
+};
+
+struct SlowDisk {
+  NodeSet nodes;
+  Duration sync_delay{};
+  Duration duration{};
+};
+
 struct RefuseHandoffs {
   NodeSet nodes;
   Duration duration{};
@@ -119,8 +131,11 @@ struct PauseTerminals {
   Duration duration{};
 };
 
-using Action = std::variant<Drain, Undrain, Move, Kill, Restart, Pause, RefuseHandoffs, PauseReader, Cut,
-                            SetLink, SetRate, Burst, Rebind, Disconnect, PauseTerminals>;
+using Action = std::variant<Drain, Undrain, Move, Kill, Restart, Pause, Clone, SlowDisk, RefuseHandoffs,
+                            PauseReader, Cut, SetLink, SetRate, Burst, Rebind, Disconnect, PauseTerminals>;
+
+// Whether `action` is a command of the load test's own server, which another program does not have.
+bool needs_scenario_node(const Action& action);
 
 struct Event {
   Duration at{};  // Since the start time.

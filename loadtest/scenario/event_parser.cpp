@@ -34,6 +34,8 @@ class EventParser {
         {"kill", &EventParser::parse_kill},
         {"restart", &EventParser::parse_restart},
         {"pause", &EventParser::parse_pause},
+        {"clone", &EventParser::parse_node_fault<Clone>},
+        {"slow_disk", &EventParser::parse_slow_disk},
         {"refuse_handoffs", &EventParser::parse_node_fault<RefuseHandoffs>},
         {"pause_reader", &EventParser::parse_pause_reader},
         {"cut", &EventParser::parse_cut},
@@ -106,6 +108,11 @@ class EventParser {
     PauseTerminals pause{.class_index = parse_class("class"), .duration = parse_required_duration()};
     parse_optional_key(table_, "fraction", pause.fraction, parse_fraction);
     return pause;
+  }
+
+  Action parse_slow_disk() {
+    return SlowDisk{parse_nodes("nodes"), parse_positive_time(table_.get("sync_delay")),
+                    parse_required_duration()};
   }
 
   Action parse_pause_reader() {

@@ -30,6 +30,34 @@ std::string Scenario::get_account_prefix(ClassIndex class_index) const {
   return classes[class_index].name + '.';
 }
 
+std::vector<std::string> Scenario::get_node_names(const NodeSet& nodes) const {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const NodeIndex node : nodes) names.push_back(get_node_name(node));
+  return names;
+}
+
+bool Scenario::has_clone() const {
+  return std::ranges::any_of(events,
+                             [](const Event& event) { return std::holds_alternative<Clone>(event.action); });
+}
+
+bool needs_scenario_node(const Action& action) {
+  if (const auto* move = std::get_if<Move>(&action))
+    return move->fraction != 1.0 || move->hop_count > 1 || std::holds_alternative<ClassIndex>(move->source);
+  if (const auto* pause = std::get_if<PauseReader>(&action))
+    return std::holds_alternative<NodeSet>(pause->readers);
+  return std::holds_alternative<RefuseHandoffs>(action) || std::holds_alternative<SlowDisk>(action);
+}
+
+SocketAddress get_clone_address(const SocketAddress& listen_address) {
+  // A loopback address below the range of the proxy's aliases.
+  static const SocketAddress kCloneHost = parse_address("127.63.0.1:0");
+  SocketAddress address = kCloneHost;
+  address.port = listen_address.port;
+  return address;
+}
+
 std::string get_class_name(const std::string& account) { return account.substr(0, account.find('.')); }
 
 std::vector<LinkPeriod> get_link_periods(const Scenario& scenario, std::optional<ClassIndex> class_index) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "hst/address.h"
 #include "loadtest/scenario/event.h"
 #include "loadtest/scenario/link.h"
 
@@ -47,7 +48,9 @@ struct Scenario {
   std::uint32_t gateway_count = 2;
   Link server_link;
   bool is_traced = false;
-  std::string node_settings;  // The body of the [node] table as TOML text, for the cluster file.
+  std::string node_settings;         // The body of the [node] table as TOML text, for the cluster file.
+  std::string application_settings;  // Likewise the [application] table, with its header.
+  std::filesystem::path program;     // The server program of the nodes. Empty selects `hst scenario-node`.
   std::vector<TerminalClass> classes;
   std::vector<Event> events;  // Sorted by time; simultaneous events keep their order in the file.
   std::vector<Expectation> expectations;
@@ -56,13 +59,18 @@ struct Scenario {
   bool is_gateway(NodeIndex node) const { return node >= admission_count; }
   // "admission-0", "gateway-7".
   std::string get_node_name(NodeIndex node) const;
+  std::vector<std::string> get_node_names(const NodeSet& nodes) const;
   std::uint32_t get_terminal_count() const;
+  bool has_clone() const;
   ClassIndex get_class_index(std::uint32_t terminal_index) const;
   // The class's account prefix followed by the index within the class: "algorithmic.17".
   std::string get_account_name(std::uint32_t terminal_index) const;
   // "algorithmic.". No class's prefix is a prefix of another's.
   std::string get_account_prefix(ClassIndex class_index) const;
 };
+
+// Where the clone of the node with `listen_address` listens. The proxy relays to it during a Clone event.
+SocketAddress get_clone_address(const SocketAddress& listen_address);
 
 // The inverse of Scenario::get_account_prefix().
 std::string get_class_name(const std::string& account);

@@ -31,10 +31,33 @@ std::string parse_name(const TomlValue& value) {
   return name;
 }
 
+// The server program checks the keys of its own table.
+void accept_all_keys(const TomlValue& value) {
+  if (value.is_array()) std::ranges::for_each(value.as_array(), accept_all_keys);
+  if (!value.is_table()) return;
+  for (const std::string& key : value.get_keys()) accept_all_keys(value.get(key));
+}
+
+bool are_overlapping_clones(const Event& first, const Event& second) {
+  const auto* first_clone = std::get_if<Clone>(&first.action);
+  const auto* second_clone = std::get_if<Clone>(&second.action);
+  return first_clone != nullptr && second_clone != nullptr && &first != &second &&
+         first.at <= second.at + second_clone->duration && second.at <= first.at + first_clone->duration &&
+         std::ranges::find_first_of(first_clone->nodes, second_clone->nodes) != first_clone->nodes.end();
+}
+
 std::vector<Event> parse_events(const TomlValue& tables, const Scenario& scenario) {
   std::list<Event> events;
   for (const TomlValue& table : tables.as_list()) {
     Event& event = events.emplace_back(parse_event(table, scenario));
+    if (std::holds_alternative<Clone>(event.action) &&
+        std::ranges::any_of(events, [&](const Event& other) { return are_overlapping_clones(event, other); }))
+      table.get("nodes").fail("another event clones one of these nodes at the same time");
+    if (!scenario.program.empty() && needs_scenario_node(event.action)) {
+      table.get("action").fail(
+          "with node.program, nodes cannot be given slow_disk, refuse_handoffs, pause_reader, "
+          "or any move but that of nodes with fraction = 1");
+    }
     const auto name = table.find("name");
     if (!name) continue;
     if (!scenario.is_traced) name->fail("requires the top-level key trace = true");
@@ -156,11 +179,16 @@ Scenario load_scenario(const std::filesystem::path& path, const ReportFieldListe
 
   NodeSettings settings;
   if (const auto table = root.find("node")) {
-    settings = read_node_settings(*table);
+    settings = read_node_settings(*table, std::filesystem::absolute(path).parent_path());
+    scenario.program = settings.program;
     if (settings.application != ApplicationKind::kOrders) {
       table->get("application").fail("a scenario's terminals require the application \"orders\"");
     }
     scenario.node_settings = table->to_toml();
+  }
+  if (const auto table = root.find("application")) {
+    accept_all_keys(*table);
+    scenario.application_settings = table->to_toml("application");
   }
 
   const TomlValue terminals = root.get("terminals");

@@ -14,51 +14,78 @@ constexpr double kOutageLoss = 0.9;
 
 }  // namespace
 
-InjectedFaults::InjectedFaults(const scenario::Scenario& scenario, Duration liveness_timeout) {
-  // An idle connection is silent for up to one keepalive interval on each side of an outage.
-  const Duration min_duration = liveness_timeout * 2 / 3;
-  for (const scenario::Event& event : scenario.events) add_event(event, min_duration);
+InjectedFaults::InjectedFaults(const scenario::Scenario& scenario, Duration liveness_timeout)
+    : liveness_timeout_(liveness_timeout) {
+  for (scenario::ClassIndex index = 0; index < scenario.classes.size(); ++index) {
+    if (const auto timeout = scenario.classes[index].failover_timeout) failover_timeouts_[index] = *timeout;
+  }
+  for (const scenario::Event& event : scenario.events) add_event(event);
 }
 
-void InjectedFaults::add_event(const scenario::Event& event, Duration min_duration) {
+void InjectedFaults::add_event(const scenario::Event& event) {
   const auto add_outages = [&](const scenario::NodeSet& nodes,
-                               std::optional<scenario::ClassIndex> class_index, Duration end_time) {
+                               std::optional<scenario::ClassIndex> class_index, Duration duration,
+                               Kind kind = Kind::kSilence) {
     for (const scenario::NodeIndex node : nodes)
-      outages_.push_back({node, class_index, {event.at, end_time}});
+      outages_.push_back({node, class_index, {event.at, event.at + duration}, kind});
+  };
+  const auto add_crashes = [&](const scenario::NodeSet& nodes, Duration end_time) {
+    for (const scenario::NodeIndex node : nodes)
+      outages_.push_back({.node = node, .period = {event.at, end_time}, .kind = Kind::kCrash});
   };
   const auto add_restart = [&](const scenario::Restart& restart) {
     for (Outage& outage : outages_) {
       const bool is_kill = outage.node && outage.period.max == Duration::max();
       if (is_kill && std::ranges::binary_search(restart.nodes, *outage.node)) outage.period.max = event.at;
     }
-    add_outages(restart.nodes, {}, event.at + kRestartMargin);
+    add_crashes(restart.nodes, event.at + kRestartMargin);
   };
   const auto add_cut = [&](const scenario::Cut& cut) {
     for (const auto& [first, second] : {std::pair{&cut.from, &cut.to}, std::pair{&cut.to, &cut.from}}) {
       const auto* class_index = std::get_if<scenario::ClassIndex>(first);
-      if (class_index == nullptr || cut.duration < min_duration) continue;
-      add_outages(std::get<scenario::NodeSet>(*second), *class_index, event.at + cut.duration);
+      const auto* nodes = std::get_if<scenario::NodeSet>(second);
+      if (nodes == nullptr) continue;
+      if (class_index != nullptr)
+        add_outages(*nodes, *class_index, cut.duration);
+      else
+        add_outages(*nodes, {}, cut.duration, Kind::kServerCut);
     }
   };
   const auto add_link_change = [&](const scenario::SetLink& change) {
     const Duration end_time = change.duration ? event.at + *change.duration : Duration::max();
-    if (change.class_index && change.link.loss >= kOutageLoss && end_time - event.at >= min_duration) {
+    if (change.class_index && change.link.loss >= kOutageLoss) {
       outages_.push_back({{}, change.class_index, {event.at, end_time}});
     }
   };
-  const auto add_kill = [&](const scenario::Kill& kill) { add_outages(kill.nodes, {}, Duration::max()); };
-  const auto add_pause = [&](const scenario::Pause& pause) {
-    if (pause.duration >= min_duration) add_outages(pause.nodes, {}, event.at + pause.duration);
+  const auto add_kill = [&](const scenario::Kill& kill) { add_crashes(kill.nodes, Duration::max()); };
+  const auto add_clone = [&](const scenario::Clone& clone) {
+    add_crashes(clone.nodes, event.at + clone.duration);
   };
-  std::visit(Overloaded{add_kill, add_restart, add_pause, add_cut, add_link_change, [](const auto&) {}},
+  const auto add_pause = [&](const scenario::Pause& pause) { add_outages(pause.nodes, {}, pause.duration); };
+  const auto add_terminal_pause = [&](const scenario::PauseTerminals& pause) {
+    outages_.push_back({{}, pause.class_index, {event.at, event.at + pause.duration}});
+  };
+  std::visit(Overloaded{add_kill, add_restart, add_clone, add_pause, add_terminal_pause, add_cut,
+                        add_link_change, [](const auto&) {}},
              event.action);
+}
+
+bool InjectedFaults::is_long_enough(const Outage& outage, scenario::ClassIndex class_index) const {
+  if (outage.kind == Kind::kCrash) return true;
+  const Duration duration = outage.period.max - outage.period.min;
+  // An idle connection is silent for up to one keepalive interval on each side of an outage.
+  if (outage.kind == Kind::kSilence && duration >= liveness_timeout_ * 2 / 3) return true;
+  // A failover needs an owner that the other nodes cannot reach either.
+  const auto timeout = failover_timeouts_.find(class_index);
+  return timeout != failover_timeouts_.end() && !outage.class_index && duration >= timeout->second / 2;
 }
 
 bool InjectedFaults::explains_failure(scenario::ClassIndex class_index, scenario::NodeIndex node,
                                       scenario::Range<Duration> lifetime) const {
   return std::ranges::any_of(outages_, [&](const Outage& outage) {
     return outage.node.value_or(node) == node && outage.class_index.value_or(class_index) == class_index &&
-           outage.period.min <= lifetime.max && lifetime.min <= outage.period.max;
+           outage.period.min <= lifetime.max && lifetime.min <= outage.period.max &&
+           is_long_enough(outage, class_index);
   });
 }
 

@@ -176,9 +176,6 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
                              : std::max<std::uint64_t>(get_connection_count(reply->second), 1);
       Request node_request = request;
       node_request.policy.rate = scope_rate * count / std::max(total_count, count);
-      if constexpr (std::is_same_v<Request, MoveRequest>) {
-        if (nodes == get_node_names(NodeRole::kGateway)) node_request.reference_connection_count = count;
-      }
       return node_request;
     };
     send_requests(reachable_nodes, make_request, include_step(counts, callback), start_callback);
@@ -255,7 +252,7 @@ void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& 
 
 void ClusterController::move_connections(const NodeNames& nodes, const MoveRequest& request,
                                          const Callback& callback) {
-  send_paced_request(nodes, request, StatusRequest{.account_prefix = request.account_prefix}, callback);
+  send_paced_request(nodes, request, StatusRequest{}, callback);
 }
 
 void ClusterController::move_account(const std::string& account, const std::string& gateway, Duration timeout,

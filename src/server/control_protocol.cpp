@@ -43,12 +43,9 @@ namespace hst {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, sets_drain_mark)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, account_prefix, fraction, hop_count,
-                                                reference_connection_count, policy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebalanceRequest, is_dry_run, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UpdateDirectoryRequest, change)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RefuseHandoffsRequest, duration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PauseReaderRequest, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusRequest, account_prefix, account_limit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, account)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApplicationRequest, text)
@@ -76,9 +73,9 @@ using Json = nlohmann::json;
 using TypeNames = std::span<const std::string_view>;
 
 // In the order of the variants' alternatives.
-constexpr std::string_view kRequestTypes[] = {
-    "status",           "locate",  "drain",       "undrain",         "move",        "rebalance",
-    "update_directory", "recover", "application", "refuse_handoffs", "pause_reader"};
+constexpr std::string_view kRequestTypes[] = {"status",           "locate",  "drain",
+                                              "undrain",          "move",    "rebalance",
+                                              "update_directory", "recover", "application"};
 constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",   "location",
                                             "progress",     "application", "recovered"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
@@ -86,7 +83,6 @@ static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>)
 
 constexpr double kMinRate = 1e-6;
 constexpr double kMaxRate = 1e9;
-constexpr std::uint64_t kMaxHopCount = 1'000'000;
 
 template <typename Message>
 std::string encode_message(const Message& message, TypeNames type_names) {
@@ -135,10 +131,6 @@ void check_range(std::string_view field, Number value, Number min, Number max) {
 template <typename Request>
 void check_request(const Request& request) {
   if constexpr (requires { request.policy; }) check_move_policy(request.policy);
-  if constexpr (std::is_same_v<Request, MoveRequest>) {
-    check_range("fraction", request.fraction, 0.0, 1.0);
-    check_range("hop_count", request.hop_count, std::uint64_t{1}, kMaxHopCount);
-  }
 }
 
 }  // namespace
@@ -162,6 +154,14 @@ void check_move_policy(const MovePolicy& policy) {
   if (std::max(policy.duration, policy.timeout) > kMaxDuration) {
     throw_invalid_input("duration and timeout must be at most {}d", kMaxDuration.count());
   }
+}
+
+bool has_complete_log_group(const NodeStatus& status) {
+  const ReplicationStatus& replication = status.replication;
+  const auto current_count =
+      std::ranges::count(replication.members, LogMemberState::kCurrent, &LogMemberStatus::state);
+  return replication.log == Incarnation{} ||
+         (replication.can_commit && current_count == std::ssize(replication.members));
 }
 
 bool is_operator(const PeerIdentity& peer) {

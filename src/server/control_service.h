@@ -62,9 +62,6 @@ class ControlService {
   ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RecoverRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const ApplicationRequest& request);
-  static ControlReply::Body handle_request(const Requester&, const auto&) {
-    return RequestFailed{"only a scenario's node has this request"};
-  }
 
   const Context& context_;
   const ServerConfig& config_;

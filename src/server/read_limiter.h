@@ -8,7 +8,7 @@
 
 namespace hst::server {
 
-// Limits the orders that a gateway reads: read_rate_limit and pause_reader.
+// Limits the orders that a gateway reads: read_rate_limit.
 class ReadLimiter {
  public:
   explicit ReadLimiter(std::optional<double> order_rate)
@@ -26,7 +26,6 @@ class ReadLimiter {
         std::max(next_read_time_, now - kMaxBurst) + static_cast<std::int64_t>(order_count) * order_interval_;
   }
 
-  void pause_until(TimePoint end_time) { next_read_time_ = std::max(next_read_time_, end_time); }
   TimePoint get_next_read_time() const { return next_read_time_; }
 
  private:

@@ -196,9 +196,10 @@ void TomlValue::fail(std::string_view problem) const {
                       path_, path_.empty() ? "" : ": ", problem);
 }
 
-std::string TomlValue::to_toml() const {
+std::string TomlValue::to_toml(std::string_view table_name) const {
   toml::table table = cast_node<toml::table>(*this, node_, "a table");
   table.is_inline(false);
+  if (!table_name.empty()) table = toml::table{{table_name, table}};
   std::ostringstream text;
   text << toml::toml_formatter{table, toml::format_flags::none} << '\n';
   return text.str();

@@ -8,13 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(ControlProtocolTest, RoundTripKeepsValues) {
-  const MoveRequest request{
-      .accounts = {"a\nb"}, .fraction = 0.25, .policy = {.targets = {"g"}, .duration = 1500us}};
+  const MoveRequest request{.accounts = {"a\nb"}, .policy = {.targets = {"g"}, .duration = 1500us}};
   const std::string line = encode_control_request({7, request});
   EXPECT_EQ(line.find('\n'), std::string::npos);
   const auto decoded = std::get<MoveRequest>(decode_control_request(line).body);
   EXPECT_EQ(decoded.accounts, request.accounts);
-  EXPECT_EQ(decoded.fraction, 0.25);
   EXPECT_EQ(decoded.policy.duration, 1500us);
 
   const ConnectionId id{~std::uint64_t{0}};
@@ -29,11 +27,10 @@ TEST(ControlProtocolTest, ToleratesAbsentAndUnknownFields) {
 }
 
 TEST(ControlProtocolTest, RejectsInvalidRequests) {
-  for (const char* line :
-       {"", "[]", "{}", R"({"type": "status"})", R"({"id": 1, "type": "restart"})",
-        R"({"id": 1, "type": "move", "fraction": 2})", R"({"id": 1, "type": "move", "hop_count": -1})",
-        R"({"id": 1, "type": "drain", "policy": {"rate": -1}})",
-        R"({"id": 1, "type": "pause_reader", "duration": 1e300})"}) {
+  for (const char* line : {"", "[]", "{}", R"({"type": "status"})", R"({"id": 1, "type": "restart"})",
+                           R"({"id": 1, "type": "move", "accounts": 2})",
+                           R"({"id": 1, "type": "drain", "policy": {"rate": -1}})",
+                           R"({"id": 1, "type": "move", "policy": {"duration": 1e300}})"}) {
     EXPECT_THROW(decode_control_request(line), Error) << line;
   }
 }

@@ -73,6 +73,8 @@ struct Recording {
   ConnectionHistory second = make_connection(kSecondId, {5, 6});
   bool has_log_copies = false;
   bool has_every_connection = true;
+  // Adds a copy of the target's log, as another holder would report it, and may change either one.
+  void (*modify_replica)(LogCopy& original, LogCopy& replica) = nullptr;
 
   Recording() {
     first.unanswered_orders = {make_order(4), make_order(5)};
@@ -98,14 +100,18 @@ CheckResult check_recording(const Recording& recording) {
   append_incarnation(root / "target", recording.target);
   if (recording.has_log_copies) std::filesystem::copy(root / "target", root / "target-copy");
   append_incarnation(root / "target", recording.restarted_target);
-  summarize_logs({{"admission-0", false, {root / "admission"}}, {"gateway-0", true, {root / "source"}}}, root,
-                 0);
-  summarize_logs({{"gateway-1", true, {root / "target-copy", root / "target"}}}, root, 1);
+  summarize_logs({{"admission-0", root / "admission"}, {"gateway-0", root / "source"}}, root, 0);
+  summarize_logs({{"gateway-1", root / "target-copy"}, {"gateway-1", root / "target"}}, root, 1);
   write_history(root / "terminals-0.history", {.connections = {recording.first, recording.second}});
 
   History history;
   for (const char* name : {"logs-0.history", "logs-1.history", "terminals-0.history"})
     history.merge(read_history(root / name));
+  if (recording.modify_replica != nullptr) {
+    LogCopy replica = history.log_copies.back();
+    recording.modify_replica(history.log_copies.back(), replica);
+    history.log_copies.push_back(replica);
+  }
   CheckResult result = check_history(
       history, {[](std::uint32_t) { return std::string{kAccount}; }, recording.has_every_connection});
   result.violations.merge(history.violations);
@@ -253,6 +259,44 @@ TEST(CheckerTest, VerifiesTheFinalOffsetOfEachResume) {
          run.source.push_back(make_record(kFirstId, 2, 3, {3}));
        },
        {kResumeMismatch, kOverlap, kContentMismatch, kDuplicateOrder}},
+  });
+}
+
+void drop_last_order(LogCopy& copy) {
+  --copy.end_index;
+  DeliveredRange& range = copy.ranges.back();
+  range.end_offset = get_offset(4);
+  --range.order_count;
+  range.digest -= compute_digest(venue::hash_account(kAccount), get_offset(4), make_order(4));
+}
+
+TEST(CheckerTest, UsesTheLongestReplicaAndComparesEqualOnes) {
+  run_test_cases({
+      {"equal replicas", [](Recording& run) { run.modify_replica = [](LogCopy&, LogCopy&) {}; }, {}},
+      {"first copy lags",
+       [](Recording& run) { run.modify_replica = [](LogCopy& first, LogCopy&) { drop_last_order(first); }; },
+       {}},
+      {"second copy lags",
+       [](Recording& run) {
+         run.modify_replica = [](LogCopy&, LogCopy& second) { drop_last_order(second); };
+       },
+       {}},
+      {"no surviving copy has a placed order",
+       [](Recording& run) {
+         run.modify_replica = [](LogCopy& first, LogCopy& second) {
+           drop_last_order(first);
+           drop_last_order(second);
+         };
+       },
+       {kFinalOffsetMismatch}},
+      {"replicas diverge",
+       [](Recording& run) {
+         run.modify_replica = [](LogCopy&, LogCopy& second) { ++second.ranges.back().digest; };
+       },
+       {kReplicaMismatch}},
+      {"orders repeated in the next generation",
+       [](Recording& run) { run.modify_replica = [](LogCopy&, LogCopy& second) { ++second.generation; }; },
+       {kOverlap, kContentMismatch, kDuplicateOrder}},
   });
 }
 

@@ -14,16 +14,16 @@ namespace {
 // 500 orders and 2.5 ownerships per connection on average. One connection in 20 has 90% of the orders.
 History make_skewed_history(std::uint32_t connection_count) {
   std::mt19937_64 random;
-  History history{.incarnations = {{"admission-0", false}, {"gateway-0", true}}};
+  History history{.log_copies = {{"admission-0"}, {"gateway-0"}}};
   for (std::uint32_t index = 0; index < connection_count; ++index) {
     const ConnectionId id{random()};
     const std::uint64_t order_count = random() % 20 == 0 ? 9000 : 52;
     const std::uint64_t range_order_count = order_count / (1 + index % 2);
     StreamOffset offset{130};
-    history.incarnations[0].ranges.push_back({id, Epoch{1}, StreamOffset{0}, offset});
+    history.log_copies[0].ranges.push_back({id, Epoch{1}, StreamOffset{0}, offset});
     for (std::uint64_t sequence = 0; sequence < order_count; sequence += range_order_count) {
       const StreamOffset begin_offset = std::exchange(offset, offset + 161 * range_order_count);
-      history.incarnations[1].ranges.push_back(
+      history.log_copies[1].ranges.push_back(
           {id, Epoch{2}, begin_offset, offset, sequence, range_order_count, static_cast<Digest>(random())});
     }
     history.connections.push_back({100'000 + index,
@@ -45,7 +45,7 @@ TEST(HistoryFileTest, FourHundredThousandConnectionsFitIn32MiB) {
   const std::filesystem::path path = directory.get_path() / "sample.history";
   write_history(path, make_skewed_history(20'000));
   EXPECT_LT(std::filesystem::file_size(path) * 20, 32 << 20);
-  EXPECT_EQ(read_history(path).incarnations[1].ranges.size(), 30'000);
+  EXPECT_EQ(read_history(path).log_copies[1].ranges.size(), 30'000);
 }
 
 TEST(HistoryFileTest, RejectsAnAlteredByte) {

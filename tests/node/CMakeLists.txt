@@ -1,4 +1,4 @@
-hst_add_test(node_test hst_node hst_program_support)
+hst_add_test(node_test hst_scenario_node hst_program_support)
 set_tests_properties(node_test PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})
 
 add_executable(custom_node program/main.cpp)

@@ -109,7 +109,7 @@ TEST_F(AdmissionTest, LogonAvoidsDeadDrainingAndRefusingGateways) {
   log_on(choose_account("gateway-0"));
   stop_node("gateway-0", SIGKILL);
   run_move("gateway-1", DrainRequest{});
-  send_request("gateway-2", RefuseHandoffsRequest{1h});
+  send_command("gateway-2", scenario_node::RefuseHandoffs{1h});
   for (const char* name : {"gateway-0", "gateway-1", "gateway-2"}) log_on(choose_account(name));
   EXPECT_EQ(get_status("gateway-3").connection_count, 3);
 }

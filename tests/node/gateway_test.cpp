@@ -95,9 +95,10 @@ TEST_F(GatewayTest, PauseAndReadRateLimitDelayOrdersFairly) {
   Terminal& busy_terminal = log_on("busy");
   Terminal& terminal = log_on("other");
   const TimePoint start_time = read_clock();
-  send_request("gateway-0", PauseReaderRequest{300ms});
+  send_command("gateway-0", scenario_node::PauseReader{300ms});
   for (int index = 0; index < 5000; ++index) busy_terminal.send_order();
-  run_loop_until([&] { return busy_terminal.answered_count > 100; });
+  // The limit allows a burst of 10 orders after the pause, and then 100 in 200 ms.
+  run_loop_until([&] { return busy_terminal.answered_count > 110; });
   EXPECT_GE(read_clock() - start_time, 500ms);
   exchange_order(terminal);
   EXPECT_LT(busy_terminal.answered_count, 5000);

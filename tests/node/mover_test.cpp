@@ -87,12 +87,12 @@ TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
-  send_request("gateway-1", RefuseHandoffsRequest{1h});
+  send_command("gateway-1", scenario_node::RefuseHandoffs{1h});
   const MoveProgress progress = run_move("gateway-0", MoveRequest{.policy = {.timeout = 1500ms}});
   ASSERT_EQ(progress.unmoved.size(), 1);
   EXPECT_EQ(progress.unmoved[0].reason, "gateway-1: the node is set to refuse handoffs");
 
-  send_request("gateway-1", RefuseHandoffsRequest{700ms});
+  send_command("gateway-1", scenario_node::RefuseHandoffs{700ms});
   EXPECT_EQ(run_move("gateway-0", MoveRequest{}).moved_count, 1);
   stop_node("gateway-0", SIGINT);
   const auto handoffs = node_results::read_node_results(get_path("gateway-0.jsonl")).handoffs;
@@ -105,7 +105,7 @@ TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
   uses_scenario_nodes_ = true;
   start_cluster(3);
   log_on_to_first_gateway(1);
-  run_move("gateway-0", MoveRequest{.hop_count = 2, .policy = {.targets = {"gateway-1", "gateway-2"}}});
+  send_command("gateway-0", scenario_node::MoveOnce{{.targets = {"gateway-1", "gateway-2"}, .hop_count = 2}});
   const auto read_handoffs = [&](const std::string& name) {
     return node_results::read_node_results(get_path(name + ".jsonl")).handoffs;
   };
@@ -121,8 +121,11 @@ TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(40);
-  EXPECT_EQ(run_move("gateway-0", MoveRequest{.fraction = 0.25}).moved_count, 10);
-  EXPECT_EQ(run_move("gateway-0", MoveRequest{.policy = {.rate = 50, .duration = 200ms}}).moved_count, 10);
+  const auto count_moves = [&](const scenario_node::NodeCommand& command) {
+    return scenario_node::decode_move_counts(send_command("gateway-0", command)).moved_count;
+  };
+  EXPECT_EQ(count_moves(scenario_node::MoveOnce{.fraction = 0.25}), 10);
+  EXPECT_EQ(count_moves(scenario_node::MoveContinuously{{.duration = 200ms}, 50.0 / 30}), 10);
   EXPECT_EQ(run_move("gateway-0", MoveRequest{.policy = {.targets = {"gateway-0"}}}).moved_count, 20);
   const TimePoint start_time = read_clock();
   EXPECT_EQ(run_move("gateway-0", DrainRequest{{.rate = 50}}).moved_count, 20);
@@ -133,7 +136,7 @@ TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
-  send_request("gateway-1", RefuseHandoffsRequest{700ms});
+  send_command("gateway-1", scenario_node::RefuseHandoffs{700ms});
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
   exchange_order(terminals_.front());
 }
@@ -155,14 +158,14 @@ TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) 
   const Terminal& second_terminal = log_on(choose_account("gateway-1"));
   const Terminal& third_terminal = log_on(choose_account("gateway-3"));
   stop_node("gateway-2", SIGKILL);
-  send_request("gateway-3", RefuseHandoffsRequest{1h});
+  send_command("gateway-3", scenario_node::RefuseHandoffs{1h});
   const TimePoint start_time = read_clock();
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
 
   // For each of the last two gateways, every other one has a drain mark or is shutting down too.
   for (const char* name : {"gateway-1", "gateway-3"}) {
     send_request(name, UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}, {"gateway-2", true}}}});
-    send_request(name, RefuseHandoffsRequest{1h});  // No connection moves between the two signals.
+    send_command(name, scenario_node::RefuseHandoffs{1h});  // No connection moves between the two signals.
   }
   nodes_.at("gateway-3").get_process().send_signal(SIGTERM);
   EXPECT_EQ(stop_node("gateway-1", SIGTERM), 1);

@@ -6,6 +6,7 @@
 
 #include "hst/cluster_controller.h"
 #include "hst/cluster_credentials.h"
+#include "loadtest/scenario_node/commands.h"
 #include "support/port_reservation.h"
 #include "tests/node/terminal.h"
 #include "tests/support/program.h"
@@ -53,6 +54,10 @@ class NodeFixture : public testing::Test {
   }
   MoveProgress run_move(const std::string& name, const ControlRequest::Body& request) {
     return std::get<MoveProgress>(send_request(name, request));
+  }
+  // Requires uses_scenario_nodes_.
+  std::string send_command(const std::string& name, const scenario_node::NodeCommand& command) {
+    return std::get<ApplicationReply>(send_request(name, ApplicationRequest{encode_command(command)})).text;
   }
   struct Page {
     int status = 0;  // Zero without a response.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "loadtest/node_results/node_results.h"
+#include "support/files.h"
 #include "tests/runner/run_fixture.h"
 
 namespace hst::runner {
@@ -132,6 +133,7 @@ background_latency_ms.max = { min = 400 }
 INSTANTIATE_TEST_SUITE_P(
     Events, StallTest,
     testing::Values(NamedCase{"Pause", "action = 'pause', nodes = 'gateway-0'"},
+                    NamedCase{"PauseTerminals", "action = 'pause', class = 'a'"},
                     NamedCase{"PauseNodeReader", "action = 'pause_reader', nodes = 'gateway-0'"},
                     NamedCase{"PauseTerminalReader", "action = 'pause_reader', class = 'a'"},
                     NamedCase{"Cut", "action = 'cut', from = 'a', to = 'gateway-0'"},
@@ -150,22 +152,34 @@ handoffs.duration_ms.p50 = { min = 400 }
 )");
 }
 
-class RestartTest : public RunFixture, public testing::WithParamInterface<NamedCase> {};
-
-TEST_P(RestartTest, ResolvesFinalOffsetsOnlyFromACompleteLog) {
-  expect_pass(R"(duration = "3s"
+class RestartTest : public RunFixture, public testing::WithParamInterface<NamedCase> {
+ protected:
+  void expect_restart_pass(const std::string& settings, const std::string& expectations) const {
+    expect_pass(settings + R"(
+duration = "3s"
 gateway_count = 1
-node = { liveness_timeout = "5s", final_offset_timeout = "2s" }
+node.liveness_timeout = "5s"
+node.final_offset_timeout = "2s"
 terminals = [{ name = "a", count = 5, order_rate = 500 },
              { name = "b", count = 5, order_rate = 500, reconnect = false }]
 events = [{ at = "800ms", action = "kill", nodes = "gateway-0" },
           { at = "900ms", action = "restart", nodes = "gateway-0", )" +
-              std::string{GetParam().event} + R"( }]
+                GetParam().event + R"( }]
 [expect]
 connections.failed = 10
 classes.a.connections.established = 10
 classes.b.connections.established = 5
-)" + GetParam().expectations);
+)" + expectations);
+  }
+};
+
+TEST_P(RestartTest, ResolvesFinalOffsetsOnlyFromACompleteLog) {
+  expect_restart_pass("node.replica_count = 1", GetParam().expectations);
+}
+
+TEST_P(RestartTest, ResolvesFinalOffsetsFromReplicasWithAnyDisk) {
+  expect_restart_pass("admission_count = 2", "connections.final_offset_resolved = 10\norders.in_doubt = 0");
+  EXPECT_FALSE(std::filesystem::exists(get_path("output/log-archives/gateway-0/event-1")));
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -175,6 +189,60 @@ INSTANTIATE_TEST_SUITE_P(
                     NamedCase{"Empty", "disk = 'empty'", "connections.final_offset_unknown = 10"},
                     NamedCase{"Stale", "disk = 'stale'", "connections.final_offset_unknown = 10"}),
     [](const auto& test) { return test.param.name; });
+
+TEST_F(EventTest, HistoryCheckFailsIfEveryCopyIsDestroyed) {
+  const ProgramResult result = run_program(make_arguments(R"(duration = "1s"
+node = { liveness_timeout = "2s", final_offset_timeout = "1s" }
+terminals = [{ name = "a", count = 5, order_rate = 200, reconnect = false }]
+events = [{ at = "500ms", action = "restart", nodes = ["admission-0", "gateway-[0-1]"], disk = "empty" }]
+)"));
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, testing::HasSubstr("violation saved_not_logged"));
+}
+
+TEST_F(EventTest, SlowDiskDelaysOrdersWithoutReplication) {
+  expect_pass(R"(duration = "1s"
+gateway_count = 1
+node = { replica_count = 1 }
+terminals = [{ name = "a", count = 5, order_rate = 200 }]
+events = [{ at = "200ms", action = "slow_disk", nodes = "gateway-0", sync_delay = "500ms", duration = "300ms" }]
+[expect]
+connections.failed = 0
+background_latency_ms.max = { min = 500 }
+)");
+}
+
+// Without the clone, so short a pause would fail no connection.
+TEST_F(EventTest, CloneEndsTheOriginalsConnectionsAndServesNewOnes) {
+  expect_pass(R"(duration = "4s"
+admission_count = 2
+gateway_count = 1
+terminals = [{ name = "a", count = 5, order_rate = 200 }]
+events = [{ at = "200ms", action = "clone", nodes = "gateway-0", duration = "2s" }]
+[expect]
+connections.failed = 10
+connections.final_offset_resolved = 10
+connections.established = 15
+)");
+}
+
+TEST_F(EventTest, AnotherServerProgramIsDrainedAndChecked) {
+  const auto program = directory_.write_file(
+      "gateway", "#!/bin/sh\necho wrapper >&2\nexec " HST_PROGRAM_PATH " node \"$@\"\n");
+  std::filesystem::permissions(program, std::filesystem::perms::owner_all);
+  expect_pass(R"(duration = "2s"
+node = { program = "./gateway" }
+terminals = [{ name = "a", count = 20, order_rate = 200 }]
+events = [{ at = "0s", action = "move", nodes = "gateway-1", fraction = 1 },
+          { at = "1s", action = "drain", nodes = "gateway-0" }]
+[expect]
+connections.failed = 0
+drains.connection_count = 20
+handoffs.committed = { min = 21 }
+history.logged_orders = { min = 300 }
+)");
+  EXPECT_THAT(read_file(get_path("output/process-logs/gateway-0.log")), testing::StartsWith("wrapper"));
+}
 
 TEST_F(EventTest, HistoryIsCompleteAfterRetention) {
   expect_pass(R"(duration = "1s"

@@ -134,6 +134,38 @@ TEST(ScenarioTest, ParsesLinkAndTerminalEvents) {
               VariantWith<Disconnect>(FieldsAre(0, 1, true)));
 }
 
+TEST(ScenarioTest, ParsesFailoverKeysAndEvents) {
+  EXPECT_EQ(load_with_preamble("").classes[0].failover_timeout, std::nullopt);
+  EXPECT_EQ(load_with_preamble("failover_timeout = '100ms'").classes[0].failover_timeout, 100ms);
+  EXPECT_THAT(load_action("action='slow_disk', nodes='gateway-0', sync_delay='1s', duration='3s'"),
+              VariantWith<SlowDisk>(FieldsAre(NodeSet{2}, 1s, 3s)));
+  EXPECT_THAT(load_action("action='clone', nodes='gateway-0', duration='3s'"),
+              VariantWith<Clone>(FieldsAre(NodeSet{2}, 3s)));
+  EXPECT_THAT(load_action("action='pause', class='retail', fraction=0.5, duration='3s'"),
+              VariantWith<PauseTerminals>(FieldsAre(0, 0.5, 3s)));
+}
+
+TEST(ScenarioTest, RejectsOverlappingClones) {
+  const auto load_clones = [](const std::string& second_time) {
+    load_with_events("{at='1s', action='clone', nodes='gateway-0', duration='3s'}, {at='" + second_time +
+                     "', action='clone', nodes='gateway-[0-1]', duration='3s'}");
+  };
+  EXPECT_NO_THROW(load_clones("5s"));
+  EXPECT_THAT([&] { load_clones("2s"); }, testing::ThrowsMessage<Error>(HasSubstr("events[1].nodes")));
+}
+
+TEST(ScenarioTest, PassesSettingsToAnotherServerProgram) {
+  const std::string tables = "[node]\nprogram = './gateway'\n[application.limits]\ncredit = 5\n";
+  const Scenario scenario = load_with_preamble(tables);
+  EXPECT_TRUE(scenario.program.is_absolute());
+  EXPECT_THAT(scenario.application_settings, HasSubstr("[application.limits]\ncredit = 5"));
+  const auto load_chain = [&] {
+    load_with_preamble(tables +
+                       "[[events]]\nat='1s'\naction='move'\nclass='retail'\nfraction=1\nhop_count=2");
+  };
+  EXPECT_THAT(load_chain, testing::ThrowsMessage<Error>(HasSubstr("events[0].action: with node.program")));
+}
+
 TEST(ScenarioTest, SortsEventsByTimeAndLabelsThem) {
   const Scenario scenario = load_with_events(R"(
       {at='2s', action='cut', from='retail', to='gateway-[0-1]', duration='1s'},

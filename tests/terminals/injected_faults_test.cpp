@@ -24,6 +24,10 @@ TEST(InjectedFaultsTest, ExplainsOnlyFailuresThatAnEventCanCause) {
       {"owner restarted before", {{1s, Kill{owner}}, {2s, Restart{owner}}}, false},
       {"short pause", {{20s, Pause{owner, 15s}}}, false},
       {"long pause", {{15s, Pause{owner, 35s}}}, true},
+      {"clone", {{20s, Clone{owner, 1s}}}, true},
+      {"slow disk", {{15s, SlowDisk{owner, 1s, 35s}}}, false},
+      {"short suspension", {{20s, PauseTerminals{0, 1, 15s}}}, false},
+      {"long suspension", {{15s, PauseTerminals{0, 1, 35s}}}, true},
       {"short cut", {{20s, Cut{ClassIndex{0}, owner, 15s}}}, false},
       {"long cut", {{15s, Cut{owner, ClassIndex{0}, 35s}}}, true},
       {"long cut of another class", {{15s, Cut{ClassIndex{1}, owner, 35s}}}, false},
@@ -36,6 +40,18 @@ TEST(InjectedFaultsTest, ExplainsOnlyFailuresThatAnEventCanCause) {
     EXPECT_EQ(faults.explains_failure(0, owner.front(), {10s, 50s}), test_case.expected_explained)
         << test_case.name;
   }
+}
+
+TEST(InjectedFaultsTest, ExplainsAFailoverOnlyByAnOwnerThatNobodyReaches) {
+  const auto is_explained = [](const Action& action) {
+    const Scenario scenario{.classes = {{.failover_timeout = 100ms}}, .events = {{20s, action}}};
+    return InjectedFaults(scenario, 30s).explains_failure(0, 1, {10s, 50s});
+  };
+  EXPECT_TRUE(is_explained(Pause{{1}, 200ms}));
+  EXPECT_TRUE(is_explained(Cut{NodeSet{1}, NodeSet{0, 2}, 5s}));
+  EXPECT_FALSE(is_explained(Pause{{1}, 10ms}));
+  EXPECT_FALSE(is_explained(Cut{ClassIndex{0}, NodeSet{1}, 5s}));
+  EXPECT_FALSE(is_explained(PauseTerminals{0, 1, 5s}));
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "apps/node/debug_files.h"
 #include "connection/cleartext_mac.h"
+#include "runtime/debug_files.h"
 #include "tests/wireshark/tshark.h"
 #include "wire/peer_messages.h"
 
@@ -59,7 +59,7 @@ class EncodingTest : public testing::Test {
   }
 
   Capture capture;
-  std::function<void(const KeyLogRecord&)> log_keys = node::open_key_log_file(capture.get_key_log_path());
+  std::function<void(const KeyLogRecord&)> log_keys = runtime::open_key_log_file(capture.get_key_log_path());
   KeyLogRecord keys{ConnectionId{0xfedcba9876543210}, Epoch{7}, 5, kRouteCount - 1, Secret{1}};
   PacketHeader header{.destination = {keys.server_route, get_epoch_tag(keys.epoch)}, .segment = Segment{}};
   std::vector<sim::Datagram> datagrams;

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "apps/node/debug_files.h"
+#include "runtime/debug_files.h"
 #include "tests/simulation/testbed.h"
 #include "tests/wireshark/tshark.h"
 
@@ -17,7 +17,7 @@ class SimulatedCaptureTest : public testing::Test {
     TestbedConfig config;
     config.access_link = config.server_link = {.jitter = 1ms, .loss_probability = 0.3};
     Testbed testbed(config);
-    testbed.get_observers().on_keys = node::open_key_log_file(capture.get_key_log_path());
+    testbed.get_observers().on_keys = runtime::open_key_log_file(capture.get_key_log_path());
     testbed.start_capture();
     ConnectionHistory& history = testbed.establish_connection(make_order_workload(kOrderCount, 4ms));
     for (int round = 0; round < 3; ++round) {

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "support/command.h"
-
-namespace hst {
-
-Command make_node_command();
-
-}  // namespace hst

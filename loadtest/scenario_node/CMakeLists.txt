@@ -1,0 +1,1 @@
+hst_add_module(hst_scenario_node hst_node_results hst_runtime hst_support hst_venue)

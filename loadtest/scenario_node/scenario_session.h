@@ -1,0 +1,38 @@
+#pragma once
+
+#include "apps/venue/orders_session.h"
+#include "hst/server.h"
+#include "hst/state_codec.h"
+#include "loadtest/scenario_node/reader_gate.h"
+
+namespace hst::scenario_node {
+
+// An orders session that obeys a ReaderGate, and carries the rest of a chain of handoffs in its state.
+class ScenarioSession final : public venue::OrdersSession {
+ public:
+  ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate, const Logon& logon);
+  ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate,
+                  const SavedSession& saved);
+
+  // The next move is the first of `hop_count`.
+  void plan_hops(std::uint32_t hop_count, const std::vector<std::string>& targets);
+  void cancel_hops() { plan_hops(1, {}); }
+
+  void handle_activation(ActivationCause cause) override;
+  std::size_t handle_input(ByteView input) override;
+  Bytes save_state() const override;
+
+ private:
+  Server& server_;
+  const ReaderGate& gate_;
+  std::uint32_t remaining_hop_count_ = 0;  // After the move in progress.
+  std::vector<std::string> targets_;
+  std::string source_name_;  // The next hop avoids it.
+};
+
+// Null if the session has left. Every session of a scenario node has this type.
+inline ScenarioSession* find_scenario_session(const Server& server, SessionId id) {
+  return static_cast<ScenarioSession*>(server.find_session(id));
+}
+
+}  // namespace hst::scenario_node
