@@ -27,8 +27,9 @@ Command make_server_command(const std::string& name, const std::string& command_
       .name = name,
       .summary = "Run one admission node or gateway",
       .details =
-          "Prints \"ready\" when it serves. SIGTERM moves the connections to other gateways and then exits,\n"
-          "with status 1 if it had to close any. SIGINT exits at once.\n"
+          "Prints \"ready\" when it listens. SIGTERM moves the connections to other gateways and then "
+          "exits,\n"
+          "with status 1 if it had to close any. SIGINT closes them and exits.\n"
           "SIGHUP reloads the certificates and token keys.\n\n"
           "Example:\n  " +
           command_line + " --cluster cluster.toml --name gateway-0",

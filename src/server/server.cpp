@@ -93,7 +93,7 @@ class Server::Implementation {
   server::Drainer drainer{context, scheduler, targets};
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
   server::ControlService control{context, config, targets, scheduler, drainer, operations};
-  server::Shutdown shutdown{context, targets, scheduler, drainer, control};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
   const server::EventRouter router{context, runner, scheduler, admission, drainer, reconciler, control};
 };
 

@@ -47,7 +47,7 @@ void Shutdown::advance_phase() {
   }
   if (phase_ == Phase::kClosingLog && (is_expired() || log == nullptr || log->is_closed())) {
     phase_ = Phase::kFinished;
-    context_.application.handle_stop();
+    stop_application();
   }
 }
 
@@ -57,6 +57,16 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
   phase_deadline_ = phase_start_time_ + timeout;
   for (const TimePoint time : {phase_start_time_, phase_deadline_})
     context_.timers.add_timer(time, [this] { advance_phase(); });
+}
+
+// The remaining sessions are frozen, or their clients have not confirmed the close.
+void Shutdown::stop_application() {
+  for (SessionHost& host : context_.sessions.get_hosts()) {
+    const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
+    runner_.end_session(host, was_frozen,
+                        {was_frozen ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally});
+  }
+  context_.application.handle_stop();
 }
 
 bool Shutdown::is_drain_finished() const {

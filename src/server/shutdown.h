@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/control_service.h"
+#include "server/session_runner.h"
 
 namespace hst::server {
 
@@ -8,8 +9,13 @@ namespace hst::server {
 class Shutdown {
  public:
   Shutdown(const Context& context, const TargetSelector& targets, const HandoffScheduler& scheduler,
-           Drainer& drainer, ControlService& control)
-      : context_(context), targets_(targets), scheduler_(scheduler), drainer_(drainer), control_(control) {}
+           Drainer& drainer, ControlService& control, SessionRunner& runner)
+      : context_(context),
+        targets_(targets),
+        scheduler_(scheduler),
+        drainer_(drainer),
+        control_(control),
+        runner_(runner) {}
 
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
@@ -25,6 +31,7 @@ class Shutdown {
 
   void enter_phase(Phase phase, Duration timeout);
   void close_connections();
+  void stop_application();
   bool is_drain_finished() const;
 
   const Context& context_;
@@ -32,6 +39,7 @@ class Shutdown {
   const HandoffScheduler& scheduler_;
   Drainer& drainer_;
   ControlService& control_;
+  SessionRunner& runner_;
   Phase phase_ = Phase::kRunning;
   bool is_prompt_ = false;
   TimePoint phase_start_time_;

@@ -110,6 +110,19 @@ TEST_F(SessionTest, OutputBeyondTheLimitClosesTheConnectionAndIsReturned) {
   EXPECT_EQ(get_gateway(0).probe.undelivered_output.size(), 100'001);
 }
 
+TEST_F(SessionTest, StoppingNodeReturnsHeldOutput) {
+  start_cluster(2);
+  log_on("alice");
+  write_until_frozen();
+  TestNode& node = get_gateway(0);
+  node.is_cut_off = true;
+  node.get_session("alice").write("held\n");
+  node.server->close_connections();
+  run_until([&] { return node.server->get_shutdown_result().has_value(); });
+  EXPECT_EQ(node.probe.undelivered_output, "held\n");
+  EXPECT_EQ(node.probe.ends.at(0).cause, CloseCause::kOutcomeUnknown);
+}
+
 TEST_F(SessionTest, ExceptionClosesOnlyItsConnectionAfterTheEarlierReplies) {
   start_cluster(1);
   TestTerminal& other_terminal = log_on("bob");
