@@ -47,7 +47,7 @@ class TomlValue {
   std::uint64_t as_size(std::uint64_t min = 0,
                         std::uint64_t max = std::numeric_limits<std::int64_t>::max()) const;
   double as_bandwidth() const;  // Bits per second.
-  // The index of this string in `choices`.
+  // The index of this string in `choices`, which are in lower case. The string may be in any case.
   std::size_t as_choice(const std::vector<std::string_view>& choices) const;
   // Applies `parse` to this string, and adds the location to an Error that it throws.
   template <typename Parse>

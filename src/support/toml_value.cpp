@@ -1,5 +1,6 @@
 #include "hst/toml_value.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -185,7 +186,7 @@ double TomlValue::as_bandwidth() const {
 
 std::size_t TomlValue::as_choice(const std::vector<std::string_view>& choices) const {
   const std::string text = as_string();
-  const auto choice = std::ranges::find(choices, text);
+  const auto choice = std::ranges::find(choices, absl::AsciiStrToLower(text));
   if (choice == choices.end())
     fail(fmt::format("expected one of {:?}, found {:?}", fmt::join(choices, ", "), text));
   return choice - choices.begin();

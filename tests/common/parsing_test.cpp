@@ -106,5 +106,10 @@ TEST(TomlValueTest, WritesWhatItReads) {
   EXPECT_EQ(TomlValue::parse_text(root.get("table").to_toml(), "").get(text).as_string(), text);
 }
 
+TEST(TomlChoiceTest, IgnoresLetterCase) {
+  const TomlValue root = TomlValue::parse_text("application = 'ECHO'", "cluster.toml");
+  EXPECT_EQ(root.get("application").as_choice({"orders", "echo"}), 1);
+}
+
 }  // namespace
 }  // namespace hst
