@@ -69,7 +69,7 @@ std::string NodeFixture::create_token(std::string_view account) const {
 
 Terminal& NodeFixture::connect_terminal(const std::string& node_name, std::string_view account) {
   return terminals_.emplace_back(loop_, terminal_config_, cluster_.get_node(node_name).public_address,
-                                 account);
+                                 account, connect_options_);
 }
 
 Terminal& NodeFixture::start_logon(const std::string& account, venue::LogonRequest request,

@@ -80,6 +80,7 @@ class NodeFixture : public testing::Test {
   std::map<std::string, RunningProgram> nodes_;
   EventLoop loop_;
   EndpointConfig terminal_config_;
+  ConnectOptions connect_options_;
   std::list<Terminal> terminals_;
   std::optional<ClusterController> controller_;
   int next_account_index_ = 0;

@@ -5,12 +5,12 @@
 namespace hst::node {
 
 Terminal::Terminal(EventLoop& loop, const EndpointConfig& config, const SocketAddress& address,
-                   std::string_view account)
+                   std::string_view account, const ConnectOptions& options)
     : account_(venue::hash_account(account)),
       endpoint_(config, read_clock()),
       driver_(std::in_place, loop, endpoint_, SocketConfig{parse_address("127.0.0.1:0")},
               [this](Event& event) { handle_event(event); }),
-      handle_(endpoint_.connect(address)) {}
+      handle_(endpoint_.connect(address, {}, options)) {}
 
 void Terminal::write_bytes(ByteView bytes) {
   unwritten_bytes_.insert(unwritten_bytes_.end(), bytes.begin(), bytes.end());
@@ -35,8 +35,19 @@ void Terminal::handle_event(const Event& event) {
   std::visit(
       Overloaded{[&](const Readable&) { read_messages(); }, [&](const Writable&) { write_bytes({}); },
                  [&](const Closed& details) { closed = details; },
-                 [&](const FinalOffsetResolved& details) { resolution = details; }, [](const auto&) {}},
+                 [&](const FinalOffsetResolved& details) { handle_resolution(details); }, [](const auto&) {}},
       event.details);
+}
+
+void Terminal::handle_resolution(const FinalOffsetResolved& details) {
+  if (!details.resume_state) {
+    resolution = details;
+    return;
+  }
+  handle_ = endpoint_.resume(*details.resume_state);
+  closed.reset();
+  ++resume_count;
+  write_bytes({});
 }
 
 void Terminal::read_messages() {

@@ -11,7 +11,7 @@ namespace hst::node {
 class Terminal {
  public:
   Terminal(EventLoop& loop, const EndpointConfig& config, const SocketAddress& address,
-           std::string_view account);
+           std::string_view account, const ConnectOptions& options = {});
 
   void write_bytes(ByteView bytes);
   // Gives `order` the next sequence number and expects its replies. The caller writes the result.
@@ -32,6 +32,7 @@ class Terminal {
   bool is_logged_on = false;
   std::string rejection_reason;
   std::uint32_t answered_count = 0;
+  int resume_count = 0;  // Attempts. It resumes whenever it can.
   std::uint64_t report_count = 0;
   Bytes order_bytes;  // Of every prepared order.
   std::optional<Closed> closed;
@@ -39,6 +40,7 @@ class Terminal {
 
  private:
   void handle_event(const Event& event);
+  void handle_resolution(const FinalOffsetResolved& details);
   void read_messages();
   void check_reply(const venue::Reply& reply, ByteView body);
 
