@@ -69,7 +69,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       context.peers.flush_links();
       if (is_tick) {
         context.peers.close_unused_links();
-        check_storage();
+        publish_health();
+        serve_rewrite_requests();
       }
       owner.run_update(is_tick);
       registry.run_update(is_tick);
@@ -93,11 +94,19 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   std::optional<TimePoint> close_time;
 
  private:
-  void check_storage() {
+  void publish_health() {
+    // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
+    constexpr Duration kProbationPeriod = 1min;
+    const TimePoint now = context.schedule.get_time();
     const bool is_sync_hanging =
         context.storage.get_statistics().current_sync_duration >= context.config.member_timeout;
+    if (is_sync_hanging) probation_end_time_ = now + kProbationPeriod;
     context.peers.set_local_health(
-        {node_state, is_sync_hanging || context.storage.get_failure().has_value()});
+        {now < probation_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
+         is_sync_hanging || context.storage.get_failure().has_value()});
+  }
+
+  void serve_rewrite_requests() {
     while (const std::optional<storage::GenerationId> id = context.storage.poll_rewrite_request()) {
       HeldLog* log = registry.find_log(id->log);
       if (!log || log->get_generation().number != id->number) continue;
@@ -140,6 +149,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   storage::EntryView get_entry(Incarnation id, std::uint64_t index) const override {
     return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
   }
+
+  TimePoint probation_end_time_ = TimePoint::min();
 };
 
 std::string_view to_string(LogMemberState state) {

@@ -44,6 +44,16 @@ TEST(MembershipTest, ReplacesASilentMemberAndThenSurvivesTheOwner) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(200));
 }
 
+TEST(MembershipTest, MemberWithAHangingDiskStaysReplaced) {
+  GroupFixture group({.node_count = 5});
+  group.cluster.set_sync_delay(group.members[1], 3s);
+  for (int count = 0; count < 50; ++count) {
+    EXPECT_TRUE(group.commit_order(5ms));
+    group.cluster.run_for(1s);
+  }
+  EXPECT_EQ(group.cluster.get_log(0).get_status().member_change_count, 1U);
+}
+
 TEST(MembershipTest, RestartedMemberBecomesAnOriginalAgain) {
   GroupFixture group;
   for (const std::size_t member : {1, 2}) {
