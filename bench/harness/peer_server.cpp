@@ -1,5 +1,6 @@
 #include "bench/harness/peer_server.h"
 
+#include <algorithm>
 #include <deque>
 #include <iostream>
 #include <unordered_map>

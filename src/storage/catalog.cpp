@@ -233,7 +233,10 @@ void Catalog::forget_empty_logs() {
 
 Catalog::Log& Catalog::get_log(Incarnation log) {
   const auto [entry, is_new] = logs_.try_emplace(log);
-  if (is_new) entry->second = {.facts = {.log = log}, .sequence_number = log_count_++};
+  if (is_new) {
+    entry->second.facts.log = log;
+    entry->second.sequence_number = log_count_++;
+  }
   return entry->second;
 }
 

@@ -1,6 +1,7 @@
 // The on-disk structures of docs/delivery-log.md, "Format".
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <optional>
@@ -107,7 +108,10 @@ bool is_filler(ByteView sector, std::uint64_t salt, std::uint64_t offset);
 // A batch under construction.
 class BatchBuffer {
  public:
-  void append_bytes(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+  void append_bytes(ByteView bytes) {
+    bytes_.resize(bytes_.size() + bytes.size());
+    std::copy_backward(bytes.begin(), bytes.end(), bytes_.end());
+  }
   void append_record(const DeliveryRecord& record);
   void append_item(const core::WireMessage auto& item) { core::append_tagged_message(bytes_, item); }
   ByteView get_body() const { return ByteView(bytes_).subspan(sizeof(BatchHeader)); }

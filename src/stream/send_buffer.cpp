@@ -56,7 +56,7 @@ bool SendBuffer::import_state(const TransferredState& state) {
 
 void SendBuffer::discard() {
   buffer_.release(get_written_offset());
-  ranges_ = {};
+  ranges_.mark_received({{}, sent_offset_});
 }
 
 }  // namespace hst::core
