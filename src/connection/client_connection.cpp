@@ -31,7 +31,7 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
                                                  group_.profile, failover_->make_parameters(),
                                                  failover_->get_handshake_timeout());
   id_ = state.point.connection;
-  stream_.skip_to(state.point.final_offset, state.point.consumed_offset, state.point.consumed_offset);
+  skip_stream_to(state.point.final_offset, state.point.consumed_offset, state.point.consumed_offset);
   stream_.get_send_buffer().write(state.unsaved_bytes);
   if (state.is_finished) stream_.get_send_buffer().finish();
 }

@@ -174,6 +174,12 @@ void Connection::handle_polled_event(const Event& event) {
 
 // --- Packets ---
 
+void Connection::skip_stream_to(StreamOffset send_offset, StreamOffset receive_offset,
+                                StreamOffset receive_limit) {
+  stream_.skip_to(send_offset, receive_offset, receive_limit);
+  readiness_.rearm_readable(receive_offset);
+}
+
 void Connection::start_epoch(const PathEstimate& estimate) {
   const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
   stream_.start_epoch(estimate, std::clamp(context_.config.max_mtu - ip_and_udp_header_size,

@@ -87,6 +87,8 @@ class Connection : public HandoffHost {
   virtual void record_output(ByteView /*data*/) {}
 
   void start_epoch(const PathEstimate& estimate);
+  // For a resume. See Stream::skip_to().
+  void skip_stream_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
   // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
   bool receive_packet(const Packet& packet);
   CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;

@@ -45,7 +45,10 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   query_deadline_ = kNever;
   if (owner == nullptr || !owner->has_group() || silence_start_time == kNever) return;
   // The probes let the members check the owner during the second half. No answer is overdue before that.
-  const Duration timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
+  const Duration base_timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
+  // Otherwise no resume could succeed whose activation takes longer than that to commit.
+  const Duration timeout =
+      base_timeout * static_cast<Duration::rep>(attempt_ ? attempt_->index * attempt_->index + 1 : 1);
   const TimePoint probe_time = silence_start_time + timeout / 2;
   const TimePoint fence_time = silence_start_time + timeout;
   const auto get_next_time = [&] {

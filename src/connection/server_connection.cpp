@@ -16,7 +16,7 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
   channel_.emplace(context, Side::kServer, handshake.keys, handshake.client_address);
   if (const std::optional<ResumeOffer>& offer = handshake.resume_offer) {
     const ResumePoint& point = *handshake.parameters.resume;
-    stream_.skip_to(point.consumed_offset, point.final_offset, offer->receive_limit);
+    skip_stream_to(point.consumed_offset, point.final_offset, offer->receive_limit);
     state_ = std::make_unique<ResumeAcceptor>(context, handle, point, offer->epoch);
   } else {
     activate({}, {.state_version = context.config.state_version});
