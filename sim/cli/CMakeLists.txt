@@ -6,3 +6,4 @@ target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_simulator)
 
 add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)
 add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)
+add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --seeds 1-2000)

@@ -32,7 +32,8 @@ int run_program(int argument_count, char** arguments) {
   bool is_tracing = false;
   bool is_coverage_required = false;
   std::string suite_name = "transport";
-  const std::map<std::string, Suite> suites = {{"transport", Suite::kTransport}, {"calls", Suite::kCalls}};
+  const std::map<std::string, Suite> suites = {
+      {"transport", Suite::kTransport}, {"calls", Suite::kCalls}, {"replication", Suite::kReplication}};
   app.add_option("--suite", suite_name, "The kind of run that a seed selects")
       ->transform(CLI::IsMember(suites, CLI::ignore_case))
       ->capture_default_str();

@@ -245,10 +245,14 @@ void ConnectionHistory::record_frozen_source_closed(Epoch attempt_epoch, const C
       "events: connection {}: a source closed with sent_offset={}, but the client read its bytes up to {}",
       index_, closed.sent_offset.get_value(), read_offset);
   const CloseCause cause = closed.cause;
+  // A target of a resumable connection may close before its activation is committed, and then never confirms.
+  const bool has_target_closed =
+      workload_.failover_timeout && (get_stream(Side::kServer).closed || is_ended_by(Side::kServer));
   // A source whose last reply was lost cannot reach a client that has since ended or changed its address.
   // A target may crash before it confirms, even after it has handed the connection on.
   const bool may_lack_confirmation = may_client_leave() || get_stream(Side::kClient).closed ||
-                                     attempt.has_client_rebound || attempt.has_target_crashed;
+                                     has_target_closed || attempt.has_client_rebound ||
+                                     attempt.has_target_crashed;
   const bool is_justified = attempt.source_outcome == HandoffOutcome::kCommitted
                                 ? cause == CloseCause::kHandedOff ||
                                       (cause == CloseCause::kHandedOffUnconfirmed && may_lack_confirmation)
@@ -264,7 +268,7 @@ bool ConnectionHistory::has_involved(HostIndex server) const {
 }
 
 // The crash of a former owner, or of a target that cannot have voted to commit, justifies no failure.
-void ConnectionHistory::record_crash(HostIndex host) {
+void ConnectionHistory::record_crash(HostIndex host, bool may_continue) {
   const bool is_owner = host == (ownerships_.empty() ? first_server_ : ownerships_.back().host);
   const bool may_have_voted = !ownerships_.empty() && ownerships_.back().state == Ownership::State::kFrozen &&
                               host == attempts_.back().target;
@@ -274,7 +278,7 @@ void ConnectionHistory::record_crash(HostIndex host) {
     has_source_crashed_ |= attempt.source == host;
   }
   may_fail_ |= host == client_ || is_owner || may_have_voted;
-  if (is_owner && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
+  if (is_owner && !may_continue && find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
 }
 
 void ConnectionHistory::record_disk_damage(HostIndex host) { may_lack_final_offset_ |= has_involved(host); }

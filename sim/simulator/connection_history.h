@@ -128,12 +128,14 @@ class ConnectionHistory {
   void verify_state_is_committed(Epoch attempt_epoch) const;
   // The client knows of `epoch`, so its next final offset fences that ownership.
   void record_client_epoch(Epoch epoch) { client_epoch_ = std::max(client_epoch_, epoch); }
+  void verify_log_payload(const DeliveryRecord& record) const;
   void record_resume_start();
   void record_resume_activation(const Ownership& owner, const ConnectionInfo& info,
                                 std::uint64_t state_digest);
 
   // --- Faults ---
-  void record_crash(HostIndex host);
+  // With `may_continue`, the process has only lost its address to another one.
+  void record_crash(HostIndex host, bool may_continue = false);
   // Such a server can tell the final offset only while it remembers the connection.
   void record_server_without_log() { has_server_without_log_ = true; }
   // `end_offset` is the end of the epoch's last record in the recovered log, or 0.
@@ -183,6 +185,7 @@ class ConnectionHistory {
   bool has_client_crashed_ = false;
   bool has_source_crashed_ = false;
   bool has_frozen_call_ = false;
+  bool has_unrecorded_state_ = false;
   bool has_server_without_log_ = false;
   bool may_fail_ = false;
   bool may_lack_final_offset_ = false;

@@ -5,6 +5,7 @@
 namespace hst::sim {
 
 std::uint64_t ConnectionHistory::record_batch(std::optional<std::uint64_t> state_digest) {
+  has_unrecorded_state_ |= !state_digest;
   const StreamHistory& outgoing = get_stream(Side::kServer);
   return snapshots_.append_snapshot({get_stream(Side::kClient).consumed_offset, outgoing.written_offset,
                                      outgoing.is_finished, state_digest});
@@ -25,6 +26,8 @@ void ConnectionHistory::record_fence(Epoch epoch, const DeliveryAnswer& fence) {
                 epoch.get_value());
     return;
   }
+  // The log forgets an ownership whose successor has confirmed its activation.
+  if (!has_activated && epoch != ownerships_.back().epoch) return;
   const std::uint64_t end_offset = has_activated ? fence.end_offset.get_value() : ownership->begin_offset;
   if (!is_superseded(epoch) && epoch == ownerships_.back().epoch) apply_replicated_fence(epoch, end_offset);
   SIM_REQUIRE(end_offset == ownership->end_offset,
@@ -52,6 +55,13 @@ void ConnectionHistory::apply_replicated_fence(Epoch epoch, std::uint64_t final_
   ownerships_.back().end_offset = final_offset;
   if (find_active_owner()) ownerships_.back().state = Ownership::State::kEnded;
   superseded_epoch_ = std::max(epoch, ownerships_.back().epoch);
+}
+
+void ConnectionHistory::verify_log_payload(const DeliveryRecord& record) const {
+  const std::uint64_t offset = record.begin_offset.get_value();
+  SIM_REQUIRE(
+      to_text(record.payload) == to_text(generate_stream_bytes(Side::kClient, offset, record.payload.size())),
+      "P2: connection {}: the log's payload at offset {} differs from the stream", index_, offset);
 }
 
 void ConnectionHistory::record_resume_start() {
@@ -84,14 +94,14 @@ void ConnectionHistory::record_resume_activation(const Ownership& owner, const C
 }
 
 void ConnectionHistory::verify_resume_was_impossible() const {
-  const std::optional<Closed>& server_closed = get_stream(Side::kServer).closed;
-  const bool is_ended = is_ended_by(Side::kClient) || is_ended_by(Side::kServer) ||
-                        (server_closed && server_closed->cause == CloseCause::kCompleted);
-  const bool was_connected = client_epoch_ != Epoch{};
-  SIM_REQUIRE(is_ended || !was_connected || has_client_crashed_ || may_lack_final_offset_,
-              "availability: connection {}: nothing justifies that it could not be resumed after {} ({})",
-              index_, to_string(get_stream(Side::kClient).closed->cause),
-              get_stream(Side::kClient).closed->reason);
+  const bool is_ended = is_ended_by(Side::kClient) || is_ended_by(Side::kServer);
+  // A client can connect anew if the log lacks even the first activation.
+  const bool has_effects =
+      get_stream(Side::kClient).committed_offset + get_stream(Side::kServer).consumed_offset > 0;
+  SIM_REQUIRE(
+      is_ended || has_unrecorded_state_ || !has_effects || has_client_crashed_ || may_lack_final_offset_,
+      "availability: connection {}: nothing justifies that it could not be resumed after {} ({})", index_,
+      to_string(get_stream(Side::kClient).closed->cause), get_stream(Side::kClient).closed->reason);
 }
 
 }  // namespace hst::sim

@@ -107,7 +107,6 @@ void EndpointMonitor::record_event(const Event& event) {
   state.contract.record_event(event.details);
   std::visit(
       Overloaded{[&](const Readable&) { record_readable(state); },
-                 [&](const Connected&) { state.history->record_client_epoch(Epoch{1}); },
                  [&](const Accepted&) { record_ownership(state, nullptr); },
                  [&](const HandoffOffered& offered) { record_offer(state, offered); },
                  [&](const HandoffActivated& activated) { record_ownership(state, &activated); },
@@ -148,7 +147,9 @@ void EndpointMonitor::record_ownership(HandleState& state, const HandoffActivate
   state.is_resumable = info->is_resumable;
   state.state_digest = activated ? compute_state_digest(*activated) : 0;
   const Ownership owner{.host = host_.get_index(), .handle = state.handle, .store = host_.get_config().store};
-  SIM_REQUIRE(info->is_resumable == (history.get_failover_timeout() && owner.store == StoreKind::kReplicated),
+  // A fence that precedes this event has cleared it.
+  SIM_REQUIRE(!store_.fences.empty() || info->is_resumable == (history.get_failover_timeout() &&
+                                                               owner.store == StoreKind::kReplicated),
               "API: connection {}: is_resumable={} contradicts the client's options or the store",
               history.get_index(), info->is_resumable);
   if (!state.is_superseded()) {

@@ -1,5 +1,9 @@
 #include "sim/simulator/fault_injector.h"
 
+#include <utility>
+
+#include "sim/simulator/replica_checks.h"
+
 namespace hst::sim {
 namespace {
 
@@ -8,9 +12,10 @@ constexpr Duration kMaxToleratedOutage = 15s;
 
 }  // namespace
 
-FaultInjector::FaultInjector(Simulation& simulation)
+FaultInjector::FaultInjector(Simulation& simulation, bool is_replicated)
     : simulation_(simulation),
       random_(simulation.get_scheduler().get_random()),
+      is_replicated_(is_replicated),
       has_long_outages_(random_.draw_bool(0.25)),
       remaining_fault_count_(random_.draw_log_uniform(1, 15)) {
   using enum Kind;
@@ -18,12 +23,22 @@ FaultInjector::FaultInjector(Simulation& simulation)
                           kCancellation, kAbort}) {
     if (random_.draw_bool(0.35)) kinds_.push_back(kind);
   }
+  if (!is_replicated) return;
+  for (const Kind kind : {kDestruction, kCloning, kSlowDisk, kClusterPowerLoss}) {
+    if (random_.draw_bool(0.25)) kinds_.push_back(kind);
+  }
+  simulation.get_observers().on_crash = [this](HostIndex host) {
+    if (!simulation_.get_host(host).get_storage()) return;
+    failed_members_.insert(host);
+    update_histories();
+  };
 }
 
-void FaultInjector::inject_fault(ConnectionHistory& history) {
+void FaultInjector::inject_fault(ConnectionHistory* history) {
   if (kinds_.empty() || remaining_fault_count_ == 0) return;
   --remaining_fault_count_;
   Host& host = draw_party(history);
+  has_server_outage_ |= host.get_storage() != nullptr;
   const Duration liveness_timeout = host.get_config().endpoint.liveness_timeout;
   if (liveness_timeout < kMaxToleratedOutage && random_.draw_bool(0.5)) {
     // Ends this party's connections and peer links, but not those of parties with a longer timeout.
@@ -34,12 +49,13 @@ void FaultInjector::inject_fault(ConnectionHistory& history) {
     case Kind::kPause:
       return host.pause_process(draw_outage());
     case Kind::kCut:
-      return cut_link(host.get_index(), draw_party(history).get_index());
+      return cut_link(host, draw_party(history).get_index());
     case Kind::kIsolation:
-      return cut_link(host.get_index(), kAnyHost);
+      return cut_link(host, kAnyHost);
     case Kind::kCrash: {
       const DiskFault fault = random_.draw_choice({DiskFault::kNone, DiskFault::kPowerLoss});
-      return host.crash_process(draw_outage(), fault);
+      if (history || host.get_storage()) host.crash_process(draw_outage(), fault);
+      return;
     }
     case Kind::kDiskDamage:
       return damage_disk(host);
@@ -48,21 +64,39 @@ void FaultInjector::inject_fault(ConnectionHistory& history) {
     case Kind::kSyncStall:
       return stall_disk(host);
     case Kind::kRebinding:
-      return rebind_port(history.get_client());
+      if (history) rebind_port(history->get_client());
+      return;
     case Kind::kCancellation:
-      return simulation_.cancel_handoff(history);
+      if (history) simulation_.cancel_handoff(*history);
+      return;
     case Kind::kAbort:
+      if (!history) return;
       return simulation_.abort_connection(
-          history, random_.draw_bool(0.5) ? host : simulation_.get_host(history.get_client()));
+          *history, random_.draw_bool(0.5) ? host : simulation_.get_host(history->get_client()));
+    case Kind::kDestruction:
+      return destroy_server(host);
+    case Kind::kCloning:
+      if (reserve_disk_loss(host)) host.clone_process(draw_outage());
+      return;
+    case Kind::kSlowDisk:
+      return slow_down_disk(host);
+    case Kind::kClusterPowerLoss:
+      return cut_cluster_power();
   }
 }
 
-Host& FaultInjector::draw_party(const ConnectionHistory& history) {
-  if (history.get_attempts().empty()) {
-    return simulation_.get_host(random_.draw_choice({history.get_client(), history.get_first_server()}));
+Host& FaultInjector::draw_party(const ConnectionHistory* history) {
+  if (!history) return simulation_.get_host(random_.draw_index(simulation_.get_hosts().size()));
+  const std::vector<Host*>& servers = simulation_.get_servers();
+  if (is_replicated_ && random_.draw_bool(0.3)) return *servers[random_.draw_index(servers.size())];
+  if (history->get_resume_count() > 0 && random_.draw_bool(0.5)) {
+    return simulation_.get_host(history->get_ownerships().back().host);
   }
-  const HandoffAttempt& attempt = history.get_attempts().back();
-  return simulation_.get_host(random_.draw_bool(0.2) ? history.get_client()
+  if (history->get_attempts().empty()) {
+    return simulation_.get_host(random_.draw_choice({history->get_client(), history->get_first_server()}));
+  }
+  const HandoffAttempt& attempt = history->get_attempts().back();
+  return simulation_.get_host(random_.draw_bool(0.2) ? history->get_client()
                                                      : random_.draw_choice({attempt.source, attempt.target}));
 }
 
@@ -80,25 +114,60 @@ Duration FaultInjector::draw_outage() {
 void FaultInjector::record_outage(Duration duration) {
   total_outage_ += duration;
   recovery_time_ = std::max(recovery_time_, simulation_.get_time() + duration);
+  update_histories();
+}
+
+void FaultInjector::wait_for_recovery(Duration margin) {
+  while (simulation_.get_time() < recovery_time_)
+    simulation_.run_for(recovery_time_ - simulation_.get_time() + margin);
+}
+
+void FaultInjector::update_histories() {
   for (ConnectionHistory& history : simulation_.get_histories()) register_connection(history);
 }
 
-void FaultInjector::register_connection(ConnectionHistory& history) const {
-  if (total_outage_ > kMaxToleratedOutage) history.allow_failure();
-  if (total_outage_ + total_stall_ > EndpointConfig{}.final_offset_timeout - kMaxToleratedOutage)
-    history.allow_unknown_final_offset();
+// One failed member leaves a majority of originals. With two, every member's disk must work.
+bool FaultInjector::may_lack_quorum() const {
+  return failed_members_.size() > 1 && (destroyed_server_ || !failed_disks_.empty());
 }
 
-void FaultInjector::cut_link(HostIndex host, HostIndex peer) {
-  if (host == peer) return;
+JustifiedFailures FaultInjector::get_justified_failures() const {
+  const LinkConditions& link = simulation_.get_network().get_server_link();
+  const bool may_owner_appear_silent = link.loss_probability > 0 || link.corruption_probability > 0 ||
+                                       link.delay > 1ms || link.bits_per_second > 0;
+  const Duration max_answer_delay = EndpointConfig{}.final_offset_timeout - kMaxToleratedOutage;
+  // A stall alone justifies no timeout, however long it lasts. With a second fault, a log group cannot
+  // commit.
+  const bool is_stall_an_outage =
+      is_replicated_ && (stall_count_ > 1 || total_outage_ > 0s || !failed_members_.empty());
+  return {.may_time_out = total_outage_ + (is_stall_an_outage ? total_stall_ : 0s) > kMaxToleratedOutage ||
+                          may_lack_quorum(),
+          .may_fail_over = has_server_outage_ || !failed_members_.empty() || may_owner_appear_silent,
+          .may_lack_final_offset = total_outage_ + total_stall_ > max_answer_delay || may_lack_quorum()};
+}
+
+void FaultInjector::register_connection(ConnectionHistory& history) const {
+  const JustifiedFailures justified = get_justified_failures();
+  if (justified.may_time_out || (justified.may_fail_over && history.get_failover_timeout()))
+    history.allow_failure();
+  if (justified.may_lack_final_offset) history.allow_unknown_final_offset();
+}
+
+void FaultInjector::cut_link(const Host& host, HostIndex peer) {
+  HostIndex sender = host.get_index();
+  if (sender == peer) return;
   const Duration duration = draw_outage();
-  if (random_.draw_bool(0.5)) std::swap(host, peer);
-  simulation_.get_network().cut_link(host, peer, duration);
-  if (random_.draw_bool(0.5)) simulation_.get_network().cut_link(peer, host, duration);
+  if (random_.draw_bool(0.5)) std::swap(sender, peer);
+  simulation_.get_network().cut_link(sender, peer, duration);
+  if (random_.draw_bool(0.5)) simulation_.get_network().cut_link(peer, sender, duration);
+}
+
+bool FaultInjector::reserve_disk_loss(const Host& host) {
+  return host.get_storage() && !(is_replicated_ && std::exchange(has_lost_disk_, true));
 }
 
 void FaultInjector::damage_disk(Host& host) {
-  if (!host.get_storage()) return;
+  if (!reserve_disk_loss(host)) return;
   using enum DiskFault;
   const DiskFault fault = random_.draw_choice({kErased, kStaleCopy, kStaleImage, kCorrupted});
   const Duration snapshot_age = random_.draw_log_uniform(100us, 2s);
@@ -111,6 +180,10 @@ void FaultInjector::damage_disk(Host& host) {
 
 void FaultInjector::fail_disk(Host& host) {
   if (!host.get_storage() || total_outage_ + Host::kStorageFailureDowntime > kMaxToleratedOutage) return;
+  if (is_replicated_) {
+    failed_disks_.insert(host.get_index());
+    failed_members_.insert(host.get_index());
+  }
   record_outage(Host::kStorageFailureDowntime);
   SIM_TRACE(simulation_.get_scheduler(), host.get_name(), "FAULT the disk will fail");
   MemoryDisk& disk = host.get_storage()->get_disk();
@@ -123,19 +196,65 @@ void FaultInjector::fail_disk(Host& host) {
   }
 }
 
-// A stall is no outage: however long it lasts, it justifies no failure.
 void FaultInjector::stall_disk(Host& host) {
   if (!host.get_storage()) return;
   const Duration duration = random_.draw_log_uniform(random_.draw_bool(0.5) ? 10ms : 1s, 40s);
   host.get_storage()->stall_syncs(duration);
   total_stall_ += duration;
+  ++stall_count_;
   recovery_time_ = std::max(recovery_time_, simulation_.get_time() + duration);
-  record_outage({});
+  update_histories();
+}
+
+void FaultInjector::slow_down_disk(Host& host) {
+  if (!host.get_storage() || slow_server_) return;
+  SIM_TRACE(simulation_.get_scheduler(), host.get_name(), "FAULT each sync takes 1 s");
+  slow_server_ = &host;
+  host.get_config().min_sync_delay = 1s;
 }
 
 void FaultInjector::rebind_port(HostIndex client) {
   simulation_.get_network().rebind_port(client);
   for (ConnectionHistory& history : simulation_.get_histories()) history.record_rebinding(client);
+}
+
+void FaultInjector::destroy_server(Host& host) {
+  if (!host.is_running() || !reserve_disk_loss(host)) return;
+  destroyed_server_ = &host;
+  host.kill_process();
+}
+
+void FaultInjector::cut_cluster_power() {
+  const Duration max_downtime = draw_outage();
+  for (Host* server : simulation_.get_servers()) {
+    server->crash_process(random_.draw_duration(max_downtime), DiskFault::kPowerLoss);
+  }
+}
+
+void FaultInjector::restart_servers(bool includes_destroyed_server) {
+  for (const HostIndex host : std::exchange(failed_disks_, {})) simulation_.get_host(host).crash_process({});
+  if (Host* server = std::exchange(destroyed_server_, nullptr); server && includes_destroyed_server) {
+    server->start_process(DiskFault::kErased);
+  }
+}
+
+void FaultInjector::restore_quorums() {
+  if (may_lack_quorum()) restart_servers(/*includes_destroyed_server=*/true);
+}
+
+void FaultInjector::repair_cluster() {
+  if (slow_server_) std::exchange(slow_server_, nullptr)->get_config().min_sync_delay = {};
+  const auto running_count = std::ranges::count_if(simulation_.get_servers(), &Host::is_running);
+  restart_servers(std::cmp_less(running_count, ReplicatedLogConfig{}.replica_count) ||
+                  random_.draw_bool(0.5));
+  // The others need this time to notice a failure. A repair may restart further servers.
+  while (!std::exchange(failed_members_, {}).empty()) {
+    simulation_.run_for(5s);
+    wait_for_repair(simulation_);
+  }
+  wait_for_repair(simulation_);
+  has_lost_disk_ = false;
+  remaining_fault_count_ = random_.draw_log_uniform(1, 15);
 }
 
 }  // namespace hst::sim

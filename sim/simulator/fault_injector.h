@@ -1,20 +1,38 @@
 #pragma once
 
+#include <set>
+
 #include "sim/simulator/simulation.h"
 
 namespace hst::sim {
 
+// The failures that the faults so far justify, whichever hosts a connection involves.
+struct JustifiedFailures {
+  bool may_time_out = false;
+  bool may_fail_over = false;  // With a failover_timeout.
+  bool may_lack_final_offset = false;
+};
+
 // Applies one seed's mix of host and link faults, and tells the histories which failures they justify.
 class FaultInjector {
  public:
-  explicit FaultInjector(Simulation& simulation);
+  FaultInjector(Simulation& simulation, bool is_replicated);
+  FaultInjector(const FaultInjector&) = delete;
+  FaultInjector& operator=(const FaultInjector&) = delete;
 
-  // Applies a fault of the mix, if it has any, to one of the parties to `history`.
-  void inject_fault(ConnectionHistory& history);
+  // Applies a fault of the mix, if it has any, to a party to `history`, or to any host if that is null.
+  void inject_fault(ConnectionHistory* history);
   // Must be called for each new connection.
   void register_connection(ConnectionHistory& history) const;
-  // When the last pause, cut or downtime ends.
-  TimePoint get_recovery_time() const { return recovery_time_; }
+  JustifiedFailures get_justified_failures() const;
+  // Runs until the last pause, cut or downtime has ended, and for `margin` after each that is pending.
+  void wait_for_recovery(Duration margin);
+
+  // --- With replicated logs ---
+  // Restarts the servers that were destroyed or whose disk has failed, if a log may lack a quorum otherwise.
+  void restore_quorums();
+  // Restarts those that the repair needs, and waits for it. Another disk may be lost afterwards.
+  void repair_cluster();
 
  private:
   enum class Kind : std::uint8_t {
@@ -27,26 +45,48 @@ class FaultInjector {
     kSyncStall,
     kRebinding,
     kCancellation,
-    kAbort
+    kAbort,
+    kDestruction,
+    kCloning,
+    kSlowDisk,
+    kClusterPowerLoss,
   };
 
-  Host& draw_party(const ConnectionHistory& history);
+  Host& draw_party(const ConnectionHistory* history);
   Duration draw_outage();
   void record_outage(Duration duration);
-  void cut_link(HostIndex host, HostIndex peer);
+  void update_histories();
+  void cut_link(const Host& host, HostIndex peer);
+  // Returns false if `host` has no disk, or if losing it would exceed what P6 tolerates.
+  bool reserve_disk_loss(const Host& host);
   void damage_disk(Host& host);
   void fail_disk(Host& host);
   void stall_disk(Host& host);
+  void slow_down_disk(Host& host);
   void rebind_port(HostIndex client);
+  void destroy_server(Host& host);
+  void cut_cluster_power();
+  bool may_lack_quorum() const;
+  void restart_servers(bool includes_destroyed_server);
 
   Simulation& simulation_;
   Random& random_;
+  bool is_replicated_;
   std::vector<Kind> kinds_;
   bool has_long_outages_;
   std::uint64_t remaining_fault_count_;
   Duration total_outage_{};
   Duration total_stall_{};
+  std::size_t stall_count_ = 0;
   TimePoint recovery_time_;
+  bool has_server_outage_ = false;
+
+  // Since the last repair.
+  bool has_lost_disk_ = false;
+  Host* slow_server_ = nullptr;
+  Host* destroyed_server_ = nullptr;
+  std::set<HostIndex> failed_disks_;
+  std::set<HostIndex> failed_members_;  // The two above, and all that have crashed.
 };
 
 }  // namespace hst::sim

@@ -60,7 +60,8 @@ void Host::pause_process(Duration duration) {
 }
 
 void Host::record_crash() {
-  for (ConnectionHistory& history : environment_.histories) history.record_crash(index_);
+  for (ConnectionHistory& history : environment_.histories)
+    history.record_crash(index_, /*may_continue=*/original_process_ != nullptr);
   if (environment_.observers.on_crash) environment_.observers.on_crash(index_);
 }
 
@@ -89,8 +90,8 @@ void Host::clone_process(Duration duration) {
   });
   pause_process(duration);
   SIM_TRACE(environment_.scheduler, name_, "FAULT cloned");
-  record_crash();
   original_process_ = std::move(process_);
+  record_crash();
   original_storage_ = std::exchange(storage_, std::make_unique<LogStorage>(environment_, *this));
   storage_->get_disk().restore_snapshot(original_storage_->get_disk().take_snapshot(),
                                         MemoryDisk::RestoreMode::kBlockLevel);

@@ -18,6 +18,7 @@ class Host {
   const std::string& get_name() const { return name_; }
   // Changes to `endpoint` and `log` take effect at the next restart, and those to delays at once.
   HostConfig& get_config() { return config_; }
+  const HostConfig& get_config() const { return config_; }
   HandoffTarget get_target() const;
   const std::shared_ptr<const Credentials>& get_credentials() const { return credentials_; }
   // Null unless the host has a delivery store.

@@ -2,6 +2,7 @@
 
 #include "hst/delivery_log.h"
 #include "hst/endpoint_config.h"
+#include "hst/replicated_log.h"
 #include "sim/simulator/program.h"
 #include "sim/simulator/scheduler.h"
 
@@ -30,6 +31,8 @@ struct HostConfig {
   // Of a sequence of random calls after each event.
   double random_call_probability = 0;
   DeliveryLogConfig log{.segment_size = 16 << 10};
+  // The host supplies the names, the nodes, the storage settings and the callback.
+  ReplicatedLogConfig replication{.repair_delay = 10s};
 };
 
 }  // namespace hst::sim

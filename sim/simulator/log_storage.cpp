@@ -42,7 +42,25 @@ void LogStorage::apply_fault(DiskFault fault) {
   damage_disk(fault);
 }
 
+ReplicatedLogConfig LogStorage::make_replication_config() const {
+  ReplicatedLogConfig config = host_.get_config().replication;
+  config.node_name = host_.get_name();
+  for (const Host* server : environment_.servers) {
+    const HandoffTarget target = server->get_target();
+    config.nodes.push_back(
+        {target.name, target.peer_address, target.public_address, /*failure_domain=*/target.name});
+  }
+  config.storage = host_.get_config().log;
+  config.event_callback = [this](Incarnation log, const std::string& text) {
+    SIM_TRACE(environment_.scheduler, host_.get_name(), "log {:x}: {}", log.get_value(), text);
+  };
+  return config;
+}
+
 OpenLog LogStorage::open_log() {
+  if (host_.get_config().store == StoreKind::kReplicated) {
+    return {.replicated = std::make_unique<ReplicatedLog>(disk_, make_replication_config())};
+  }
   OpenLog log{.local = std::make_unique<DeliveryLog>(disk_, host_.get_config().log)};
   report_contents();
   return log;
@@ -77,11 +95,7 @@ void LogStorage::report_contents() {
   if (!disk_.list_files().empty()) {
     replay_delivery_log(disk_, [&](const ReplayedRecord& record) {
       const ConnectionHistory& history = *environment_.histories_by_id.at(record.connection);
-      const std::uint64_t offset = record.begin_offset.get_value();
-      SIM_REQUIRE(to_text(record.payload) ==
-                      to_text(history.generate_stream_bytes(Side::kClient, offset, record.payload.size())),
-                  "P2: connection {}: the log's payload at offset {} differs from the stream",
-                  history.get_index(), offset);
+      history.verify_log_payload(record);
       end_offsets[{history.get_index(), record.epoch}] = record.end_offset.get_value();
     });
   }

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "hst/delivery_log.h"
-#include "hst/replicated_store.h"
+#include "hst/replicated_log.h"
 #include "sim/disk/memory_disk.h"
 #include "sim/simulator/environment.h"
 
@@ -16,7 +16,7 @@ std::string_view to_string(DiskFault fault);
 // At most one is set, according to HostConfig::store.
 struct OpenLog {
   std::unique_ptr<DeliveryLog> local;
-  std::unique_ptr<ReplicatedStore> replicated;
+  std::unique_ptr<ReplicatedLog> replicated;
 };
 
 // A server's disk. It reports what each recovered one-copy log contains to the connection histories.
@@ -35,6 +35,7 @@ class LogStorage {
 
  private:
   Duration draw_sync_delay();
+  ReplicatedLogConfig make_replication_config() const;
   void damage_disk(DiskFault fault);
   void report_damage();
   void report_contents();

@@ -81,6 +81,18 @@ HostConfig draw_host_config(Random& random, Side side) {
   return config;
 }
 
+void draw_replication_config(Random& random, Side side, HostConfig& config) {
+  if (side == Side::kClient) {
+    if (random.draw_bool(0.3)) config.max_resume_delay = random.draw_log_uniform(1ms, 3s);
+    return;
+  }
+  config.store = StoreKind::kReplicated;
+  // With smaller segments, each commit would wait for the two syncs that create the next one.
+  config.log.segment_size = 64 << 10;
+  config.endpoint.prepare_timeout = EndpointConfig{}.prepare_timeout;  // It also limits a resume.
+  config.replication.repair_delay = random.draw_log_uniform(1s, 20s);
+}
+
 void draw_tight_limits(Random& random, EndpointConfig& config) {
   if (random.draw_bool(0.5)) config.liveness_timeout = random.draw_log_uniform(20ms, 10s);
   if (random.draw_bool(0.1)) config.max_connections = random.draw_integer(1, 3);

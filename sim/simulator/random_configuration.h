@@ -10,6 +10,7 @@ namespace hst::sim {
 
 LinkConditions draw_link_conditions(Random& random, Duration min_delay, Duration max_delay);
 HostConfig draw_host_config(Random& random, Side side);
+void draw_replication_config(Random& random, Side side, HostConfig& config);
 // Limits under which a connection may fail without any fault.
 void draw_tight_limits(Random& random, EndpointConfig& config);
 // The writes are due between `start_time` and about `start_time + duration`.

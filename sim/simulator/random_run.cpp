@@ -2,6 +2,7 @@
 
 #include "sim/simulator/fault_injector.h"
 #include "sim/simulator/random_configuration.h"
+#include "sim/simulator/replica_checks.h"
 
 namespace hst::sim {
 namespace {
@@ -20,34 +21,48 @@ class RandomRun {
 
   void run_phases() {
     add_hosts();
-    for (std::uint64_t count = random_.draw_log_uniform(1, 4); count > 0; --count) {
-      scheduler_.schedule_after(random_.draw_duration(duration_ / 2), [this] { open_connection(); });
+    run_round();
+    if (is_replicated_) {
+      // A second round loses another disk, after the repair of the first.
+      if (random_.draw_bool(0.15)) run_round();
+      verify_surviving_logs(simulation_, ReplicatedLogConfig{}.replica_count - 1);
     }
-    simulation_.run_for(2 * duration_);
-    while (simulation_.get_time() < faults_.get_recovery_time()) {
-      simulation_.run_for(faults_.get_recovery_time() - simulation_.get_time() + duration_);
-    }
-    is_healed_ = true;
-    for (const auto& hosts : {servers_, clients_}) {
-      for (Host* host : hosts) host->get_config().random_call_probability = 0;
-    }
-    simulation_.get_network().heal_links();
-    simulation_.run_to_completion();
+    for (const ConnectionHistory& history : simulation_.get_histories())
+      coverage_["total resumes"] += history.get_resume_count();
     coverage_["total connections"] += simulation_.get_histories().size();
     coverage_["total datagrams"] += simulation_.get_network().get_statistics().datagram_count;
     coverage_["total steps"] += scheduler_.get_step_count();
   }
 
  private:
+  void run_round() {
+    is_healed_ = false;
+    for (Host& host : simulation_.get_hosts()) {
+      if (has_random_calls_)
+        host.get_config().random_call_probability = random_.draw_choice({0.0, 0.05, 0.2});
+    }
+    for (std::uint64_t count = random_.draw_log_uniform(1, 4); count > 0; --count) {
+      scheduler_.schedule_after(random_.draw_duration(duration_ / 2), [this] { open_connection(); });
+    }
+    simulation_.run_for(2 * duration_);
+    faults_.wait_for_recovery(duration_);
+    is_healed_ = true;
+    for (Host& host : simulation_.get_hosts()) host.get_config().random_call_probability = 0;
+    simulation_.get_network().heal_links();
+    simulation_.run_to_completion([this] { faults_.restore_quorums(); });
+    if (is_replicated_) faults_.repair_cluster();
+  }
+
   void add_hosts() {
     LinkConditions server_link = draw_link_conditions(random_, 50us, random_.draw_bool(0.2) ? 50ms : 1ms);
     if (has_large_transfers()) server_link.bits_per_second = 20'000'000;
     SIM_TRACE(scheduler_, "network", "server link: {}", describe_link(server_link));
     simulation_.get_network().get_server_link() = server_link;
-    for (std::uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
-      Host& server = *servers_.emplace_back(&simulation_.add_server(draw_config(Side::kServer)));
-      SIM_TRACE(scheduler_, server.get_name(), "{}", describe_host(server.get_config()));
-    }
+    std::vector<HostConfig> configs(random_.draw_integer(2, 4) + is_replicated_);
+    for (HostConfig& config : configs) config = draw_config(Side::kServer);
+    simulation_.add_servers(configs);
+    for (Host* server : servers_)
+      SIM_TRACE(scheduler_, server->get_name(), "{}", describe_host(server->get_config()));
     Duration max_delay = server_link.delay;
     for (std::uint64_t count = random_.draw_integer(1, 2); count > 0; --count) {
       const LinkConditions link = draw_link_conditions(random_, 100us, 115ms);
@@ -57,11 +72,14 @@ class RandomRun {
       max_delay = std::max(max_delay, link.delay);
     }
     duration_ = random_.draw_bool(0.03) ? 40s : random_.draw_log_uniform(20 * max_delay, 200 * max_delay);
+    // A workload must outlast a failover_timeout for a second fault to meet its resume.
+    if (is_replicated_) duration_ = std::max(duration_, random_.draw_duration(1s));
+    if (is_replicated_ && random_.draw_bool(0.9)) wait_for_repair(simulation_);
   }
 
   HostConfig draw_config(Side side) {
     HostConfig config = draw_host_config(random_, side);
-    if (has_random_calls_) config.random_call_probability = random_.draw_choice({0.0, 0.05, 0.2});
+    if (is_replicated_) draw_replication_config(random_, side, config);
     if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
     // Keeps attempts in the focused state for long enough that a timeout or a message can end it.
     if (has_slow_offers()) config.max_offer_delay = 20s;
@@ -90,6 +108,8 @@ class RandomRun {
                          .write_interval = duration_ / 20,
                          .flushes_before_freeze = focused_state_ == "transferring"};
     }
+    if (is_replicated_ && random_.draw_bool(0.8))
+      workload.failover_timeout = random_.draw_log_uniform(50ms, 1s);
     // A random finish() may end a stream inside a message.
     if (has_random_calls_) workload.client.message_size = workload.server.message_size = 1;
     ConnectionHistory& history = simulation_.open_connection(client, draw_host(servers_), workload);
@@ -122,7 +142,7 @@ class RandomRun {
 
   void schedule_fault(ConnectionHistory& history, Duration max_delay) {
     scheduler_.schedule_after(random_.draw_duration(max_delay), [this, &history] {
-      if (!is_healed_) faults_.inject_fault(history);
+      if (!is_healed_) faults_.inject_fault(&history);
     });
   }
 
@@ -154,6 +174,8 @@ class RandomRun {
     } else if (const auto* resolved = std::get_if<FinalOffsetResolved>(&details)) {
       ++coverage_[fmt::format("event {}: FinalOffsetResolved({})", side,
                               resolved->final_offset ? "known" : "unknown")];
+      const Duration rtt = 2 * simulation_.get_network().get_access_link(host).delay;
+      if (resolved->resume_state && random_.draw_bool(0.5)) schedule_fault(history, 3 * rtt);
     }
     const bool may_start_attempt =
         std::holds_alternative<Accepted>(details) || std::holds_alternative<HandoffActivated>(details) ||
@@ -168,13 +190,15 @@ class RandomRun {
   Coverage& coverage_;
   Scheduler& scheduler_ = simulation_.get_scheduler();
   Random& random_ = scheduler_.get_random();
-  FaultInjector faults_{simulation_};
   bool has_random_calls_ = suite_ == Suite::kCalls;
+  bool is_replicated_ = suite_ == Suite::kReplication || (has_random_calls_ && random_.draw_bool(0.5));
+  FaultInjector faults_{simulation_, is_replicated_};
   std::string_view focused_state_ = draw_handoff_state(random_);
-  bool has_tight_limits_ = random_.draw_bool(has_slow_offers() || has_large_transfers() ? 0.5 : 0.1);
+  bool has_tight_limits_ =
+      !is_replicated_ && random_.draw_bool(has_slow_offers() || has_large_transfers() ? 0.5 : 0.1);
   double chain_probability_ = has_large_transfers() ? 0.5 : random_.draw_choice({0.0, 0.5, 0.9});
   double transition_fault_probability_ = random_.draw_choice({0.0, 0.02, 0.05, 0.15});
-  std::vector<Host*> servers_;
+  const std::vector<Host*>& servers_ = simulation_.get_servers();
   std::vector<Host*> clients_;
   Duration duration_{};  // Of one connection's workload.
   bool is_healed_ = false;

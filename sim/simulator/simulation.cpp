@@ -17,16 +17,22 @@ ConnectionHistory* Simulation::find_history(ConnectionId id) {
 }
 
 Host& Simulation::add_server(const HostConfig& config) {
-  const std::string name = fmt::format("server{}", hosts_.size());
-  Host& server = hosts_.emplace_back(environment_, PeerIdentity{PeerRole::kServer, name}, name, config);
-  environment_.servers.push_back(&server);
-  server.start_process();
-  return server;
+  add_servers({config});
+  return hosts_.back();
 }
 
-Host& Simulation::add_client(const HostConfig& config, const LinkConditions& access_link) {
-  Host& client =
-      hosts_.emplace_back(environment_, PeerIdentity{}, fmt::format("client{}", hosts_.size()), config);
+void Simulation::add_servers(const std::vector<HostConfig>& configs) {
+  for (const HostConfig& config : configs) {
+    const std::string name = fmt::format("server{}", hosts_.size());
+    environment_.servers.push_back(
+        &hosts_.emplace_back(environment_, PeerIdentity{PeerRole::kServer, name}, name, config));
+  }
+  for (Host* server : std::span(environment_.servers).last(configs.size())) server->start_process();
+}
+
+Host& Simulation::add_client(const HostConfig& config, const LinkConditions& access_link,
+                             const PeerIdentity& identity) {
+  Host& client = hosts_.emplace_back(environment_, identity, fmt::format("client{}", hosts_.size()), config);
   environment_.network.get_access_link(client.get_index()) = access_link;
   client.start_process();
   return client;
@@ -35,6 +41,8 @@ Host& Simulation::add_client(const HostConfig& config, const LinkConditions& acc
 ConnectionHistory& Simulation::open_connection(Host& client, const Host& server, const Workload& workload) {
   ConnectionHistory& history = environment_.histories.emplace_back(
       environment_.histories.size(), client.get_index(), server.get_index(), workload, get_time());
+  if (!server.is_running() && server.get_config().store == StoreKind::kReplicated)
+    history.record_crash(server.get_index());
   if (!server.get_storage()) history.record_server_without_log();
   client.schedule_task(
       get_time(), [&] { client.get_program<Application>().open_connection(history, server.get_target()); });
@@ -78,12 +86,13 @@ bool Simulation::run_until(const std::function<bool()>& condition, Duration time
   return true;
 }
 
-void Simulation::run_to_completion() {
+void Simulation::run_to_completion(const std::function<void()>& poll) {
   TimePoint progress_time = get_time();
   do {
     const std::uint64_t acknowledged_bytes = sum_acknowledged_bytes();
     run_for(kPollInterval);
     repeat_lost_calls();
+    poll();
     if (sum_acknowledged_bytes() > acknowledged_bytes) progress_time = get_time();
     SIM_REQUIRE(get_time() - progress_time < kProgressTimeout,
                 "progress: handles are open, but no byte was saved in {} s{}", to_seconds(kProgressTimeout),
@@ -132,11 +141,13 @@ std::string Simulation::describe_open_connections() const {
 
 // Peer links may stay open for later handoffs.
 void Simulation::verify_no_leaks() {
-  const auto has_state = [](Host& host) {
+  // A log keeps trying to reach a member that is down, and the latest failed link lingers.
+  const std::uint64_t down_count = std::ranges::count(environment_.servers, false, &Host::is_running);
+  const auto has_state = [down_count](Host& host) {
     if (!host.is_running()) return false;
     const EndpointStatistics& statistics = host.get_endpoint().get_statistics();
     return !host.get_endpoint().is_quiescent() || statistics.connection_count > 0 ||
-           statistics.buffered_bytes > 0 || statistics.record_count > statistics.peer_link_count;
+           statistics.buffered_bytes > 0 || statistics.record_count > statistics.peer_link_count + down_count;
   };
   const TimePoint deadline = get_time() + kProgressTimeout;
   for (auto host = std::ranges::find_if(hosts_, has_state); host != hosts_.end();

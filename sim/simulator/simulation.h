@@ -15,12 +15,17 @@ class Simulation {
   Observers& get_observers() { return environment_.observers; }
   TimePoint get_time() const { return environment_.scheduler.get_time(); }
   Host& get_host(HostIndex index) { return hosts_[index]; }
+  std::deque<Host>& get_hosts() { return hosts_; }
+  const std::vector<Host*>& get_servers() const { return environment_.servers; }
   std::deque<ConnectionHistory>& get_histories() { return environment_.histories; }
   // Null for a peer link.
   ConnectionHistory* find_history(ConnectionId id);
 
   Host& add_server(const HostConfig& config);
-  Host& add_client(const HostConfig& config, const LinkConditions& access_link);
+  // Starts no process before all hosts exist, so each can be told the whole cluster.
+  void add_servers(const std::vector<HostConfig>& configs);
+  Host& add_client(const HostConfig& config, const LinkConditions& access_link,
+                   const PeerIdentity& identity = {});
 
   // The next five act in the responsible host's next step. `client` must be running.
   ConnectionHistory& open_connection(Host& client, const Host& server, const Workload& workload);
@@ -34,7 +39,8 @@ class Simulation {
   // Evaluates `condition` after each step. Returns false if `timeout` expires first.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
   // Requires that every connection ends and that every Endpoint then releases all its state.
-  void run_to_completion();
+  // `poll` runs once per virtual second.
+  void run_to_completion(const std::function<void()>& poll = [] {});
 
  private:
   bool has_sessions();

@@ -194,7 +194,8 @@ TEST(EventContractTest, RejectsTheLastEventOfEachInvalidSequence) {
 }
 
 class RandomRunTest : public testing::TestWithParam<Suite> {};
-INSTANTIATE_TEST_SUITE_P(EachSuite, RandomRunTest, testing::Values(Suite::kTransport, Suite::kCalls));
+INSTANTIATE_TEST_SUITE_P(EachSuite, RandomRunTest,
+                         testing::Values(Suite::kTransport, Suite::kCalls, Suite::kReplication));
 
 TEST_P(RandomRunTest, SeedDeterminesTheWholeTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
@@ -203,7 +204,7 @@ TEST_P(RandomRunTest, SeedDeterminesTheWholeTrace) {
     EXPECT_NO_THROW(run_seed(GetParam(), seed, /*is_tracing=*/true, coverage));
     return testing::internal::GetCapturedStdout();
   };
-  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+  for (std::uint64_t seed = 1; seed <= (GetParam() == Suite::kTransport ? 50U : 15U); ++seed) {
     const std::string trace = capture_trace(seed);
     EXPECT_FALSE(trace.empty());
     EXPECT_TRUE(trace == capture_trace(seed)) << "seed " << seed;

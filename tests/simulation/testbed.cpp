@@ -1,19 +1,28 @@
 #include "tests/simulation/testbed.h"
 
+#include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
 
 Testbed::Testbed(const TestbedConfig& config)
     : Simulation(config.seed, std::getenv("HST_SIM_TRACE") != nullptr),
-      source(add_server(config.server)),
-      target(add_server(config.server)),
-      third_server(add_server(config.server)),
-      client(add_client(config.client, config.access_link)) {
-  get_network().get_server_link() = config.server_link;
+      source(add_cluster(config)),
+      target(get_host(1)),
+      third_server(get_host(2)),
+      client(add_client(config.client, config.access_link)),
+      failover_timeout_(config.failover_timeout) {
+  if (config.server.store == StoreKind::kReplicated) wait_for_repair(*this);
 }
 
-ConnectionHistory& Testbed::establish_connection(const Workload& workload) {
+Host& Testbed::add_cluster(const TestbedConfig& config) {
+  get_network().get_server_link() = config.server_link;
+  add_servers(std::vector(config.server_count, config.server));
+  return get_host(0);
+}
+
+ConnectionHistory& Testbed::establish_connection(Workload workload) {
+  workload.failover_timeout = failover_timeout_;
   ConnectionHistory& history = open_connection(client, source, workload);
   wait_until([&] { return !history.get_ownerships().empty(); });
   return history;
@@ -65,12 +74,13 @@ bool is_state_released(const ConnectionHistory& history) {
          !history.has_uncommitted_batch();
 }
 
-void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory&)>& test) {
+void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory&)>& test,
+                            const TestbedConfig& config) {
   bool is_confirmed = false;
   for (int step_count = 1; !is_confirmed && !testing::Test::HasFailure(); ++step_count) {
     SCOPED_TRACE(fmt::format("after {} steps", step_count));
     ASSERT_LT(step_count, 2000);
-    Testbed testbed;
+    Testbed testbed(config);
     ConnectionHistory& history = testbed.establish_connection(make_order_workload(30, 10ms));
     testbed.run_for(kRtt);
     testbed.start_handoff(history, testbed.target);

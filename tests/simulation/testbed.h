@@ -14,6 +14,8 @@ struct TestbedConfig {
   HostConfig client;
   LinkConditions access_link{.delay = kRtt / 2};
   LinkConditions server_link;
+  std::size_t server_count = 3;
+  std::optional<Duration> failover_timeout;  // Of establish_connection().
 };
 
 // Three servers with delivery logs and one client. The simulation's checkers apply to every test; the
@@ -23,7 +25,7 @@ class Testbed : public Simulation {
   explicit Testbed(const TestbedConfig& config = {});
 
   // Connects to `source`, and runs until it has accepted.
-  ConnectionHistory& establish_connection(const Workload& workload);
+  ConnectionHistory& establish_connection(Workload workload);
   // Runs until `next_owner` has activated.
   void complete_handoff(ConnectionHistory& history, const Host& next_owner);
   // Starts a handoff to `target`, and runs until the source has frozen, committed and sent what it could.
@@ -44,6 +46,12 @@ class Testbed : public Simulation {
   Host& third_server;
   Host& client;
   std::vector<Datagram> captured_datagrams;
+
+ private:
+  // Returns the first server.
+  Host& add_cluster(const TestbedConfig& config);
+
+  std::optional<Duration> failover_timeout_;
 };
 
 // Whether the latest owner is frozen and has committed its records, so that STATE may leave.
@@ -51,6 +59,7 @@ bool is_state_released(const ConnectionHistory& history);
 
 // Starts a handoff from `source` to `target` under order traffic, and calls `test` on a new testbed for each
 // simulator step from the request to the confirmation.
-void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory&)>& test);
+void test_each_handoff_step(const std::function<void(Testbed&, ConnectionHistory&)>& test,
+                            const TestbedConfig& config = {});
 
 }  // namespace hst::sim

@@ -1,0 +1,199 @@
+// The counterparts of crash_test.cpp with three copies of each log.
+#include "sim/simulator/replica_checks.h"
+#include "tests/simulation/testbed.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr Duration kFailoverTimeout = 100ms;
+
+TestbedConfig make_replicated_config(std::optional<Duration> failover_timeout = kFailoverTimeout) {
+  return {.server = {.store = StoreKind::kReplicated}, .failover_timeout = failover_timeout};
+}
+
+struct OwnerFault {
+  const char* name;
+  std::function<void(Host&)> inject;
+};
+
+std::vector<OwnerFault> list_owner_faults() {
+  return {{"destroyed", [](Host& host) { host.kill_process(); }},
+          {"restarted", [](Host& host) { host.crash_process(10ms, DiskFault::kPowerLoss); }},
+          {"empty disk", [](Host& host) { host.crash_process(10ms, DiskFault::kErased); }},
+          {"old copy", [](Host& host) { host.crash_process(10ms, DiskFault::kStaleCopy); }},
+          {"old image", [](Host& host) { host.crash_process(10ms, DiskFault::kStaleImage); }},
+          {"cloned", [](Host& host) { host.clone_process(15s); }}};
+}
+
+// Returns the largest excess latency of an order, once the workload is complete.
+Duration measure_max_delay(Testbed& testbed, const ConnectionHistory& history) {
+  Duration max_delay{};
+  testbed.get_observers().on_delivery = [&](const ConnectionHistory&, Side reader) {
+    if (reader == Side::kServer) return;
+    const std::int64_t order_index = history.get_stream(Side::kServer).consumed_offset / kOrderSize - 1;
+    const TimePoint send_time =
+        history.get_start_time() + order_index * history.get_workload(Side::kClient).write_interval;
+    max_delay = std::max(max_delay, testbed.get_time() - send_time - kRtt);
+  };
+  testbed.expect_exact_streams(history);
+  testbed.get_observers().on_delivery = nullptr;
+  return max_delay;
+}
+
+TEST(FailoverTest, FinalOffsetIncludesCommittedOrdersWhoseAcknowledgementsWereLost) {
+  for (const OwnerFault& fault : list_owner_faults()) {
+    SCOPED_TRACE(fault.name);
+    Testbed testbed(make_replicated_config(std::nullopt));
+    const ConnectionHistory& history = testbed.establish_connection(make_order_workload(100, 100ms));
+    const StreamHistory& orders = history.get_stream(Side::kClient);
+    testbed.wait_until([&] { return history.get_stream(Side::kServer).consumed_offset == 5 * kOrderSize; });
+    testbed.source.get_storage()->take_snapshot();
+    testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 1s);
+    testbed.wait_until([&] { return orders.committed_offset == 10 * kOrderSize; });
+    fault.inject(testbed.source);
+    testbed.run_to_completion();
+    EXPECT_EQ(orders.closed.value().saved_offset, StreamOffset{5 * kOrderSize});
+    EXPECT_EQ(history.get_resolution().value().final_offset, StreamOffset{10 * kOrderSize});
+    testbed.source.kill_process();
+    verify_surviving_logs(testbed, 0);
+  }
+}
+
+TEST(FailoverTest, ClientTradesAgainWithinTheTimeoutAndFourRtts) {
+  std::vector<OwnerFault> faults = list_owner_faults();
+  faults.push_back({"paused", [](Host& host) { host.pause_process(15s); }});
+  for (const OwnerFault& fault : faults) {
+    SCOPED_TRACE(fault.name);
+    Testbed testbed(make_replicated_config());
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 2ms));
+    testbed.run_for(500ms);
+    testbed.source.get_storage()->take_snapshot();
+    testbed.run_for(500ms);
+    history.allow_failure();
+    fault.inject(testbed.source);
+    const double delay_seconds = to_seconds(measure_max_delay(testbed, history));
+    fmt::print("{}: failover delay {:.3f} s\n", fault.name, delay_seconds);
+    EXPECT_LE(delay_seconds, to_seconds(kFailoverTimeout + 4 * kRtt + 5ms));
+    EXPECT_EQ(history.get_resume_count(), 1U);
+  }
+}
+
+TEST(FailoverTest, StreamsContinueAfterEitherServerIsDestroyedAtEveryHandoffStep) {
+  for (const HostIndex party : {0, 1}) {
+    SCOPED_TRACE(party);
+    const auto destroy_party = [&](Testbed& testbed, ConnectionHistory& history) {
+      testbed.get_host(party).kill_process();
+      testbed.expect_exact_streams(history);
+      verify_surviving_logs(testbed, 0);
+    };
+    test_each_handoff_step(destroy_party, make_replicated_config());
+  }
+}
+
+TEST(FailoverTest, StreamsContinueAfterAPowerLossOfAllServersWithOneEmptyDisk) {
+  for (const HostIndex erased_host : {0, 1, 2}) {
+    SCOPED_TRACE(erased_host);
+    Testbed testbed(make_replicated_config());
+    const ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 10ms));
+    testbed.run_for(1s);
+    for (Host* server : testbed.get_servers()) {
+      server->crash_process(1s,
+                            server->get_index() == erased_host ? DiskFault::kErased : DiskFault::kPowerLoss);
+    }
+    testbed.expect_exact_streams(history);
+    wait_for_repair(testbed);
+    verify_surviving_logs(testbed, 2);
+  }
+}
+
+TEST(FailoverTest, SecondResumeReplacesOneWhoseServerIsPausedAtAnyTime) {
+  for (Duration delay = 0ms; delay < 2 * kRtt; delay += 500us) {
+    SCOPED_TRACE(fmt::format("{} us after the final offset", delay / 1us));
+    Testbed testbed(make_replicated_config());
+    const ConnectionHistory& history = testbed.establish_connection(make_order_workload(50, 10ms));
+    testbed.run_for(2 * kRtt);
+    testbed.source.crash_process(10ms);
+    testbed.wait_until([&] { return history.is_superseded(Epoch{1}); });
+    testbed.run_for(delay);
+    testbed.get_host(history.get_resume_count() > 0 ? history.get_ownerships().back().host : 1)
+        .pause_process(5s);
+    ASSERT_NO_THROW(testbed.expect_exact_streams(history));
+  }
+}
+
+TEST(FailoverTest, ConnectionSurvivesWithoutAResumeUnlessItsOwnerIsSilent) {
+  struct TestCase {
+    const char* name;
+    std::optional<Duration> failover_timeout;
+    std::function<void(Testbed&)> inject_fault;
+  };
+  const TestCase test_cases[] = {
+      {"the client's network is down", kFailoverTimeout,
+       [](Testbed& testbed) {
+         testbed.get_network().cut_link(testbed.client.get_index(), kAnyHost, 15s);
+         testbed.get_network().cut_link(kAnyHost, testbed.client.get_index(), 15s);
+       }},
+      {"the client receives nothing", kFailoverTimeout,
+       [](Testbed& testbed) { testbed.get_network().cut_link(kAnyHost, testbed.client.get_index(), 15s); }},
+      {"the client is suspended", kFailoverTimeout,
+       [](Testbed& testbed) { testbed.client.pause_process(15s); }},
+      {"the client waits for its paused owner", std::nullopt,
+       [](Testbed& testbed) { testbed.source.pause_process(15s); }},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    Testbed testbed(make_replicated_config(test_case.failover_timeout));
+    const ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 10ms));
+    testbed.run_for(1s);
+    test_case.inject_fault(testbed);
+    testbed.expect_exact_streams(history);
+    EXPECT_EQ(history.get_resume_count(), 0U);
+  }
+}
+
+TEST(FailoverTest, PausedOwnerKeepsTheConnectionWhoseClientDidNotFenceIt) {
+  Testbed testbed(make_replicated_config());
+  const ConnectionHistory& waiting =
+      testbed.open_connection(testbed.client, testbed.source, make_order_workload(200, 10ms));
+  ConnectionHistory& resuming = testbed.establish_connection(make_order_workload(200, 10ms));
+  testbed.run_for(1s);
+  resuming.allow_failure();
+  testbed.source.pause_process(15s);
+  testbed.expect_exact_streams(waiting);
+  testbed.expect_exact_streams(resuming);
+  EXPECT_EQ(resuming.get_resume_count(), 1U);
+  verify_surviving_logs(testbed, 1);
+}
+
+TEST(FailoverTest, NoOrderWaitsForOneSlowFailedOrLostMember) {
+  struct TestCase {
+    const char* name;
+    std::function<void(Testbed&)> inject_fault;
+  };
+  const TestCase test_cases[] = {
+      {"the owner's syncs take 1 s",
+       [](Testbed& testbed) { testbed.source.get_config().min_sync_delay = 1s; }},
+      {"the owner's sync hangs", [](Testbed& testbed) { testbed.source.get_storage()->stall_syncs(20s); }},
+      {"the owner's sync fails",
+       [](Testbed& testbed) { testbed.source.get_storage()->get_disk().fail_next_sync(); }},
+      {"the owner's disk is full",
+       [](Testbed& testbed) { testbed.source.get_storage()->get_disk().set_full(true); }},
+      {"a replica's sync hangs", [](Testbed& testbed) { testbed.target.get_storage()->stall_syncs(20s); }},
+      {"a replica is destroyed", [](Testbed& testbed) { testbed.target.kill_process(); }},
+  };
+  for (const std::size_t server_count : {3, 4}) {
+    for (const TestCase& test_case : test_cases) {
+      SCOPED_TRACE(fmt::format("{}, server_count={}", test_case.name, server_count));
+      TestbedConfig config = make_replicated_config();
+      config.server_count = server_count;
+      Testbed testbed(config);
+      const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
+      testbed.run_for(1s);
+      test_case.inject_fault(testbed);
+      EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), 0.003);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hst::sim
