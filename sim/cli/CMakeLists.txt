@@ -2,8 +2,9 @@ find_package(CLI11 REQUIRED)
 
 add_executable(hst_sim main.cpp scale.cpp sweep.cpp)
 set_target_properties(hst_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_simulator)
+target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_sim_venue)
 
 add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)
 add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)
 add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --seeds 1-2000)
+add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)

@@ -7,6 +7,8 @@
 
 #include "sim/cli/scale.h"
 #include "sim/cli/sweep.h"
+#include "sim/venue/venue_run.h"
+#include "support/logging.h"
 
 namespace hst::sim {
 namespace {
@@ -32,8 +34,11 @@ int run_program(int argument_count, char** arguments) {
   bool is_tracing = false;
   bool is_coverage_required = false;
   std::string suite_name = "transport";
-  const std::map<std::string, Suite> suites = {
-      {"transport", Suite::kTransport}, {"calls", Suite::kCalls}, {"replication", Suite::kReplication}};
+  const std::map<std::string, SeedRunner> suites = {
+      {"transport", std::bind_front(run_seed, Suite::kTransport)},
+      {"calls", std::bind_front(run_seed, Suite::kCalls)},
+      {"replication", std::bind_front(run_seed, Suite::kReplication)},
+      {"server", run_venue_seed}};
   app.add_option("--suite", suite_name, "The kind of run that a seed selects")
       ->transform(CLI::IsMember(suites, CLI::ignore_case))
       ->capture_default_str();
@@ -71,10 +76,11 @@ int run_program(int argument_count, char** arguments) {
     measure_scale(scale);
     return EXIT_SUCCESS;
   }
-  sweep.suite = suites.at(suite_name);
+  sweep.runner = suites.at(suite_name);
+  set_log_level(is_tracing ? LogLevel::kDebug : LogLevel::kOff);
   if (*seed_option) {
     Coverage coverage;
-    if (!check_seed(sweep.suite, seed, is_tracing, coverage)) return EXIT_FAILURE;
+    if (!check_seed(sweep.runner, seed, is_tracing, coverage)) return EXIT_FAILURE;
     fmt::print("seed {}: passed\n", seed);
     return EXIT_SUCCESS;
   }

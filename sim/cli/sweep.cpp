@@ -37,13 +37,13 @@ std::shared_ptr<BatchReport> map_report() {
           [](BatchReport* report) { munmap(report, sizeof(BatchReport)); }};
 }
 
-[[noreturn]] void run_batch(Suite suite, const Batch& batch) {
+[[noreturn]] void run_batch(const SeedRunner& runner, const Batch& batch) {
   BatchReport& report = *batch.report;
   Coverage coverage;
   for (std::uint64_t seed = batch.first_seed; seed <= batch.last_seed; ++seed) {
     report.current_seed = seed;
     alarm(kSeedTimeoutSeconds);
-    if (!check_seed(suite, seed, false, coverage)) ++report.failure_count;
+    if (!check_seed(runner, seed, false, coverage)) ++report.failure_count;
   }
   std::string text;
   for (const auto& [name, count] : coverage) text += fmt::format("{} {}\n", count, name);
@@ -53,7 +53,7 @@ std::shared_ptr<BatchReport> map_report() {
 
 class Sweep {
  public:
-  explicit Sweep(Suite suite) : suite_(suite) {}
+  explicit Sweep(const SeedRunner& runner) : runner_(runner) {}
 
   SweepResult run_batches(const SweepConfig& config) {
     for (std::uint64_t seed = config.first_seed;
@@ -73,7 +73,7 @@ class Sweep {
     std::fflush(stdout);
     const pid_t child = fork();
     if (child < 0) throw fmt::system_error(errno, "fork failed");
-    if (child == 0) run_batch(suite_, batch);
+    if (child == 0) run_batch(runner_, batch);
     batches_.emplace(child, batch);
   }
 
@@ -98,18 +98,18 @@ class Sweep {
     if (report.current_seed < batch.last_seed) start_batch(report.current_seed + 1, batch.last_seed);
   }
 
-  Suite suite_;
+  const SeedRunner& runner_;
   std::map<pid_t, Batch> batches_;
   SweepResult result_;
 };
 
 }  // namespace
 
-SweepResult run_sweep(const SweepConfig& config) { return Sweep(config.suite).run_batches(config); }
+SweepResult run_sweep(const SweepConfig& config) { return Sweep(config.runner).run_batches(config); }
 
-bool check_seed(Suite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+bool check_seed(const SeedRunner& runner, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
   try {
-    run_seed(suite, seed, is_tracing, coverage);
+    runner(seed, is_tracing, coverage);
     return true;
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <functional>
+
 #include "sim/simulator/random_run.h"
 
 namespace hst::sim {
 
+using SeedRunner = std::function<void(std::uint64_t seed, bool is_tracing, Coverage&)>;
+
 struct SweepConfig {
-  Suite suite = Suite::kTransport;
+  SeedRunner runner;
   std::uint64_t first_seed = 0;
   std::uint64_t last_seed = 0;
   unsigned job_count = 1;
@@ -22,6 +26,6 @@ struct SweepResult {
 SweepResult run_sweep(const SweepConfig& config);
 
 // Runs `seed` in this process. Prints the violation and returns false if it fails.
-bool check_seed(Suite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage);
+bool check_seed(const SeedRunner& runner, std::uint64_t seed, bool is_tracing, Coverage& coverage);
 
 }  // namespace hst::sim

@@ -26,6 +26,7 @@ class Host {
   // The real time that the host's steps took, including its application and the checkers.
   Duration get_busy_time() const { return busy_time_; }
   bool is_running() const { return process_ != nullptr; }
+  bool is_cloned() const { return original_process_ != nullptr; }
   // The next three require is_running().
   Process& get_process() const { return *process_; }
   Endpoint& get_endpoint() const { return process_->get_program().get_endpoint(); }

@@ -49,7 +49,8 @@ class RandomRun {
     is_healed_ = true;
     for (Host& host : simulation_.get_hosts()) host.get_config().random_call_probability = 0;
     simulation_.get_network().heal_links();
-    simulation_.run_to_completion([this] { faults_.restore_quorums(); });
+    if (is_replicated_) simulation_.run_until_closed([this] { faults_.restore_quorums(); });
+    simulation_.run_to_completion();
     if (is_replicated_) faults_.repair_cluster();
   }
 

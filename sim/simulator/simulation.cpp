@@ -86,7 +86,7 @@ bool Simulation::run_until(const std::function<bool()>& condition, Duration time
   return true;
 }
 
-void Simulation::run_to_completion(const std::function<void()>& poll) {
+void Simulation::run_until_closed(const std::function<void()>& poll) {
   TimePoint progress_time = get_time();
   do {
     const std::uint64_t acknowledged_bytes = sum_acknowledged_bytes();
@@ -98,6 +98,10 @@ void Simulation::run_to_completion(const std::function<void()>& poll) {
                 "progress: handles are open, but no byte was saved in {} s{}", to_seconds(kProgressTimeout),
                 describe_open_connections());
   } while (has_sessions());
+}
+
+void Simulation::run_to_completion() {
+  run_until_closed();
   verify_no_leaks();
   for (const ConnectionHistory& history : environment_.histories) history.verify_termination();
 }
@@ -141,13 +145,14 @@ std::string Simulation::describe_open_connections() const {
 
 // Peer links may stay open for later handoffs.
 void Simulation::verify_no_leaks() {
-  // A log keeps trying to reach a member that is down, and the latest failed link lingers.
+  // A log and a Server keep trying to reach a node that is down. The last failed link of each lingers.
   const std::uint64_t down_count = std::ranges::count(environment_.servers, false, &Host::is_running);
   const auto has_state = [down_count](Host& host) {
     if (!host.is_running()) return false;
     const EndpointStatistics& statistics = host.get_endpoint().get_statistics();
     return !host.get_endpoint().is_quiescent() || statistics.connection_count > 0 ||
-           statistics.buffered_bytes > 0 || statistics.record_count > statistics.peer_link_count + down_count;
+           statistics.buffered_bytes > 0 ||
+           statistics.record_count > statistics.peer_link_count + 2 * down_count;
   };
   const TimePoint deadline = get_time() + kProgressTimeout;
   for (auto host = std::ranges::find_if(hosts_, has_state); host != hosts_.end();

@@ -38,9 +38,10 @@ class Simulation {
   void run_for(Duration duration);
   // Evaluates `condition` after each step. Returns false if `timeout` expires first.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
-  // Requires that every connection ends and that every Endpoint then releases all its state.
-  // `poll` runs once per virtual second.
-  void run_to_completion(const std::function<void()>& poll = [] {});
+  // Requires that every connection ends. `poll` runs once per virtual second.
+  void run_until_closed(const std::function<void()>& poll = [] {});
+  // Also requires that every Endpoint then releases all its state.
+  void run_to_completion();
 
  private:
   bool has_sessions();

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "hst/feed_client.h"
+#include "sim/venue/venue_history.h"
+
+namespace hst::sim {
+
+// Consumes the feed, and checks that it has each terminal's orders once and in order.
+class FeedProgram final : public Program {
+ public:
+  FeedProgram(Process& process, VenueHistory& venue, EndpointConfig config)
+      : process_(process), venue_(venue), endpoint_(std::move(config), process.get_local_time()) {}
+
+  // A running consumer is replaced with one that starts at its cursor.
+  void start_consumer();
+  void stop_consumer() { client_.reset(); }
+
+  Endpoint& get_endpoint() override { return endpoint_; }
+  void handle_event(const Event& event) override;
+  void run_due_work() override;
+  TimePoint get_next_deadline() const override { return client_ ? client_->get_next_deadline() : kNever; }
+  std::size_t get_session_count() const override { return 0; }
+
+ private:
+  void verify_record(const FeedRecord& record);
+
+  Process& process_;
+  VenueHistory& venue_;
+  Endpoint endpoint_;
+  std::optional<FeedClient> client_;
+  std::map<ConnectionId, StreamOffset> end_offsets_;
+};
+
+}  // namespace hst::sim

@@ -1,0 +1,155 @@
+#include "sim/venue/ledger_application.h"
+
+#include <cstring>
+
+#include "hst/server.h"
+#include "sim/simulator/payload.h"
+#include "sim/simulator/violation.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr std::array kCounters = {&Ledger::order_count, &Ledger::report_count, &Ledger::fill_count};
+enum CounterIndex : std::uint8_t { kOrderIndex, kReportIndex, kFillIndex };
+
+// A Session with the functions of IncrementalSession, which the Server does not know about.
+class WholeStateSession : public Session {
+ public:
+  virtual void apply_change(ByteView change, std::uint32_t state_version) = 0;
+  static void record_change(ByteView /*change*/) {}
+};
+
+template <typename Base>
+class LedgerSession final : public Base {
+ public:
+  LedgerSession(Process& process, VenueHistory& history, const Ledger& ledger)
+      : process_(process), history_(history), ledger_(ledger) {}
+  ~LedgerSession() override {
+    if (record_) record_->end_time = std::min(record_->end_time, scheduler_.get_time());
+  }
+
+  void increment_counter(CounterIndex index) {
+    ++(ledger_.*kCounters[index]);
+    this->record_change(Bytes{index});
+    this->write(save_state());
+  }
+
+  void handle_activation(ActivationCause cause) override {
+    SIM_TRACE(scheduler_, process_.get_host().get_name(), "terminal {}: activated by cause {} as ID {:x}",
+              terminal_.index, static_cast<int>(cause), this->get_connection_id().get_value());
+    verify_condition(this->get_account() == terminal_.account && !record_, "a wrong or repeated activation");
+    terminal_.id = this->get_connection_id();
+    record_ = &history_.sessions.emplace_back(
+        SessionHistory{&terminal_, process_.get_host().get_index(), scheduler_.get_time()});
+    if (cause == ActivationCause::kLogon) schedule_report();
+  }
+
+  std::size_t handle_input(ByteView input) override {
+    if (input.size() < kOrderSize) return 0;
+    const Bytes expected = generate_payload(terminal_.index, ledger_.order_count * kOrderSize, kOrderSize);
+    verify_condition(to_text(input).starts_with(to_text(expected)), "an order other than the next one");
+    verify_condition(record_ && !record_->end_cause, "input outside its activation");
+    increment_counter(kOrderIndex);
+    return kOrderSize;
+  }
+
+  void handle_timer(std::uint64_t /*timer_key*/) override {
+    increment_counter(kReportIndex);
+    schedule_report();
+  }
+
+  // The terminal checks that the counters lack these bytes too.
+  void handle_undelivered_output(ByteView /*output*/) override {
+    ++history_.coverage["venue undelivered outputs"];
+  }
+
+  void handle_deactivation(const SessionEnd& end) override {
+    SIM_TRACE(scheduler_, process_.get_host().get_name(), "terminal {}: deactivated: {}", terminal_.index,
+              to_string(end.cause));
+    record_->end_time = scheduler_.get_time();
+    record_->end_cause = end.cause;
+  }
+
+  Bytes save_state() const override {
+    const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(Ledger)>>(ledger_);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  void apply_change(ByteView change, std::uint32_t /*state_version*/) override {
+    ++(ledger_.*kCounters.at(change[0]));
+  }
+
+ private:
+  void schedule_report() {
+    if (ledger_.report_count < terminal_.report_count) this->set_timer(0, terminal_.report_interval);
+  }
+
+  // The Server catches what a handler throws, so the Violation is thrown from a task.
+  void verify_condition(bool condition, const char* description) const {
+    if (condition) return;
+    scheduler_.schedule_after({}, [index = terminal_.index, description] {
+      throw Violation(fmt::format("P1: terminal {}: its session received {}", index, description));
+    });
+  }
+
+  Process& process_;
+  VenueHistory& history_;
+  Ledger ledger_;
+  Scheduler& scheduler_ = process_.get_environment().scheduler;
+  TerminalHistory& terminal_ = history_.terminals.at(ledger_.terminal_index);
+  SessionHistory* record_ = nullptr;
+};
+
+std::unique_ptr<Session> make_session(Process& process, VenueHistory& history, const Ledger& ledger) {
+  if (ledger.terminal_index % 2 == 0)
+    return std::make_unique<LedgerSession<WholeStateSession>>(process, history, ledger);
+  return std::make_unique<LedgerSession<IncrementalSession>>(process, history, ledger);
+}
+
+}  // namespace
+
+void LedgerApplication::write_fills() {
+  for (Session* session : get_server().get_sessions()) {
+    if (auto* whole = dynamic_cast<LedgerSession<WholeStateSession>*>(session)) {
+      whole->increment_counter(kFillIndex);
+    } else {
+      dynamic_cast<LedgerSession<IncrementalSession>&>(*session).increment_counter(kFillIndex);
+    }
+  }
+}
+
+std::unique_ptr<Session> LedgerApplication::create_session(const Logon& logon) {
+  return make_session(process_, history_,
+                      {.terminal_index = std::stoull(std::string(to_text(logon.attributes)))});
+}
+
+std::unique_ptr<Session> LedgerApplication::restore_session(const SavedSession& saved) {
+  Ledger ledger;
+  if (saved.state.size() != sizeof ledger) return nullptr;
+  std::memcpy(&ledger, saved.state.data(), sizeof ledger);
+  return make_session(process_, history_, ledger);
+}
+
+void LedgerApplication::handle_move_report(const MoveReport& report) {
+  static constexpr std::array kCauseNames = {"admission", "drain", "request", "rebalance", "convergence"};
+  ++history_.coverage[fmt::format("venue move by {}: {}", kCauseNames[static_cast<std::size_t>(report.cause)],
+                                  report.outcome ? to_string(*report.outcome) : "no attempt")];
+  if (report.cause != MoveCause::kDrain || report.outcome != HandoffOutcome::kCommitted) return;
+  const Host& host = process_.get_host();
+  const TimePoint first_attempt_time = process_.get_environment().scheduler.get_time() -
+                                       (process_.get_local_time() - report.first_attempt_time);
+  SIM_REQUIRE(first_attempt_time <= history_.undrain_times[host.get_index()],
+              "command: a drain moved {} from {} after the undrain was acknowledged", report.account,
+              host.get_name());
+}
+
+void LedgerApplication::authenticate_logon(const AuthenticationRequest& request, Callback callback) {
+  const Authenticated result{history_.terminals.at(std::stoull(request.token)).account,
+                             Bytes(request.token.begin(), request.token.end())};
+  Scheduler& scheduler = process_.get_environment().scheduler;
+  if (scheduler.get_random().draw_bool(0.5)) return callback(result);
+  process_.schedule_task(scheduler.get_time() + scheduler.get_random().draw_log_uniform(10us, 100ms),
+                         [result, callback = std::move(callback)] { callback(result); });
+}
+
+}  // namespace hst::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "hst/application.h"
+#include "hst/authenticator.h"
+#include "sim/venue/venue_history.h"
+
+namespace hst::sim {
+
+// A session's counters. It writes all of them after each change, so that its terminal sees any order, timer
+// or write that is lost or repeated, and any state that does not match the stream.
+struct Ledger {
+  std::uint64_t terminal_index = 0;
+  std::uint64_t order_count = 0;
+  std::uint64_t report_count = 0;  // From the session's timer.
+  std::uint64_t fill_count = 0;    // From outside its handlers.
+};
+
+class LedgerApplication final : public hst::Application, public Authenticator {
+ public:
+  LedgerApplication(Process& process, VenueHistory& history) : process_(process), history_(history) {}
+
+  // Writes to each session of this node, frozen ones included.
+  void write_fills();
+
+  ApplicationProtocol get_protocol() const override { return {"ledger"}; }
+  std::unique_ptr<Session> create_session(const Logon& logon) override;
+  std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
+  void handle_move_report(const MoveReport& report) override;
+  void authenticate_logon(const AuthenticationRequest& request, Callback callback) override;
+
+ private:
+  Process& process_;
+  VenueHistory& history_;
+};
+
+}  // namespace hst::sim

@@ -1,0 +1,132 @@
+#include "sim/venue/terminal_program.h"
+
+#include <cstring>
+
+#include "sim/simulator/payload.h"
+#include "sim/simulator/violation.h"
+
+namespace hst::sim {
+
+Terminal::Terminal(Process& process, Client& client, VenueHistory& venue, TerminalHistory& history,
+                   std::vector<ServerAddress> servers)
+    : process_(process),
+      venue_(venue),
+      history_(history),
+      connector_(client,
+                 {.servers = std::move(servers),
+                  .first_server_index = history.index,
+                  .token = std::to_string(history.index),
+                  .failover_timeout = history.failover_timeout,
+                  .is_pipelined = history.is_pipelined},
+                 process.get_local_time(), std::bind_front(&Terminal::handle_event, this)) {
+  schedule_order();
+}
+
+void Terminal::handle_event(const ConnectorEvent& event) {
+  std::visit(Overloaded{[&](const Readable&) { read_ledgers(); }, [&](const Writable&) { write_orders(); },
+                        [&](const LogonSent&) { write_orders(); },
+                        [&](const Connected&) { was_connected_ = history_.is_connected = true; },
+                        [&](const Resumed&) {
+                          ++venue_.coverage["total resumes"];
+                          history_.is_connected = true;
+                        },
+                        [&](const Closed& closed) { handle_closed(closed); },
+                        [&](const FinalOffsetResolved& resolved) { handle_final_offset(resolved); },
+                        [](const auto&) {}},
+             event);
+}
+
+void Terminal::schedule_order() {
+  if (due_order_count_ == history_.order_count) return;
+  Scheduler& scheduler = process_.get_environment().scheduler;
+  process_.schedule_task(
+      scheduler.get_time() + scheduler.get_random().draw_duration(2 * history_.order_interval), [this] {
+        ++due_order_count_;
+        write_orders();
+        schedule_order();
+      });
+}
+
+void Terminal::write_orders() {
+  const std::size_t size = due_order_count_ * kOrderSize - written_size_;
+  if (size > 0) written_size_ += connector_.write(generate_payload(history_.index, written_size_, size)).size;
+}
+
+void Terminal::read_ledgers() {
+  for (; connector_.peek().size() >= sizeof(Ledger); connector_.consume(sizeof(Ledger))) {
+    const Ledger previous = ledger_;
+    std::memcpy(&ledger_, connector_.peek().data(), sizeof ledger_);
+    std::array increments = {ledger_.order_count - previous.order_count,
+                             ledger_.report_count - previous.report_count,
+                             ledger_.fill_count - previous.fill_count};
+    std::ranges::sort(increments);
+    SIM_REQUIRE(
+        ledger_.terminal_index == history_.index && increments[1] == 0 && increments[2] == 1,
+        "P1: terminal {}: the ledger of {} orders, {} reports and {} fills follows that of {}, {} and {}",
+        history_.index, ledger_.order_count, ledger_.report_count, ledger_.fill_count, previous.order_count,
+        previous.report_count, previous.fill_count);
+  }
+  history_.reply_count = ledger_.order_count;
+}
+
+void Terminal::finish_if_complete() {
+  if (is_finished_ || !venue_.may_terminals_finish || !history_.is_connected) return;
+  if (ledger_.order_count < history_.order_count || ledger_.report_count < history_.report_count) return;
+  is_finished_ = true;
+  connector_.finish();
+}
+
+void Terminal::handle_closed(const Closed& closed) {
+  ++venue_.coverage[fmt::format("venue {}: Closed({}, {})", was_connected_ ? "terminal" : "logon",
+                                to_string(closed.cause), to_string(closed.reason_code))];
+  read_ledgers();
+  history_.is_connected = false;
+  is_closed_by_shutdown_ = closed.reason_code == ReasonCode::kShuttingDown;
+  if (closed.cause == CloseCause::kCompleted) {
+    SIM_REQUIRE(is_finished_, "P1: terminal {}: it completed before its finish()", history_.index);
+    history_.placed_count = history_.order_count;
+    history_.has_ended = true;
+    return;
+  }
+  const JustifiedFailures justified = venue_.get_justified_failures();
+  // The operator may drain every admission node or every gateway.
+  const bool is_refused_logon = !was_connected_ && (closed.reason_code == ReasonCode::kDraining ||
+                                                    closed.reason_code == ReasonCode::kNoTarget);
+  SIM_REQUIRE(is_refused_logon || venue_.has_server_crashed || justified.may_time_out ||
+                  (justified.may_fail_over && history_.failover_timeout),
+              "availability: terminal {}: nothing justifies that it closed with {} ({})", history_.index,
+              to_string(closed.cause), closed.reason);
+}
+
+void Terminal::handle_final_offset(const FinalOffsetResolved& resolved) {
+  const bool may_lack_answer = venue_.get_justified_failures().may_lack_final_offset;
+  SIM_REQUIRE(resolved.final_offset || may_lack_answer, "final offset: terminal {}: it is unknown",
+              history_.index);
+  if (resolved.final_offset) {
+    const std::uint64_t offset = resolved.final_offset->get_value();
+    SIM_REQUIRE(
+        offset % kOrderSize == 0 && offset >= ledger_.order_count * kOrderSize && offset <= written_size_,
+        "final offset: terminal {}: final_offset={} after {} replies and {} written bytes", history_.index,
+        offset, ledger_.order_count, written_size_);
+  }
+  if (connector_.resume() == Status::kOk) return;
+  SIM_REQUIRE(!history_.failover_timeout || !was_connected_ || is_closed_by_shutdown_ || may_lack_answer,
+              "availability: terminal {}: it cannot resume", history_.index);
+  history_.has_ended = true;
+  if (resolved.final_offset) history_.placed_count = resolved.final_offset->get_value() / kOrderSize;
+}
+
+void TerminalProgram::handle_event(const Event& event) {
+  SIM_TRACE(process_.get_environment().scheduler, process_.get_host().get_name(), "{} on handle {:x}",
+            describe_event(event.details), event.handle.get_value());
+  Event copy = event;
+  client_.handle_event(copy);
+}
+
+void TerminalProgram::run_due_work() { std::ranges::for_each(terminals_, &Terminal::finish_if_complete); }
+
+std::size_t TerminalProgram::get_session_count() const {
+  return std::ranges::count(terminals_, false, &Terminal::has_ended);
+}
+
+}  // namespace hst::sim

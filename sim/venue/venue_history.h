@@ -1,0 +1,76 @@
+// The ground truth about a venue of real Servers and Connectors.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "hst/events.h"
+#include "sim/simulator/coverage.h"
+#include "sim/simulator/fault_injector.h"
+
+namespace hst::sim {
+
+// One logon. Its token is its index in decimal, and its orders are the payload with that index as the key.
+struct TerminalHistory {
+  std::size_t index = 0;
+  std::string account;
+  std::optional<Duration> failover_timeout;
+  bool is_pipelined = false;
+  Duration order_interval{};
+  std::uint64_t order_count = 0;
+  Duration report_interval{};
+  std::uint64_t report_count = 0;
+
+  ConnectionId id;
+  std::uint64_t reply_count = 0;
+  std::uint64_t fed_count = 0;  // Orders in the feed.
+  bool is_connected = false;
+  bool has_ended = false;
+  // The exact number of orders that were placed. Set by a completion or a final offset.
+  std::optional<std::uint64_t> placed_count;
+};
+
+// One Session object, from its activation on.
+struct SessionHistory {
+  const TerminalHistory* terminal;
+  HostIndex host;
+  TimePoint activation_time;
+  TimePoint end_time = kNever;
+  std::optional<CloseCause> end_cause;  // Empty after a crash.
+
+  bool is_active_at(TimePoint time) const { return activation_time <= time && time < end_time; }
+};
+
+struct VenueHistory {
+  // What the faults justify, and what the operator's shutdowns do.
+  JustifiedFailures get_justified_failures() const {
+    JustifiedFailures justified = faults.get_justified_failures();
+    justified.may_time_out |= has_shutdown;
+    justified.may_lack_final_offset |= has_server_crashed && !is_replicated;
+    return justified;
+  }
+
+  // The node may drain without a DrainRequest from now on.
+  void record_self_drain(HostIndex node) {
+    self_draining_nodes.insert(node);
+    undrain_times[node] = kNever;
+  }
+
+  const FaultInjector& faults;
+  Coverage& coverage;
+  std::size_t admission_node_count = 1;
+  bool is_replicated = false;
+  bool has_server_crashed = false;
+  bool has_shutdown = false;
+  bool may_terminals_finish = false;
+  std::deque<TerminalHistory> terminals;
+  std::deque<SessionHistory> sessions;
+  // For each node, since when the operator has known that it does not drain; kNever if it may.
+  std::vector<TimePoint> undrain_times;
+  std::set<HostIndex> self_draining_nodes;
+};
+
+}  // namespace hst::sim

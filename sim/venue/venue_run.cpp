@@ -1,0 +1,243 @@
+#include "sim/venue/venue_run.h"
+
+#include "sim/simulator/random_configuration.h"
+#include "sim/simulator/replica_checks.h"
+#include "sim/simulator/violation.h"
+#include "sim/venue/venue.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr std::size_t kAccountCount = 4;
+// From the end of all faults and drains until every account is on its gateway.
+constexpr Duration kConvergenceTimeout = 20s;
+
+class VenueRun {
+ public:
+  VenueRun(std::uint64_t seed, bool is_tracing, Coverage& coverage)
+      : simulation_(seed, is_tracing),
+        history_{.faults = faults_,
+                 .coverage = coverage,
+                 .admission_node_count = random_.draw_integer(1, 2),
+                 .is_replicated = is_replicated_} {}
+
+  void run_phases() {
+    add_terminal_hosts();
+    observe_hosts();
+    if (is_replicated_) {
+      wait_for_repair(simulation_);
+      schedule_events(random_.draw_integer(1, 3), duration_, &VenueRun::start_feed);
+    }
+    schedule_events(random_.draw_log_uniform(1, 15), duration_ / 2, &VenueRun::start_terminal);
+    schedule_events(random_.draw_log_uniform(1, 15), duration_, &VenueRun::run_operation);
+    schedule_events(random_.draw_integer(0, 4), duration_, &VenueRun::inject_fault);
+    simulation_.run_for(duration_ + 1ms);
+    faults_.wait_for_recovery(1s);
+    is_healed_ = true;
+    simulation_.get_network().heal_links();
+    end_drains();
+    verify_convergence();
+    finish_terminals();
+    history_.coverage["total connections"] += history_.terminals.size();
+    history_.coverage["total datagrams"] += simulation_.get_network().get_statistics().datagram_count;
+  }
+
+ private:
+  HostConfig draw_config(Side side) {
+    HostConfig config = draw_host_config(random_, side);
+    // Convergence needs the default handoff timeouts.
+    config.endpoint = {.send_buffer_size = config.endpoint.send_buffer_size,
+                       .receive_buffer_size = config.endpoint.receive_buffer_size,
+                       .max_uncommitted_bytes = config.endpoint.max_uncommitted_bytes};
+    if (side == Side::kServer) config.store = is_replicated_ ? StoreKind::kReplicated : StoreKind::kLocal;
+    return config;
+  }
+
+  std::vector<HostConfig> draw_nodes() {
+    std::vector<HostConfig> nodes(history_.admission_node_count + random_.draw_integer(2, 3));
+    for (HostConfig& node : nodes) node = draw_config(Side::kServer);
+    return nodes;
+  }
+
+  Host& draw_node() {
+    return *simulation_.get_servers()[random_.draw_index(simulation_.get_servers().size())];
+  }
+  Host& draw_gateway() {
+    return simulation_.get_host(
+        random_.draw_integer(history_.admission_node_count, simulation_.get_servers().size() - 1));
+  }
+  std::string draw_account() { return fmt::format("account{}", random_.draw_index(kAccountCount)); }
+
+  void add_terminal_hosts() {
+    simulation_.get_network().get_server_link() = draw_link_conditions(random_, 50us, 1ms);
+    for (std::uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+      const LinkConditions link = draw_link_conditions(random_, 100us, 115ms);
+      terminal_hosts_.push_back(&venue_.add_terminal_host(draw_config(Side::kClient), link));
+    }
+  }
+
+  void observe_hosts() {
+    Observers& observers = simulation_.get_observers();
+    observers.on_crash = [this, previous = observers.on_crash](HostIndex host) {
+      history_.has_server_crashed = true;
+      if (previous) previous(host);
+    };
+    // Fills and faults at uniformly random times would rarely meet a frozen session.
+    observers.on_transition = [this](HostIndex host, const TraceRecord& record) {
+      if (is_healed_ || record.machine != "source") return;
+      if (random_.draw_bool(0.2)) venue_.write_fills(simulation_.get_host(host));
+      if (random_.draw_bool(0.01)) schedule_events(1, 200us, &VenueRun::inject_fault);
+    };
+  }
+
+  void schedule_events(std::uint64_t count, Duration max_delay, void (VenueRun::*event)()) {
+    for (; count > 0; --count) {
+      simulation_.get_scheduler().schedule_after(random_.draw_duration(max_delay),
+                                                 std::bind_front(event, this));
+    }
+  }
+
+  void start_feed() { venue_.start_feed(); }
+
+  void inject_fault() {
+    if (!is_healed_) faults_.inject_fault(nullptr);
+  }
+
+  void start_terminal() {
+    TerminalHistory terminal{.account = draw_account(),
+                             .is_pipelined = random_.draw_bool(0.3),
+                             .order_count = random_.draw_log_uniform(1, 31),
+                             .report_count = random_.draw_log_uniform(1, 7)};
+    if (is_replicated_ && random_.draw_bool(0.7))
+      terminal.failover_timeout = random_.draw_log_uniform(50ms, 1s);
+    terminal.order_interval = duration_ / terminal.order_count;
+    terminal.report_interval = duration_ / terminal.report_count;
+    venue_.start_terminal(*terminal_hosts_[random_.draw_index(terminal_hosts_.size())], terminal);
+  }
+
+  MovePolicy draw_policy() {
+    MovePolicy policy;
+    if (random_.draw_bool(0.3)) policy.rate = random_.draw_choice({0.5, 10.0, 1000.0});
+    if (random_.draw_bool(0.4)) policy.timeout = random_.draw_log_uniform(10ms, 5s);
+    return policy;
+  }
+
+  void run_operation() {
+    Host& node = draw_node();
+    Host& gateway = draw_gateway();
+    const std::string account = draw_account();
+    switch (random_.draw_index(10)) {
+      case 0:
+      case 1:
+        return drain_node(gateway);
+      case 2:
+        return drain_node(node);
+      case 3:
+        moved_accounts_.insert(account);
+        return venue_.send_request(gateway, MoveRequest{.accounts = {account}, .policy = draw_policy()});
+      case 4:
+        return venue_.send_request(gateway, RebalanceRequest{.policy = draw_policy()});
+      case 5:
+        return venue_.send_request(
+            node, UpdateDirectoryRequest{{.drain_marks = {{gateway.get_name(), random_.draw_bool(0.6)}}}});
+      case 6:
+        return venue_.send_request(node,
+                                   UpdateDirectoryRequest{{.overrides = {{account, gateway.get_name()}}}});
+      case 7:
+        return change_weight(gateway);
+      case 8:
+        return venue_.write_fills(gateway);
+      default:
+        if (random_.draw_bool(0.5)) venue_.restart_node(node);
+    }
+  }
+
+  // Further drains and undrains may arrive while the first is moving connections.
+  void drain_node(const Host& node) {
+    venue_.send_request(node, DrainRequest{draw_policy()});
+    while (random_.draw_bool(0.6)) {
+      simulation_.get_scheduler().schedule_after(random_.draw_log_uniform(100us, duration_), [this, &node] {
+        if (is_healed_) return;
+        if (random_.draw_bool(0.7)) return venue_.send_request(node, UndrainRequest{});
+        venue_.send_request(node, DrainRequest{draw_policy()});
+      });
+    }
+  }
+
+  void change_weight(const Host& gateway) {
+    DirectoryState directory = venue_.get_directory();
+    directory.members[gateway.get_index()].weight = random_.draw_choice({0.1, 1.0, 10.0});
+    venue_.set_directory(directory);
+  }
+
+  void end_drains() {
+    faults_.restore_quorums();
+    venue_.wait_for_replies();
+    DirectoryState directory = venue_.get_directory();
+    directory.drain_marks.clear();
+    venue_.set_directory(directory);
+    venue_.wait_for_restarts();
+    if (is_replicated_) faults_.repair_cluster();
+    for (const Host* node : simulation_.get_servers()) venue_.send_request(*node, UndrainRequest{});
+    venue_.wait_for_replies();
+  }
+
+  void verify_convergence() {
+    const TimePoint deadline = simulation_.get_time() + kConvergenceTimeout;
+    simulation_.run_for(1s);  // Every node has the directory now.
+    const auto is_unpinned = [&](const SessionHistory& session) {
+      return !moved_accounts_.contains(session.terminal->account);
+    };
+    while (!venue_.describe_misplaced_sessions(is_unpinned).empty()) {
+      SIM_REQUIRE(simulation_.get_time() < deadline, "convergence: incomplete after {} s{}",
+                  to_seconds(kConvergenceTimeout), venue_.describe_misplaced_sessions(is_unpinned));
+      simulation_.run_for(500ms);
+    }
+    const TimePoint rebalance_time = simulation_.get_time();
+    for (const Host* node : std::span(simulation_.get_servers()).subspan(history_.admission_node_count))
+      venue_.send_request(*node, RebalanceRequest{});
+    venue_.wait_for_replies();
+    const std::string misplaced = venue_.describe_misplaced_sessions(
+        [&](const SessionHistory& session) { return session.activation_time < rebalance_time; });
+    SIM_REQUIRE(misplaced.empty(), "command: a rebalance has finished{}", misplaced);
+  }
+
+  void finish_terminals() {
+    history_.may_terminals_finish = true;
+    for (Host* host : terminal_hosts_) host->schedule_task({}, [] {});
+    simulation_.run_until_closed();
+    if (is_replicated_) verify_feed();
+    venue_.stop_feed();
+    simulation_.run_to_completion();
+  }
+
+  void verify_feed() {
+    for (const TerminalHistory& terminal : history_.terminals) {
+      const std::uint64_t expected_count = terminal.placed_count.value_or(terminal.reply_count);
+      const bool is_complete =
+          simulation_.run_until([&] { return terminal.fed_count >= expected_count; }, 60s);
+      SIM_REQUIRE(is_complete && terminal.fed_count <= terminal.placed_count.value_or(terminal.order_count),
+                  "feed: terminal {}: it has {} orders, expected {}", terminal.index, terminal.fed_count,
+                  expected_count);
+    }
+  }
+
+  Simulation simulation_;
+  Random& random_ = simulation_.get_scheduler().get_random();
+  bool is_replicated_ = random_.draw_bool(0.7);
+  Duration duration_ = random_.draw_log_uniform(500ms, 10s);
+  FaultInjector faults_{simulation_, is_replicated_};
+  VenueHistory history_;
+  Venue venue_{simulation_, history_, draw_nodes()};
+  std::vector<Host*> terminal_hosts_;
+  std::set<std::string> moved_accounts_;
+  bool is_healed_ = false;
+};
+
+}  // namespace
+
+void run_venue_seed(std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+  VenueRun(seed, is_tracing, coverage).run_phases();
+}
+
+}  // namespace hst::sim
