@@ -3,18 +3,16 @@ cmake_minimum_required(VERSION 3.25)
 project(hst_fix_gateway LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(hst REQUIRED)
+  find_package(hst REQUIRED COMPONENTS server)
 endif()
 find_package(fmt REQUIRED)
-find_package(tomlplusplus REQUIRED)
 find_library(QUICKFIX_LIBRARY quickfix REQUIRED)
 
 add_library(fix_session STATIC message.cpp session.cpp)
-target_compile_features(fix_session PUBLIC cxx_std_20)
-target_link_libraries(fix_session PUBLIC fmt::fmt)
+target_link_libraries(fix_session PUBLIC fmt::fmt hst::server)
 
-add_executable(fix_gateway gateway.cpp main.cpp)
-target_link_libraries(fix_gateway PRIVATE fix_session hst::hst tomlplusplus::tomlplusplus)
+add_executable(fix_gateway gateway.cpp)
+target_link_libraries(fix_gateway PRIVATE fix_session)
 
 add_executable(fix_initiator initiator.cpp)
 target_link_libraries(fix_initiator PRIVATE ${QUICKFIX_LIBRARY})

@@ -1,128 +1,105 @@
-#include "gateway.h"
-
+// A node whose sessions speak FIX 4.4. See docs/fix.md.
 #include <fmt/core.h>
+#include <hst/runtime.h>
+
+#include <algorithm>
+
+#include "session.h"
 
 namespace fix {
-namespace {
 
-// The venue's logon reply, for which `hst connect` waits before it carries FIX (docs/venue-protocol.md).
-constexpr std::array<std::uint8_t, 24> kVenueLogonReply{/*size=*/24,   0, 0,         0,
-                                                        /*version=*/1, 0, /*type=*/2};
+constexpr std::uint64_t kHeartbeatTimer = 0;
 
-// An admission node's application state starts with format version 1, the account's size and the account.
-std::optional<std::string> parse_admitted_account(std::string_view state) {
-  if (state.size() < 2 || state[0] != 1) return std::nullopt;
-  return std::string{state.substr(2, state[1])};
-}
+class Gateway final : public hst::Application {
+ public:
+  explicit Gateway(hst::Runtime& runtime) {
+    if (const auto value = runtime.get_settings().find("move_after_each_order"))
+      moves_after_each_order_ = value->as_bool();
+  }
 
-}  // namespace
+  hst::ApplicationProtocol get_protocol() const override { return {.name = "FIX.4.4", .state_version = 1}; }
+  std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return make_session({}); }
+  std::unique_ptr<hst::Session> restore_session(const hst::SavedSession& saved) override {
+    return make_session(Session::decode_state(saved.state));
+  }
 
-Gateway::Gateway(hst::EventLoop& loop, GatewayConfig config)
-    : loop_(loop),
-      config_(std::move(config)),
-      log_(config_.log_directory),
-      endpoint_({.credentials = config_.credentials,
-                 .delivery_store = &log_,
-                 .status_secret = config_.status_secret},
-                hst::read_clock()),
-      driver_(loop, endpoint_, {.bind_address = config_.listen_address},
-              [this](const hst::Event& event) { handle_event(event); }) {
-  // No acknowledgement, execution report or handoff state leaves before the orders are durable.
-}
+  void handle_accepted_order(hst::SessionId id) const {
+    if (moves_after_each_order_ && !get_server().is_moving(id))
+      get_server().move_sessions({id}, {.targets = {find_next_gateway()}});
+  }
 
-void Gateway::handle_event(const hst::Event& event) {
-  const hst::ConnectionHandle handle = event.handle;
-  std::visit(
-      hst::Overloaded{[&](const hst::Accepted&) { endpoint_.abort(handle, "log on at an admission node"); },
-                      [&](const hst::HandoffOffered&) { endpoint_.accept_handoff(handle); },
-                      [&](const hst::HandoffActivated& activated) {
-                        activate_session(handle, hst::to_text(activated.application_state));
-                      },
-                      [&](const hst::Readable&) { read_messages(handle); },
-                      [&](const hst::Writable&) { read_messages(handle); },
-                      [&](const hst::FreezeRequested& request) {
-                        endpoint_.freeze(handle, request.epoch,
-                                         hst::to_bytes(clients_.at(handle).session.encode_state()));
-                      },
-                      [&](const hst::Closed&) {
-                        if (const auto client = clients_.extract(handle))
-                          loop_.cancel_timer(client.mapped().heartbeat_timer);
-                      },
-                      [](const auto&) {}},  // After an aborted handoff, the session continues here unchanged.
-      event.details);
-}
+ private:
+  std::unique_ptr<hst::Session> make_session(Session session) const;
 
-void Gateway::activate_session(hst::ConnectionHandle handle, std::string_view application_state) {
-  try {
-    if (const std::optional<std::string> account = parse_admitted_account(application_state)) {
-      const std::string connection_id =
-          fmt::format("{:016x}", endpoint_.get_info(handle).value().id.get_value());
-      clients_.emplace(handle, Client{{config_.name, *account, connection_id}});
-      write_reply(handle, hst::to_text(kVenueLogonReply));
+  std::string find_next_gateway() const {
+    std::vector<std::string> names;
+    for (const hst::ClusterNode& node : get_server().get_directory().get_state().members) {
+      if (node.role == hst::NodeRole::kGateway) names.push_back(node.name);
+    }
+    const auto own_index = std::ranges::find(names, get_server().get_node().name) - names.begin();
+    return names.empty() ? "" : names[(own_index + 1) % names.size()];
+  }
+
+  bool moves_after_each_order_ = false;
+};
+
+// Runs a FIX session on an HST connection.
+class GatewaySession final : public hst::Session {
+ public:
+  GatewaySession(const Gateway& gateway, fix::Session session)
+      : gateway_(gateway), session_(std::move(session)) {}
+
+  hst::Bytes save_state() const override { return session_.encode_state(); }
+
+  void handle_activation(hst::ActivationCause) override {
+    context_ = {.gateway_name = gateway_.get_server().get_node().name,
+                .account = get_account(),
+                .order_id_prefix = fmt::format("{:016x}", get_connection_id().get_value())};
+  }
+
+  std::size_t handle_input(hst::ByteView input) override {
+    const std::optional<Response> response = session_.handle_input(hst::to_text(input), context_);
+    if (!response) return 0;
+    if (!response->is_order_accepted) replace_record({});  // A Logon may contain a password.
+    if (!response->reply.empty()) send_message(response->reply);
+    if (!response->error.empty()) {
+      close({hst::ReasonCode::kProtocolViolation, response->error});
+    } else if (session_.is_logged_out()) {
+      finish();
+    } else if (response->is_order_accepted) {
+      gateway_.handle_accepted_order(get_id());
+    }
+    return response->consumed_size;
+  }
+
+  void handle_end_of_input(hst::ByteView unread_input) override {
+    cancel_timer(kHeartbeatTimer);
+    hst::Session::handle_end_of_input(unread_input);
+  }
+
+  void handle_timer(std::uint64_t) override { send_message(session_.create_heartbeat()); }
+
+ private:
+  void send_message(std::string_view message) {
+    write(message);
+    if (const std::chrono::seconds interval = session_.get_heartbeat_interval(); interval.count() > 0) {
+      set_timer(kHeartbeatTimer, interval);
     } else {
-      clients_.emplace(handle, Client{Session::decode_state(config_.name, application_state)});
-      restart_heartbeat_timer(handle);
+      cancel_timer(kHeartbeatTimer);
     }
-  } catch (const ProtocolError& error) {
-    endpoint_.abort(handle, fmt::format("the application state is invalid: {}", error.what()));
   }
-}
 
-// An incomplete message is not consumed, so it moves with the connection.
-void Gateway::read_messages(hst::ConnectionHandle handle) {
-  while (can_reply(handle)) {
-    const auto response = clients_.at(handle).session.handle_input(hst::to_text(endpoint_.peek(handle)));
-    if (!response) {
-      if (!endpoint_.is_peer_finished(handle)) return;
-      if (endpoint_.peek(handle).empty()) {
-        endpoint_.finish(handle);
-      } else {
-        endpoint_.close(handle, "the stream ends inside a FIX message");
-      }
-      return;
-    }
-    consume_input(handle, *response);
-    if (!response->reply.empty()) write_reply(handle, response->reply);
-    if (response->is_order_accepted) endpoint_.start_handoff(handle, config_.next_gateway);
-  }
-  endpoint_.request_writable(handle);
-}
+  const Gateway& gateway_;
+  fix::Session session_;
+  ReportContext context_;
+};
 
-// The log must cover every consumed byte. Only orders get a payload, because a Logon may contain a password.
-void Gateway::consume_input(hst::ConnectionHandle handle, const Session::Response& response) {
-  const std::size_t size = response.consumed_size;
-  std::string payload;
-  if (response.is_order_accepted) {
-    const std::string& account = clients_.at(handle).session.get_account();
-    // The format that `hst log` reads.
-    payload =
-        fmt::format("{:c}{}{}", account.size(), account, hst::to_text(endpoint_.peek(handle).first(size)));
-  }
-  endpoint_.consume(handle, size, hst::to_bytes(payload));
-}
-
-// False while the connection is frozen, so the sequence numbers never advance beyond the state that was sent.
-bool Gateway::can_reply(hst::ConnectionHandle handle) const {
-  return endpoint_.get_send_capacity(handle) >= Session::kMaxReplySize;
-}
-
-void Gateway::write_reply(hst::ConnectionHandle handle, std::string_view reply) {
-  std::ignore = endpoint_.write(handle, hst::to_bytes(reply));
-  restart_heartbeat_timer(handle);
-}
-
-void Gateway::restart_heartbeat_timer(hst::ConnectionHandle handle) {
-  Client& client = clients_.at(handle);
-  loop_.cancel_timer(client.heartbeat_timer);
-  const std::chrono::seconds interval = client.session.get_heartbeat_interval();
-  if (interval.count() == 0) return;
-  client.heartbeat_timer = loop_.add_timer(loop_.get_time() + interval, [this, handle, &client] {
-    if (can_reply(handle)) {
-      write_reply(handle, client.session.create_heartbeat());
-    } else {
-      restart_heartbeat_timer(handle);
-    }
-  });
+std::unique_ptr<hst::Session> Gateway::make_session(Session session) const {
+  return std::make_unique<GatewaySession>(*this, std::move(session));
 }
 
 }  // namespace fix
+
+int main(int argument_count, char** arguments) {
+  return hst::run_server<fix::Gateway>(argument_count, arguments);
+}

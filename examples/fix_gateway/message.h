@@ -37,8 +37,6 @@ enum class Tag : std::uint32_t {
   kResetSeqNumFlag = 141,
   kExecType = 150,
   kLeavesQty = 151,
-  kNextExpectedMsgSeqNum = 789,
-  kSessionPhase = 10000,  // In FIX's range for internal use. It occurs only in the application state.
 };
 
 class ProtocolError : public std::runtime_error {

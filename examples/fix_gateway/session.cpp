@@ -1,6 +1,7 @@
 #include "session.h"
 
 #include <fmt/chrono.h>
+#include <hst/state_codec.h>
 
 #include <algorithm>
 
@@ -38,43 +39,36 @@ const std::string& get_quantity(const Message& order) {
 
 }  // namespace
 
-std::string Session::encode_state() const {
-  return encode_message({{{Tag::kAccount, account_},
-                          {Tag::kOrderId, order_id_prefix_},
-                          {Tag::kTargetCompId, client_comp_id_},
-                          {Tag::kSessionPhase, std::to_string(fmt::underlying(phase_))},
-                          {Tag::kHeartBtInt, std::to_string(heartbeat_interval_.count())},
-                          {Tag::kNextExpectedMsgSeqNum, std::to_string(next_incoming_number_)},
-                          {Tag::kMsgSeqNum, std::to_string(next_outgoing_number_)}}});
+hst::Bytes Session::encode_state() const {
+  return hst::encode_state(client_comp_id_, phase_, heartbeat_interval_seconds_, next_incoming_number_,
+                           next_outgoing_number_);
 }
 
-Session Session::decode_state(const std::string& gateway_name, std::string_view state) {
-  const Message message = take_message(state).value_or(Message{});
-  Session session{gateway_name, message.get_text(Tag::kAccount), message.get_text(Tag::kOrderId)};
-  session.client_comp_id_ = message.get_text(Tag::kTargetCompId);
-  session.phase_ = Phase{message.get_integer(Tag::kSessionPhase)};
-  session.heartbeat_interval_ = std::chrono::seconds{message.get_integer(Tag::kHeartBtInt)};
-  session.next_incoming_number_ = message.get_integer(Tag::kNextExpectedMsgSeqNum);
-  session.next_outgoing_number_ = message.get_integer(Tag::kMsgSeqNum);
+Session Session::decode_state(hst::ByteView state) {
+  Session session;
+  hst::decode_state(state, session.client_comp_id_, session.phase_, session.heartbeat_interval_seconds_,
+                    session.next_incoming_number_, session.next_outgoing_number_);
+  if (session.phase_ > Phase::kLoggedOut)
+    throw ProtocolError(fmt::format("the state has the undefined phase {}", fmt::underlying(session.phase_)));
   return session;
 }
 
-std::optional<Session::Response> Session::handle_input(std::string_view input) {
+std::optional<Response> Session::handle_input(std::string_view input, const ReportContext& context) {
   if (input.empty()) return std::nullopt;
-  if (phase_ == Phase::kLoggedOut) return Response{.consumed_size = input.size()};
+  if (is_logged_out()) return Response{.error = "the stream continues after a Logout"};
   try {
     std::string_view remainder = input;
     const std::optional<Message> message = take_message(remainder);
     if (!message) return std::nullopt;
-    Response response = handle_message(*message);
+    Response response = handle_message(*message, context);
     response.consumed_size = input.size() - remainder.size();
     return response;
   } catch (const ProtocolError& error) {
-    return Response{.consumed_size = input.size(), .reply = create_logout(error.what())};
+    return Response{.reply = create_logout(error.what()), .error = error.what()};
   }
 }
 
-Session::Response Session::handle_message(const Message& message) {
+Response Session::handle_message(const Message& message, const ReportContext& context) {
   if (phase_ == Phase::kAwaitingLogon) client_comp_id_ = message.get_text(Tag::kSenderCompId);
   if (message.get_text(Tag::kSenderCompId) != client_comp_id_ ||
       message.get_text(Tag::kTargetCompId) != kVenueCompId)
@@ -87,7 +81,7 @@ Session::Response Session::handle_message(const Message& message) {
 
   if (phase_ == Phase::kAwaitingLogon) return {.reply = handle_logon(message)};
   const std::string& type = message.get_text(Tag::kMsgType);
-  if (type == kNewOrderSingle) return handle_order(message);
+  if (type == kNewOrderSingle) return handle_order(message, context);
   if (type == kHeartbeat || type == kReject) return {};
   if (type == kTestRequest)
     return {.reply = create_reply(kHeartbeat, {{Tag::kTestReqId, message.get_text(Tag::kTestReqId)}})};
@@ -97,7 +91,7 @@ Session::Response Session::handle_message(const Message& message) {
 
 std::string Session::handle_logon(const Message& logon) {
   if (logon.get_text(Tag::kMsgType) != kLogon) throw ProtocolError("the first message must be a Logon");
-  heartbeat_interval_ = std::chrono::seconds{logon.get_integer(Tag::kHeartBtInt)};
+  heartbeat_interval_seconds_ = logon.get_integer(Tag::kHeartBtInt);
   phase_ = Phase::kLoggedOn;
   std::vector<Field> fields{{Tag::kEncryptMethod, "0"}};
   for (const Field& field : logon.fields) {
@@ -106,13 +100,13 @@ std::string Session::handle_logon(const Message& logon) {
   return create_reply(kLogon, fields);
 }
 
-Session::Response Session::handle_order(const Message& order) {
-  const std::string order_id = fmt::format("{}-{}", order_id_prefix_, next_outgoing_number_);
+Response Session::handle_order(const Message& order, const ReportContext& context) {
+  const std::string order_id = fmt::format("{}-{}", context.order_id_prefix, next_outgoing_number_);
   try {
     const std::vector<Field> fields{{Tag::kOrderId, order_id},
                                     {Tag::kExecId, order_id},
                                     {Tag::kClOrdId, order.get_text(Tag::kClOrdId)},
-                                    {Tag::kAccount, account_},
+                                    {Tag::kAccount, context.account},
                                     {Tag::kExecType, kStatusNew},
                                     {Tag::kOrdStatus, kStatusNew},
                                     {Tag::kSymbol, order.get_text(Tag::kSymbol)},
@@ -120,7 +114,7 @@ Session::Response Session::handle_order(const Message& order) {
                                     {Tag::kLeavesQty, get_quantity(order)},
                                     {Tag::kCumQty, "0"},
                                     {Tag::kAvgPx, "0"},
-                                    {Tag::kText, gateway_name_}};
+                                    {Tag::kText, context.gateway_name}};
     return {.is_order_accepted = true, .reply = create_reply(kExecutionReport, fields)};
   } catch (const ProtocolError& error) {
     return {.reply = create_reject(order, error.what())};
@@ -135,7 +129,7 @@ std::string Session::create_reject(const Message& message, const std::string& te
 
 std::string Session::create_logout(const std::string& text) {
   phase_ = Phase::kLoggedOut;
-  heartbeat_interval_ = {};
+  heartbeat_interval_seconds_ = 0;
   return create_reply(kLogout, {{Tag::kText, text}});
 }
 

@@ -11,7 +11,6 @@ namespace {
 
 constexpr int kMsgSeqNumTag = 34;
 constexpr int kSenderCompIdTag = 49;
-constexpr int kTextTag = 58;
 
 std::vector<std::string> collect_values(const MessageLog& log, std::string_view message_type, int tag) {
   std::vector<std::string> values;

@@ -12,6 +12,7 @@ using MessageLog = std::vector<std::string>;
 
 inline constexpr int kClOrdIdTag = 11;
 inline constexpr int kMsgTypeTag = 35;
+inline constexpr int kTextTag = 58;
 
 // Ignores an incomplete last line.
 MessageLog parse_message_log(const std::string& text);

@@ -4,51 +4,46 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <map>
 #include <set>
 #include <thread>
+#include <utility>
 
-#include "hst/cluster_credentials.h"
-#include "support/port_reservation.h"
+#include "support/files.h"
 #include "tests/fix/message_log.h"
-#include "tests/support/program.h"
+#include "tests/support/example_cluster.h"
 
 namespace hst {
 namespace {
 
 using testing::HasSubstr;
 
+constexpr std::chrono::milliseconds kLogPollInterval{500};  // The message log grows to several megabytes.
+constexpr std::string_view kLogon =
+    "8=FIX.4.4\0019=40\00135=A\00134=1\00149=TRADER\00156=VENUE\00198=0\001108=1\00110=057\001";
+
+MessageLog split_messages(const std::string& stream) {
+  return parse_message_log(absl::StrReplaceAll(stream, {{"\00110=", "\001\n"}}));
+}
+
+std::multiset<std::string> collect_order_ids(const MessageLog& log) {
+  std::multiset<std::string> order_ids;
+  for (const std::string& message : log) {
+    if (get_field(message, kMsgTypeTag) == "D") order_ids.insert(get_field(message, kClOrdIdTag));
+  }
+  return order_ids;
+}
+
 class QuickFixTest : public testing::Test {
  protected:
-  QuickFixTest() {
-    std::vector<ClusterNode> nodes = load_cluster_file(FIX_EXAMPLE_DIRECTORY "/cluster.toml").nodes;
-    for (ClusterNode& node : nodes) {
-      node.control_address = node.listen_address = ports.reserve_address();
-      node.public_address = ports.reserve_address();
-      node.peer_address = ports.reserve_address();
-      node.log_directory = "logs/" + node.name;
-    }
-    cluster = write_cluster_file(directory.get_path() / "cluster.toml", nodes, "");
-    create_missing_credentials(cluster);
+  void start_bridge(std::vector<std::string> options = {}) {
+    cluster.start_process("bridge", prepend_arguments({"connect", "--cluster", config.path, "--account",
+                                                       "alice", "--listen", to_string(bridge_address)},
+                                                      std::move(options)));
   }
 
-  void start_server(const std::string& name, const std::vector<std::string>& arguments,
-                    const std::string& executable = HST_PROGRAM_PATH) {
-    const RunningProgram& server = servers.try_emplace(name, arguments, "", executable).first->second;
-    ASSERT_TRUE(wait_until([&] { return !server.read_output().empty(); })) << server.read_errors();
-  }
-
-  void start_gateways() {
-    for (const ClusterNode& gateway : cluster.get_nodes(NodeRole::kGateway))
-      start_server(gateway.name, {cluster.path, gateway.name}, FIX_GATEWAY_PATH);
-  }
-
-  void SetUp() override {
-    start_server("proxy", {"proxy", "--cluster", cluster.path, "--loss", "0.3"});
-    start_gateways();
-    start_server("admission", {"node", "--cluster", cluster.path, "--name", "admission-0"});
-    start_server("bridge", {"connect", "--cluster", cluster.path, "--account", "alice", "--listen",
-                            to_string(bridge_address)});
+  void start_ring_at_thirty_percent_loss() {
+    cluster.replace_setting("move_after_each_order = false", "move_after_each_order = true");
+    cluster.start_cluster(0.3);
   }
 
   RunningProgram start_initiator() const {
@@ -74,7 +69,7 @@ class QuickFixTest : public testing::Test {
   [[nodiscard]] bool wait_for_gateway_changes(std::size_t expected_count) const {
     for (std::size_t count = 0; count < expected_count;) {
       const bool has_progressed = wait_until([&, previous_count = count] {
-        std::this_thread::sleep_for(std::chrono::milliseconds{500});  // The log grows to several megabytes.
+        std::this_thread::sleep_for(kLogPollInterval);
         count = count_gateway_changes(read_message_log());
         return count > previous_count;
       });
@@ -92,25 +87,43 @@ class QuickFixTest : public testing::Test {
 
   MessageLog read_delivery_logs() const {
     std::string orders;
-    for (const ClusterNode& gateway : cluster.get_nodes(NodeRole::kGateway))
-      orders += run_program({"log", "--cluster", cluster.path, "--name", gateway.name, "--raw"}).output;
-    return parse_message_log(absl::StrReplaceAll(orders, {{"\00110=", "\001\n"}}));
+    for (const ClusterNode& gateway : config.get_nodes(NodeRole::kGateway))
+      orders += run_program({"log", "--cluster", config.path, "--name", gateway.name, "--raw"}).output;
+    return split_messages(orders);
   }
 
-  TemporaryDirectory directory;
-  PortReservation ports;
-  SocketAddress bridge_address = ports.reserve_address();
-  ClusterConfig cluster;
-  std::map<std::string, RunningProgram> servers;
+  // Waits for the execution report of an order that has not been sent yet, and returns its gateway.
+  std::string wait_for_new_report() const {
+    const std::string order_id = std::to_string(collect_order_ids(read_message_log()).size() + 1);
+    std::string gateway;
+    const auto has_report = [&] {
+      std::this_thread::sleep_for(kLogPollInterval);
+      for (const std::string& message : read_message_log()) {
+        if (get_field(message, kMsgTypeTag) == "8" && get_field(message, kClOrdIdTag) == order_id)
+          gateway = get_field(message, kTextTag);
+      }
+      return !gateway.empty();
+    };
+    if (!wait_until(has_report)) throw std::runtime_error("no execution report for ClOrdID=" + order_id);
+    return gateway;
+  }
+
+  void stop_initiator_and_check_history(RunningProgram& initiator) const {
+    const MessageLog log = stop_initiator(initiator);
+    EXPECT_THAT(find_violations(log), testing::IsEmpty());
+    EXPECT_EQ(collect_order_ids(split_messages(cluster.run_command({"log", "--raw"}))),
+              collect_order_ids(log));
+  }
+
+  std::size_t count_resumes() {
+    return count_occurrences(cluster.get_process("bridge").read_errors(), "resumed");
+  }
+
+  ExampleCluster cluster{FIX_EXAMPLE_DIRECTORY, FIX_GATEWAY_PATH};
+  const ClusterConfig& config = cluster.get_config();
+  const TemporaryDirectory& directory = cluster.get_directory();
+  SocketAddress bridge_address = cluster.reserve_address();
 };
-
-std::multiset<std::string> collect_order_ids(const MessageLog& log) {
-  std::multiset<std::string> order_ids;
-  for (const std::string& message : log) {
-    if (get_field(message, kMsgTypeTag) == "D") order_ids.insert(get_field(message, kClOrdIdTag));
-  }
-  return order_ids;
-}
 
 double stop_proxy_and_get_loss(RunningProgram& proxy) {
   proxy.get_process().send_signal(SIGINT);
@@ -123,20 +136,25 @@ double stop_proxy_and_get_loss(RunningProgram& proxy) {
 }
 
 TEST_F(QuickFixTest, OneSessionTradesAcrossThousandHandoffsAtThirtyPercentLoss) {
+  start_ring_at_thirty_percent_loss();
+  start_bridge();
   RunningProgram initiator = start_initiator();
-  EXPECT_TRUE(wait_for_gateway_changes(1000)) << servers.at("bridge").read_errors();
+  EXPECT_TRUE(wait_for_gateway_changes(1000)) << cluster.get_process("bridge").read_errors();
   const MessageLog log = stop_initiator(initiator);
   EXPECT_THAT(find_violations(log), testing::IsEmpty());
   EXPECT_EQ(collect_order_ids(read_delivery_logs()), collect_order_ids(log));
-  EXPECT_NEAR(stop_proxy_and_get_loss(servers.at("proxy")), 0.3, 0.02);
+  EXPECT_NEAR(stop_proxy_and_get_loss(cluster.get_process("proxy")), 0.3, 0.02);
 }
 
 TEST_F(QuickFixTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
+  start_ring_at_thirty_percent_loss();
+  start_bridge();
   RunningProgram initiator = start_initiator();
   ASSERT_TRUE(wait_for_gateway_changes(1));
-  std::erase_if(servers, [](const auto& server) { return server.first.starts_with("gateway"); });
-  ASSERT_NO_FATAL_FAILURE(start_gateways());
-  const RunningProgram& bridge = servers.at("bridge");
+  const std::vector<ClusterNode> gateways = config.get_nodes(NodeRole::kGateway);
+  for (const ClusterNode& gateway : gateways) cluster.kill_process(gateway.name);
+  cluster.start_nodes(gateways);
+  const RunningProgram& bridge = cluster.get_process("bridge");
   ASSERT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
   EXPECT_THAT(bridge.read_errors(), testing::ContainsRegex("final_offset=[0-9]+"));
   const auto is_logon = [](const std::string& message) { return get_field(message, kMsgTypeTag) == "A"; };
@@ -145,20 +163,74 @@ TEST_F(QuickFixTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
 }
 
 TEST_F(QuickFixTest, IdleSessionReceivesHeartbeat) {
-  const std::string logon =
-      "8=FIX.4.4\0019=40\00135=A\00134=1\00149=TRADER\00156=VENUE\00198=0\001108=1\00110=057\001";
+  start_ring_at_thirty_percent_loss();
   // The connection stays open until the output has a heartbeat.
   constexpr const char* kScript = R"(
     set -e
     output=/proc/$$/fd/1
     { cat; until grep -q 35=0 "$output"; do ((SECONDS < 50)); sleep 0.1; done; } | "$0" "$@")";
   RunningProgram client{
-      {"-c", kScript, HST_PROGRAM_PATH, "connect", "--cluster", cluster.path, "--account", "alice"},
-      logon,
+      {"-c", kScript, HST_PROGRAM_PATH, "connect", "--cluster", config.path, "--account", "alice"},
+      kLogon,
       "bash"};
   const ProgramResult result = client.wait_for_result();
   EXPECT_EQ(result.exit_status, 0) << result.errors;
   EXPECT_THAT(result.output, testing::ContainsRegex("35=A.34=1.*35=0.34=2"));
+}
+
+TEST_F(QuickFixTest, InputAfterGarbledMessageIsNotReportedAsSaved) {
+  cluster.start_cluster(0);
+  const ProgramResult result = run_program({"connect", "--cluster", config.path, "--account", "alice"},
+                                           std::string{kLogon} + "garbled");
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, testing::ContainsRegex("35=5.*BeginString"));
+  EXPECT_THAT(result.errors, HasSubstr(fmt::format("final_offset={}", kLogon.size())));
+}
+
+TEST_F(QuickFixTest, DrainMovesTheSession) {
+  cluster.start_process("up", {"up", "--directory", directory.get_path(), "--loss", "0.3"});
+  start_bridge();
+  RunningProgram initiator = start_initiator();
+  std::string owner = wait_for_new_report();
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_THAT(cluster.run_command({"ctl", "drain", owner}), HasSubstr("moved 1 of 1"));
+    const std::string drained_gateway = std::exchange(owner, wait_for_new_report());
+    EXPECT_NE(owner, drained_gateway);
+  }
+  stop_initiator_and_check_history(initiator);
+}
+
+TEST_F(QuickFixTest, SessionSurvivesDestroyedGateways) {
+  cluster.start_cluster(0.3);
+  start_bridge({"--resume"});
+  RunningProgram initiator = start_initiator();
+  wait_for_new_report();
+  for (std::size_t index = 0; index < get_kill_count(); ++index) {
+    cluster.wait_for_replication();
+    const std::string owner = cluster.find_owner("alice");
+    cluster.destroy_node(owner);
+    EXPECT_NE(wait_for_new_report(), owner);
+    cluster.start_nodes({config.get_node(owner)});
+  }
+  stop_initiator_and_check_history(initiator);
+  EXPECT_GT(count_resumes(), 0U);
+}
+
+// The destroyed gateway is the source of a handoff, its target or neither. The test repeats until it was an
+// owner.
+TEST_F(QuickFixTest, SessionSurvivesDestroyedGatewaysDuringHandoffs) {
+  start_ring_at_thirty_percent_loss();
+  start_bridge({"--resume"});
+  RunningProgram initiator = start_initiator();
+  for (std::size_t index = 0; index < get_kill_count() || count_resumes() == 0; ++index) {
+    ASSERT_LT(index, get_kill_count() + 40) << "the bridge never resumed";
+    cluster.wait_for_replication();
+    const std::string gateway = wait_for_new_report();
+    cluster.destroy_node(gateway);
+    wait_for_new_report();
+    cluster.start_nodes({config.get_node(gateway)});
+  }
+  stop_initiator_and_check_history(initiator);
 }
 
 }  // namespace

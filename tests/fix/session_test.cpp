@@ -7,12 +7,15 @@
 
 #include <numeric>
 
+#include "hst/state_codec.h"
 #include "support/files.h"
 
 namespace fix {
 namespace {
 
 using testing::ContainsRegex;
+
+const ReportContext kContext{"gateway-1", "alice", "prefix"};
 
 // In `fields`, '|' stands for SOH.
 std::string make_request(std::string_view type, int sequence_number, std::string_view fields = {}) {
@@ -27,27 +30,39 @@ std::string make_order(int sequence_number) {
 }
 
 Session create_logged_on_session() {
-  Session session{"gateway-0", "alice", "prefix"};
-  session.handle_input(make_request("A", 1, "98=0|108=30|"));
+  Session session;
+  session.handle_input(make_request("A", 1, "98=0|108=30|"), kContext);
   return session;
 }
 
 TEST(SessionTest, DecodedStateContinuesTheSession) {
-  Session session = Session::decode_state("gateway-1", create_logged_on_session().encode_state());
+  Session session = Session::decode_state(create_logged_on_session().encode_state());
   EXPECT_EQ(session.get_heartbeat_interval(), std::chrono::seconds{30});
   const std::string order = make_order(2);
   for (std::size_t size = 0; size < order.size(); ++size)
-    ASSERT_FALSE(session.handle_input(order.substr(0, size))) << size;
-  const Session::Response response = session.handle_input(order + make_order(3)).value();
+    ASSERT_FALSE(session.handle_input(order.substr(0, size), kContext)) << size;
+  const Response response = session.handle_input(order + make_order(3), kContext).value();
   EXPECT_EQ(response.consumed_size, order.size());
   EXPECT_TRUE(response.is_order_accepted);
   EXPECT_THAT(response.reply,
               ContainsRegex("35=8.34=2.49=VENUE.56=TRADER.*37=prefix-2.*11=x.1=alice.*58=gateway-1"));
 }
 
+TEST(SessionTest, RefusesInvalidState) {
+  const auto make_state = [](std::uint8_t phase) {
+    return hst::encode_state(std::string{"TRADER"}, phase, 30U, 1U, 1U);
+  };
+  hst::Bytes state = make_state(2);
+  EXPECT_TRUE(Session::decode_state(state).is_logged_out());
+  EXPECT_ANY_THROW(Session::decode_state(make_state(3)));
+  EXPECT_ANY_THROW(Session::decode_state(hst::ByteView{state}.first(state.size() - 1)));
+  state.push_back(0);
+  EXPECT_ANY_THROW(Session::decode_state(state));
+}
+
 TEST(SessionTest, LogonMayHaveSeparatorInRawData) {
-  Session session{"gateway-0", "alice", "prefix"};
-  EXPECT_THAT(session.handle_input(make_request("A", 1, "98=0|108=30|95=3|96=a|b|")).value().reply,
+  Session session;
+  EXPECT_THAT(session.handle_input(make_request("A", 1, "98=0|108=30|95=3|96=a|b|"), kContext).value().reply,
               ContainsRegex("35=A"));
 }
 
@@ -66,7 +81,7 @@ TEST(SessionTest, ContentOfEveryDataFieldIsOpaque) {
     const std::string name = definition.substr(0, definition.find(')'));
     const std::string fields =
         fmt::format("{}=6|{}=a|38=9|11=x|55=ACME|54=1|38=100|", find_tag(name + "Len"), find_tag(name + " "));
-    EXPECT_THAT(create_logged_on_session().handle_input(make_request("D", 2, fields)).value().reply,
+    EXPECT_THAT(create_logged_on_session().handle_input(make_request("D", 2, fields), kContext).value().reply,
                 ContainsRegex("35=8.*151=100"))
         << name;
   }
@@ -101,19 +116,24 @@ TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
       {"other version", "8=FIX.4.2", "35=5.*BeginString"},
   };
   for (const auto& [name, input, expected_reply] : test_cases) {
-    const Session::Response response = create_logged_on_session().handle_input(input).value();
+    const Response response = create_logged_on_session().handle_input(input, kContext).value();
     EXPECT_FALSE(response.is_order_accepted) << name;
     EXPECT_THAT(response.reply, ContainsRegex(expected_reply)) << name;
+    const bool is_fatal = std::string_view{expected_reply}.starts_with("35=5");
+    EXPECT_EQ(response.error.empty(), !is_fatal) << name;
+    EXPECT_EQ(response.consumed_size, is_fatal ? 0 : input.size()) << name;
   }
 }
 
 TEST(SessionTest, AcceptsNoOrderBeforeLogonOrAfterLogout) {
-  Session session{"gateway-0", "alice", "prefix"};
-  EXPECT_THAT(session.handle_input(make_order(1)).value().reply, ContainsRegex("35=5.*must be a Logon"));
-  session = Session::decode_state("gateway-1", session.encode_state());
-  const Session::Response response = session.handle_input(make_order(2)).value();
+  Session session;
+  EXPECT_THAT(session.handle_input(make_order(1), kContext).value().reply,
+              ContainsRegex("35=5.*must be a Logon"));
+  session = Session::decode_state(session.encode_state());
+  const Response response = session.handle_input(make_order(2), kContext).value();
   EXPECT_FALSE(response.is_order_accepted);
   EXPECT_EQ(response.reply, "");
+  EXPECT_EQ(response.consumed_size, 0U);
 }
 
 }  // namespace
