@@ -5,8 +5,8 @@ set -euxo pipefail
 test_directory=$(realpath "$(dirname "$0")")
 build_directory=$2
 work_directory=$(mktemp -d)
-cluster_pid=
-trap '[[ -z $cluster_pid ]] || { kill "$cluster_pid" && wait; }; rm -rf "$work_directory"' EXIT
+server_pids=()
+trap '((${#server_pids[@]} == 0)) || { kill "${server_pids[@]}" && wait; }; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 export CCACHE_BASEDIR=$work_directory CMAKE_CXX_COMPILER_LAUNCHER=ccache CMAKE_GENERATOR=Ninja
 
@@ -38,11 +38,32 @@ check_pkg_config() {
   [[ $(./static_client 2>&1) == *usage:* ]]
 }
 
+# Starts the command in the background, and waits for its first line.
+start_server() {
+  local descriptor
+  exec {descriptor}< <(exec "$@")
+  server_pids+=($!)
+  read -r -u "$descriptor"
+}
+
+# check_exchange_example PREFIX
+check_exchange_example() {
+  local source_directory=$1/share/doc/hst/examples/exchange
+  cmake -S "$source_directory" -B exchange -DCMAKE_PREFIX_PATH="$1"
+  cmake --build exchange --parallel 4
+  # The example has fixed ports, so each run uses a loopback address of its own.
+  sed "s/127.0.0.1/127.$((($$ >> 16) + 1)).$(($$ >> 8 & 255)).$(($$ & 255))/" "$source_directory/cluster.toml" \
+    >exchange/cluster.toml
+  start_server hst up --directory exchange
+  start_server exchange/exchange_engine exchange/cluster.toml exchange/journal
+  printf 'buy 1 10 100\nsell 2 10 99\n' |
+    timeout 60 hst connect --cluster exchange/cluster.toml --account alice >exchange/replies.txt
+  printf 'fill %d 10 100 1\n' 1 2 | diff - <(grep fill exchange/replies.txt)
+}
+
 # check_python_example PREFIX PACKAGE_DIRECTORY
 check_python_example() {
-  exec 3< <(exec hst up --directory venue)
-  cluster_pid=$!
-  read -r -u 3
+  start_server hst up --directory venue
   hst token --cluster venue/cluster.toml --account alice >alice.token
   LD_LIBRARY_PATH=$library_directory PYTHONPATH=$2 \
     python3 "$1/share/doc/hst/examples/terminal.py" venue/cluster.toml alice.token >replies.txt
@@ -60,6 +81,7 @@ test_cmake_install() {
   cp -r "$test_directory/../../python" .
   /usr/bin/python3 -m pip install --no-index --no-build-isolation --target site-packages ./python
   check_python_example prefix site-packages
+  check_exchange_example "$PWD/prefix"
   check_pkg_config "$PWD/prefix"
 }
 

@@ -1,0 +1,125 @@
+// The matching engine. It takes orders from the cluster's feed, and serves the fills to the gateways.
+#include <fmt/core.h>
+#include <hst/feed.h>
+#include <hst/toml_value.h>
+
+#include <algorithm>
+#include <iostream>
+#include <unordered_map>
+#include <utility>
+
+#include "fill_socket.h"
+#include "journal.h"
+#include "order_book.h"
+
+namespace exchange {
+
+// Keeps each connection's fills, and answers the latest request for them.
+class FillPublisher {
+ public:
+  FillPublisher(hst::EventLoop& loop, const hst::SocketAddress& address)
+      : socket_(loop, address, std::bind_front(&FillPublisher::handle_request, this)) {}
+
+  void publish_fill(const Execution& execution) {
+    FillStream& stream = streams_[execution.connection];
+    stream.fills.push_back(execution.fill);
+    answer_request(stream);
+  }
+
+ private:
+  struct FillStream {
+    std::vector<Fill> fills;
+    std::optional<FillMessage> request;
+    hst::SocketAddress gateway_address;
+  };
+
+  void handle_request(const hst::SocketAddress& source, const FillMessage& request) {
+    FillStream& stream = streams_[request.connection];
+    stream.request = request;
+    stream.gateway_address = source;
+    answer_request(stream);
+  }
+
+  void answer_request(FillStream& stream) {
+    if (!stream.request || stream.request->first_index >= stream.fills.size()) return;
+    FillMessage reply = *std::exchange(stream.request, std::nullopt);
+    const auto fills = std::span(stream.fills).subspan(reply.first_index);
+    reply.fills.assign(fills.begin(), fills.begin() + std::min(fills.size(), FillMessage::kMaxFillCount));
+    socket_.send_message(stream.gateway_address, reply);
+  }
+
+  std::unordered_map<hst::ConnectionId, FillStream> streams_;
+  FillSocket socket_;
+};
+
+hst::SocketAddress load_engine_address(const std::filesystem::path& cluster_file) {
+  const hst::TomlValue settings = hst::TomlValue::load_file(cluster_file).get("application");
+  return settings.get("engine_address").parse_with(hst::resolve_address);
+}
+
+class Engine {
+ public:
+  Engine(hst::EventLoop& loop, const std::filesystem::path& cluster_file,
+         const std::filesystem::path& journal_file)
+      : publisher_(loop, load_engine_address(cluster_file)),
+        journal_(journal_file, std::bind_front(&Engine::match_order, this)),
+        feed_(loop, cluster_file, {.cursor = journal_.get_recovered_cursor()},
+              std::bind_front(&Engine::handle_record, this), std::bind_front(&Engine::commit_batch, this)) {}
+
+  // The feed waits instead of skipping records, so the operator must learn what it waits for.
+  void report_persistent_blockers() {
+    const std::vector<std::string> previous_blockers = std::exchange(blockers_, feed_.get_status().blockers);
+    for (const std::string& blocker : blockers_) {
+      if (std::ranges::count(previous_blockers, blocker) > 0)
+        fmt::print(stderr, "the feed is blocked: {}\n", blocker);
+    }
+  }
+
+ private:
+  void handle_record(const hst::FeedRecord& record) {
+    for (std::string_view lines = hst::to_text(record.data); !lines.empty();) {
+      const std::optional<Order> order = parse_order(take_field(lines, '\n'));
+      if (!order) throw std::runtime_error("the feed has a record that exchange_gateway did not write");
+      batch_.push_back({std::string{record.account}, record.connection, *order});
+    }
+  }
+
+  // No fill leaves before its order's position in the sequence is durable, so a restart repeats the same
+  // trades.
+  void commit_batch() {
+    if (batch_.empty()) return;
+    journal_.commit_orders(batch_, feed_.get_cursor());
+    for (const AcceptedOrder& order : std::exchange(batch_, {})) match_order(order);
+  }
+
+  void match_order(const AcceptedOrder& order) {
+    for (const Execution& execution : book_.match_order(order)) publisher_.publish_fill(execution);
+  }
+
+  OrderBook book_;
+  FillPublisher publisher_;
+  Journal journal_;
+  std::vector<AcceptedOrder> batch_;
+  std::vector<std::string> blockers_;
+  hst::Feed feed_;
+};
+
+}  // namespace exchange
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count != 3) {
+    std::cerr << "usage: exchange_engine CLUSTER_FILE JOURNAL_FILE\n";
+    return 2;
+  }
+  hst::EventLoop loop;
+  exchange::Engine engine(loop, arguments[1], arguments[2]);
+  std::cout << "ready" << std::endl;
+  while (true) {
+    const hst::TimePoint report_time = hst::read_clock() + std::chrono::seconds{1};
+    while (hst::read_clock() < report_time) loop.run_once(report_time);
+    engine.report_persistent_blockers();
+  }
+} catch (const std::exception& error) {
+  std::cerr << "exchange_engine: " << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,74 @@
+#include "fill_socket.h"
+
+#include <hst/state_codec.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace exchange {
+namespace {
+
+hst::Bytes encode_message(const FillMessage& message) {
+  hst::Bytes datagram =
+      hst::encode_state(message.connection.get_value(), message.session.get_value(), message.first_index);
+  for (const Fill& fill : message.fills)
+    hst::StateWriter(datagram).write_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
+  return datagram;
+}
+
+std::optional<FillMessage> decode_message(hst::ByteView datagram) try {
+  hst::StateReader reader(datagram);
+  FillMessage message{.connection = hst::ConnectionId{reader.read_field<std::uint64_t>()},
+                      .session = hst::SessionId{reader.read_field<std::uint64_t>()},
+                      .first_index = reader.read_field<std::uint64_t>()};
+  while (!reader.is_at_end()) {
+    Fill& fill = message.fills.emplace_back();
+    reader.read_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
+  }
+  return message;
+} catch (const hst::Error&) {
+  return std::nullopt;
+}
+
+int open_socket(const hst::SocketAddress& address) {
+  const int family = address.is_ipv4() ? AF_INET : AF_INET6;
+  return check_call(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                    "cannot open a UDP socket");
+}
+
+}  // namespace
+
+FillSocket::FillSocket(hst::EventLoop& loop, const hst::SocketAddress& bind_address, Handler handler)
+    : loop_(loop), handler_(std::move(handler)), socket_(open_socket(bind_address)) {
+  sockaddr_storage address{};
+  const socklen_t address_size = hst::to_sockaddr(bind_address, address);
+  check_call(::bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), address_size),
+             "cannot bind " + hst::to_string(bind_address));
+  loop_.watch_descriptor(socket_.get(), {.is_readable = true}, [this](hst::Readiness) { receive_message(); });
+}
+
+// A failed send is equivalent to a lost datagram.
+void FillSocket::send_message(const hst::SocketAddress& destination, const FillMessage& message) const {
+  const hst::Bytes datagram = encode_message(message);
+  sockaddr_storage address{};
+  const socklen_t address_size = hst::to_sockaddr(destination, address);
+  ::sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<sockaddr*>(&address),
+           address_size);
+}
+
+void FillSocket::receive_message() const {
+  std::array<std::uint8_t, hst::kMaxDatagramSize> buffer;
+  sockaddr_storage storage{};
+  socklen_t address_size = sizeof storage;
+  auto* const address = reinterpret_cast<sockaddr*>(&storage);
+  const ssize_t size = ::recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, address, &address_size);
+  if (size < 0) return;
+  if (const auto message = decode_message(hst::ByteView(buffer).first(size)))
+    handler_(hst::from_sockaddr(*address), *message);
+}
+
+hst::SocketAddress get_wildcard_address(const hst::SocketAddress& peer_address) {
+  return hst::parse_address(peer_address.is_ipv4() ? "0.0.0.0:0" : "[::]:0");
+}
+
+}  // namespace exchange

@@ -1,0 +1,114 @@
+// A trader that repeatedly buys a block of units and sells them one at a time. It prints each line that it
+// sends or receives. After SIGINT or SIGTERM it sells the rest of its block, and exits when every order is
+// filled.
+#include <fmt/core.h>
+#include <hst/client_driver.h>
+#include <hst/credential_files.h>
+
+#include <csignal>
+#include <fstream>
+#include <iostream>
+
+namespace {
+
+constexpr hst::Duration kOrderInterval = std::chrono::milliseconds{10};
+constexpr hst::Duration kFailoverTimeout = std::chrono::milliseconds{500};
+constexpr unsigned kBlockQuantity = 10;
+constexpr unsigned kPrice = 100;
+
+volatile std::sig_atomic_t is_stop_requested = 0;
+
+void request_stop(int signal_number) {
+  is_stop_requested = 1;
+  std::signal(signal_number, SIG_DFL);  // A second signal ends the process at once.
+}
+
+class Trader {
+ public:
+  Trader(hst::EventLoop& loop, hst::Client& client, const hst::LogonOptions& options)
+      : loop_(loop),
+        connector_(client, options, hst::read_clock(), std::bind_front(&Trader::handle_event, this)) {}
+
+  std::optional<int> get_exit_status() const { return exit_status_; }
+
+ private:
+  void handle_event(const hst::ConnectorEvent& event) {
+    std::visit(hst::Overloaded{[&](const hst::Connected&) { send_next_order(); },
+                               [&](const hst::Readable&) { print_replies(); },
+                               [&](const hst::Closed& closed) { handle_close(closed); },
+                               [&](const hst::FinalOffsetResolved&) {
+                                 if (connector_.resume() != hst::Status::kOk) exit_status_ = 1;
+                               },
+                               [](const hst::Resumed& resumed) {
+                                 fmt::print(stderr, "resumed at final_offset={}\n",
+                                            resumed.final_offset.get_value());
+                               },
+                               [](const auto&) {}},  // A handoff requires nothing of the trader.
+               event);
+  }
+
+  void handle_close(const hst::Closed& closed) {
+    print_replies();
+    if (closed.cause == hst::CloseCause::kCompleted) {
+      exit_status_ = 0;
+    } else {
+      fmt::print(stderr, "{}: {}\n", hst::to_string(closed.cause), closed.reason);
+    }
+  }
+
+  void send_next_order() {
+    const bool is_block_sold = order_count_ % (1 + kBlockQuantity) == 0;
+    if (is_block_sold && is_stop_requested) {
+      connector_.finish();
+      return;
+    }
+    const std::string order = fmt::format("{} {} {} {}\n", is_block_sold ? "buy" : "sell", order_count_ + 1,
+                                          is_block_sold ? kBlockQuantity : 1, kPrice);
+    if (connector_.get_send_capacity() >= order.size()) {  // It is zero during a failover.
+      std::ignore = connector_.write(hst::to_bytes(order));
+      std::cout << order << std::flush;
+      ++order_count_;
+    }
+    loop_.add_timer(loop_.get_time() + kOrderInterval, [this] { send_next_order(); });
+  }
+
+  void print_replies() {
+    const std::string_view input = hst::to_text(connector_.peek());
+    const std::string_view lines = input.substr(0, input.rfind('\n') + 1);
+    std::cout << lines << std::flush;
+    connector_.consume(lines.size());
+  }
+
+  hst::EventLoop& loop_;
+  hst::Connector connector_;
+  std::uint64_t order_count_ = 0;
+  std::optional<int> exit_status_;
+};
+
+}  // namespace
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count < 4) {
+    std::cerr << "usage: exchange_trader AUTHORITY_FILE TOKEN_FILE ADMISSION_ADDRESS...\n";
+    return 2;
+  }
+  hst::LogonOptions options{.failover_timeout = kFailoverTimeout};
+  if (!(std::ifstream{arguments[2]} >> options.token))
+    throw std::runtime_error(fmt::format("cannot read a token from {}", arguments[2]));
+  for (int index = 3; index < argument_count; ++index)
+    options.servers.push_back({.address = hst::resolve_address(arguments[index])});
+  std::signal(SIGINT, request_stop);
+  std::signal(SIGTERM, request_stop);
+
+  hst::EventLoop loop;
+  hst::Endpoint endpoint({.credentials = hst::load_tls_credentials({.authority_file = arguments[1]})},
+                         hst::read_clock());
+  hst::Client client(endpoint);
+  hst::ClientDriver driver(loop, client);
+  Trader trader(loop, client, options);
+  while (!trader.get_exit_status() || !endpoint.is_quiescent()) loop.run_once(hst::kNever);
+  return *trader.get_exit_status();
+} catch (const std::exception& error) {
+  std::cerr << "exchange_trader: " << error.what() << '\n';
+  return 1;
+}
