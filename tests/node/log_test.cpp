@@ -1,0 +1,122 @@
+// The log directory of a running node, and `hst log`.
+#include <csignal>
+
+#include "support/files.h"
+#include "tests/node/node_fixture.h"
+
+namespace hst::node {
+namespace {
+
+constexpr std::string_view kOneCopy = "";
+
+struct LogTest : NodeFixture {
+  // Starts two gateways, and places one order on gateway-0.
+  Terminal& start_trading(std::string_view settings_toml = {}) {
+    start_cluster(2, settings_toml);
+    log_directory = cluster_.get_node("gateway-0").log_directory;
+    account = choose_account("gateway-0");
+    Terminal& terminal = log_on(account);
+    exchange_order(terminal);
+    return terminal;
+  }
+
+  void move_account(const std::string& gateway_name) {
+    const ProgramResult result = run_command({"ctl", "move", account, gateway_name});
+    ASSERT_EQ(result.exit_status, 0) << result.errors;
+  }
+
+  std::string read_feed(std::vector<std::string> options = {}) {
+    const ProgramResult result = run_command(prepend_arguments({"log", "--raw"}, std::move(options)));
+    EXPECT_EQ(result.exit_status, 0) << result.errors;
+    return result.output;
+  }
+
+  std::filesystem::path log_directory;
+  std::string account;
+};
+
+TEST_F(LogTest, SecondNodeIsRefusedAfterLockFileIsDeleted) {
+  start_cluster(1);
+  std::vector<ClusterNode> nodes = cluster_.nodes;
+  nodes[0] = make_cluster_node(NodeRole::kGateway, 0, ports_.reserve_address());
+  write_cluster_file(get_path("second.toml"), nodes, {});
+  ASSERT_TRUE(remove(cluster_.get_node("gateway-0").log_directory / "lock"));
+  RunningProgram second({"node", "--cluster", get_path("second.toml"), "--name", "gateway-0"});
+  run_loop_until([&] { return !second.read_output().empty() || second.get_process().poll_exit(); });
+  EXPECT_THAT(second.read_errors(), HasSubstr("locked by a running node"));
+}
+
+TEST_F(LogTest, SingleCopyAcknowledgesNothingAfterDirectoryIsReplaced) {
+  Terminal& terminal = start_trading(kOneCopy);
+  std::filesystem::copy(log_directory, get_path("copy"));
+  remove_all(log_directory);
+  rename(get_path("copy"), log_directory);
+  terminal.send_order();
+  run_loop_until(
+      [&] { return terminal.has_all_replies() || nodes_.at("gateway-0").get_process().poll_exit(); });
+  EXPECT_EQ(terminal.answered_count, 1);
+  EXPECT_THAT(nodes_.at("gateway-0").read_errors(), HasSubstr("replaced while in use"));
+}
+
+TEST_F(LogTest, RestoredLogIsAnError) {
+  Terminal& terminal = start_trading();
+  std::filesystem::copy(log_directory, get_path("copy"));
+  exchange_order(terminal);
+  stop_node("gateway-0", SIGKILL);
+  remove_all(log_directory);
+  rename(get_path("copy"), log_directory);
+  const ProgramResult result = run_command({"log", "--name", "gateway-0"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.errors, HasSubstr("may lack later commits"));
+}
+
+TEST_F(LogTest, InvalidOptionsAndStoppedClusterAreErrors) {
+  create_cluster(2);
+  EXPECT_EQ(run_command({"log", "--name", "gateway-0", "--follow"}).exit_status, 2);
+  const std::filesystem::path cursor_file = directory_.write_file("cursor", "orders");
+  EXPECT_EQ(run_command({"log", "--cursor-file", cursor_file}).exit_status, 2);
+  EXPECT_EQ(read_file(cursor_file), "orders");
+  const ProgramResult result = run_command({"log", "--timeout", "3s"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.errors, HasSubstr("the feed is incomplete"));
+}
+
+// The parameter is the cluster's settings.
+struct FeedCommandTest : LogTest, testing::WithParamInterface<std::string_view> {};
+INSTANTIATE_TEST_SUITE_P(, FeedCommandTest, testing::Values("", kOneCopy),
+                         [](const auto& test) { return test.index == 0 ? "Default" : "OneCopy"; });
+
+TEST_P(FeedCommandTest, PrintsEachOrderOnceAcrossHandoffsAndRuns) {
+  Terminal& terminal = start_trading(GetParam());
+  exchange_order(log_on(choose_account("gateway-1")));
+  std::string output;
+  for (const char* gateway_name : {"gateway-1", "gateway-0", "gateway-1"}) {
+    terminal.send_order({.size = 600'000, .reply_size = 100});
+    move_account(gateway_name);
+    exchange_order(terminal);
+    output += read_feed({"--account", account, "--cursor-file", get_path("cursor")});
+    ASSERT_TRUE(output == to_text(terminal.order_bytes));
+  }
+  EXPECT_TRUE(read_feed({"--account", account}) == output);
+  EXPECT_THAT(run_command({"log"}).output, testing::AllOf(HasSubstr(" logon\n"), HasSubstr(" orders=1\n")));
+}
+
+TEST_P(FeedCommandTest, FollowsThroughRestartAndSavesCursorAtSignal) {
+  const Terminal& first = start_trading(GetParam());
+  RunningProgram follower(
+      {"log", "--cluster", cluster_.path, "--raw", "--follow", "--cursor-file", get_path("cursor")});
+  std::string expected(to_text(first.order_bytes));
+  run_loop_until([&] { return follower.read_output() == expected; });
+  stop_node("gateway-0", SIGKILL);
+  start_node("gateway-0");
+  Terminal& second = log_on(account);
+  exchange_order(second);
+  expected += to_text(second.order_bytes);
+  run_loop_until([&] { return follower.read_output() == expected; });
+  follower.get_process().send_signal(SIGTERM);
+  EXPECT_EQ(follower.wait_for_result().exit_status, 0);
+  EXPECT_EQ(read_feed({"--cursor-file", get_path("cursor")}), "");
+}
+
+}  // namespace
+}  // namespace hst::node
