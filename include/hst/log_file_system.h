@@ -65,10 +65,12 @@ class LogWorker {
 // One directory of files. Its workers call it concurrently.
 class LogFileSystem {
  public:
+  static constexpr const char* kLockFileName = "lock";
+
   virtual ~LogFileSystem() = default;
 
   // Creates the directory if necessary, and locks it until the result is destroyed. Throws if it is locked.
-  // It precedes every change to the directory.
+  // It precedes every change to the directory. Readers open the result as `kLockFileName`.
   virtual std::unique_ptr<LogFile> lock_directory() = 0;
   virtual bool is_locked() const = 0;
   virtual std::string get_path() const = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "hst/error.h"
+#include "storage/live_writer.h"
 
 namespace hst::storage {
 namespace {
@@ -123,6 +124,7 @@ void PhysicalLog::record_failure(std::string message) {
     failure_ = std::move(message);
     has_failed_ = true;
   }
+  if (data_kind_ == BatchKind::kItems) abandon_directory(*directory_lock_);
   report_progress();
 }
 

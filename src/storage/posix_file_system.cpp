@@ -156,7 +156,7 @@ void create_durable_directories(const Path& path) {
 class PosixFileSystem final : public LogFileSystem {
  public:
   PosixFileSystem(Path path, Path archive_path)
-      : path_(std::move(path)), lock_path_(path_ / "lock"), archive_path_(std::move(archive_path)) {}
+      : path_(std::move(path)), lock_path_(path_ / kLockFileName), archive_path_(std::move(archive_path)) {}
 
   // The file `lock` alone could be deleted. A directory cannot be opened for writing, so its lock is a shared
   // one that nobody else may hold.

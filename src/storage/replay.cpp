@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "hst/delivery_log.h"
 #include "hst/error.h"
 #include "storage/entry_replayer.h"
+#include "storage/live_writer.h"
 #include "storage/log_scanner.h"
 
 namespace hst {
@@ -72,7 +72,7 @@ class Replay {
         });
     catalog.remove_missing_segments(numbers);
 
-    if (is_live && !log.incarnations.empty()) live_logs_.insert(log.incarnations.back().incarnation);
+    if (is_live && !log.incarnations.empty()) add_live_log(file_system, log.incarnations.back().incarnation);
     summary_.is_prefix_removed = summary_.is_prefix_removed || log.is_prefix_removed;
     std::ranges::move(log.damage, std::back_inserter(summary_.damage));
     stale_ends_.insert(log.staleness_warnings.begin(), log.staleness_warnings.end());
@@ -80,6 +80,14 @@ class Replay {
       summary_.warnings.push_back(
           fmt::format("{} is a copy, and lacks whatever its node has written since", file_system.get_path()));
     }
+  }
+
+  void add_live_log(LogFileSystem& file_system, Incarnation log) {
+    live_logs_.insert(log);
+    if (!is_directory_abandoned(file_system)) return;
+    stale_ends_[log] =
+        fmt::format("log {:016x}: its node cannot write to {}, and continues on the other members",
+                    log.get_value(), file_system.get_path());
   }
 
   std::vector<LogDescription> list_logs() const {
@@ -119,38 +127,6 @@ class Replay {
   std::map<Incarnation, std::string> stale_ends_;
 };
 
-// What the newest segments hold of the running writer's own log, if that is replicated.
-std::optional<LogDescription> describe_live_log(LogFileSystem& file_system) {
-  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-  if (!file_system.is_locked()) return std::nullopt;
-  Catalog catalog;
-  Incarnation writer;
-  scan_log(file_system, std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount)),
-           /*is_live=*/true, [&](const SegmentHeader& segment, const Batch& batch) {
-             writer = segment.incarnation;
-             catalog.apply_batch(segment, batch);
-           });
-  for (const LogDescription& log : catalog.list_logs()) {
-    if (log.log == writer && log.is_replicated()) return log;
-  }
-  return std::nullopt;
-}
-
-// An owner records a commit a few milliseconds after it has acknowledged it. A reader that starts in between
-// waits for that record. Returns false after a timeout.
-bool wait_for_recorded_commits(LogFileSystem& file_system) {
-  constexpr Duration kPollInterval = std::chrono::milliseconds{5};
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
-  std::uint64_t target_index = UINT64_MAX;
-  while (const std::optional<LogDescription> log = describe_live_log(file_system)) {
-    target_index = std::min(target_index, log->appended_index);
-    if (log->get_committed_index() >= target_index) break;
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
-}
-
 }  // namespace
 }  // namespace storage
 
@@ -162,8 +138,7 @@ ReplaySummary replay_delivery_log(const std::string& directory, const ReplayCall
   const auto file_system = make_posix_file_system(directory);
   const bool is_current = storage::wait_for_recorded_commits(*file_system);
   ReplaySummary summary = replay_delivery_log(*file_system, callback);
-  if (!is_current)
-    summary.warnings.emplace_back("the node has not yet recorded whether its last entries are committed");
+  if (!is_current) summary.warnings.emplace_back("the node's disk is behind its log");
   return summary;
 }
 

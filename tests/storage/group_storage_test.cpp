@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "tests/storage/group_harness.h"
 #include "tests/support/temporary_directory.h"
 
@@ -179,6 +181,30 @@ TEST_F(GroupStorageTest, ClusterReplayCombinesHolders) {
   EXPECT_THAT(replay_cluster_logs(std::vector<LogFileSystem*>{&disk}, append_payload).damage,
               ElementsAre(HasSubstr("entries [2, 4)")));
   EXPECT_EQ(text, "abef");
+}
+
+TEST_F(GroupStorageTest, ReaderOfRunningNodeWaitsForCommitMarkAndNoticesFailedDisk) {
+  const TemporaryDirectory directory;
+  std::atomic<bool> is_failing = false;
+  const auto file_system = intercept_syncs(make_posix_file_system(directory.get_path()), [&] {
+    if (is_failing) throw Error(ErrorKind::kStorage, "input/output error");
+    std::this_thread::sleep_for(10ms);
+  });
+  group.emplace(*file_system, config, name, *this);
+  const GenerationId id{group->get_incarnation(), 1};
+  group->open_generation(id, 0, {name});
+  append_each_byte(id, 0, "a");
+  group->flush_changes();
+  group->mark_committed(id, 1);
+  const ReplayedText replayed = replay_text(directory.get_path());
+  EXPECT_TRUE(replayed.text == "a" || !replayed.warnings.empty());
+  EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
+
+  is_failing = true;
+  append_each_byte(id, 1, "b");
+  group->flush_changes();
+  EXPECT_THAT(replay_text(directory.get_path()).uncertain_ends, ElementsAre(HasSubstr("cannot write")));
+  group.reset();
 }
 
 TEST_F(GroupStorageTest, OpensFormatVersion1) {
