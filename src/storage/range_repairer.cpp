@@ -197,11 +197,13 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
   const RepairPlan plan = plan_repair(list_holders(log, now), begin_index, config_.replica_count);
 
   LogState& state = log_states_[log.log];
-  state.is_under_replicated = std::ranges::any_of(plan.incomplete_holder_sets, [&](const auto& names) {
-    return host_.select_holder(names, {}).has_value();
-  });
-  state.drained_indexes =
-      is_leaving() && !state.is_under_replicated ? make_index_set(log.closed_ranges) : IndexSet{};
+  state.is_under_replicated = false;
+  state.drained_indexes = is_leaving() ? make_index_set(log.closed_ranges) : IndexSet{};
+  for (const RepairPlan::Shortage& shortage : plan.shortages) {
+    if (!host_.select_holder(shortage.serving_names, {})) continue;
+    state.is_under_replicated = true;
+    if (!shortage.lacks_only_one_absent_holder) state.drained_indexes.clear();
+  }
 
   std::vector<std::string> holder_names = log.holder_names;
   for (const auto& [target_name, range] : plan.copies) {

@@ -22,7 +22,7 @@ class RangeRepairer {
   void handle_cluster_change(TimePoint now);
 
   // The logs of which this node holds a closed range with fewer reachable, serving holders than the cluster
-  // allows. A drain of this node is complete when there is none.
+  // allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
 
  private:

@@ -21,7 +21,9 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
         holder.name < own.name)
       is_sender = false;
   }
-  if (serving_names.size() < replica_count) plan.incomplete_holder_sets.push_back(serving_names);
+  if (serving_names.size() < replica_count)
+    plan.shortages.push_back(
+        {serving_names, counted_names.size() >= replica_count && serving_names.size() + 1 == replica_count});
   if (!is_sender) return;
   for (const std::string& name : target_names) {
     if (counted_names.size() >= replica_count) break;

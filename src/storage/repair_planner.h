@@ -20,8 +20,12 @@ struct Holder {
 
 struct RepairPlan {
   std::vector<std::pair<std::string, IndexRange>> copies;  // The target and the entries.
-  // For each range that has too few serving holders, their names.
-  std::vector<std::vector<std::string>> incomplete_holder_sets;
+  // A range that has too few serving holders.
+  struct Shortage {
+    std::vector<std::string> serving_names;
+    bool lacks_only_one_absent_holder = false;
+  };
+  std::vector<Shortage> shortages;
   // Set if a copy has no target among the holders: the holders of that range.
   std::optional<std::vector<std::string>> holders_lacking_target;
 };

@@ -7,7 +7,7 @@
 namespace hst::node {
 namespace {
 
-constexpr std::string_view kOneCopy = "";
+constexpr std::string_view kOneCopy = "replica_count = 1";
 
 struct LogTest : NodeFixture {
   // Starts two gateways, and places one order on gateway-0.
@@ -56,6 +56,20 @@ TEST_F(LogTest, SingleCopyAcknowledgesNothingAfterDirectoryIsReplaced) {
       [&] { return terminal.has_all_replies() || nodes_.at("gateway-0").get_process().poll_exit(); });
   EXPECT_EQ(terminal.answered_count, 1);
   EXPECT_THAT(nodes_.at("gateway-0").read_errors(), HasSubstr("replaced while in use"));
+}
+
+TEST_F(LogTest, ReplicatedOrdersSurviveDeletedDirectoryAndReturnToTheirNode) {
+  Terminal& terminal = start_trading();
+  remove_all(log_directory);
+  for (int index = 0; index < 20; ++index) exchange_order(terminal);
+  stop_node("gateway-0", SIGKILL);
+  EXPECT_TRUE(read_feed() == to_text(terminal.order_bytes));
+
+  start_node("gateway-0");
+  run_loop_until([&] {
+    const ProgramResult result = run_command({"log", "--name", "gateway-0", "--raw"});
+    return result.exit_status == 0 && result.output == to_text(terminal.order_bytes);
+  });
 }
 
 TEST_F(LogTest, RestoredLogIsAnError) {

@@ -146,6 +146,15 @@ TEST_F(RepairTest, DrainEndsWhenOtherNodesHaveEnoughCopies) {
   EXPECT_EQ(list_reporters(), "");
 }
 
+TEST_F(RepairTest, DrainDoesNotWaitForAbsentHolder) {
+  nodes.at("c").kill_process();
+  nodes.at("a").membership = Membership::kDraining;
+  nodes.at("a").repairer->handle_cluster_change(nodes.at("a").now);
+  run_for(15s);
+  EXPECT_EQ(list_holders(), "abd");
+  EXPECT_EQ(list_reporters(), "bd");
+}
+
 TEST_F(RepairTest, DrainEndsIfNoNodeCanTakeCopy) {
   nodes.at("d").membership = nodes.at("e").membership = Membership::kRemoved;
   nodes.at("a").membership = Membership::kDraining;
