@@ -45,3 +45,10 @@ can be stale. So the first batch of each segment has a checkpoint, and recovery 
 Two mistakes, both found by the retention test. A checkpoint listed extents whose segment had expired since, and applying it brought them back.
 Removing them from the pending list was not enough, because retention also runs between a checkpoint's encoding and its sync. The catalog now ignores
 extents below the last expired segment.
+
+## Repair
+
+The unit tests' network hid two faults that the simulator found. Repair split a large entry into fragments and sent them at once; the peer link's
+backlog limit dropped the last ones, so an entry above 1.1 MiB was never copied. The link already fragments, so that code is gone. And a member's
+restart started a round before the owner had closed the generation, so the missing copy went unreported for the 10 s until the next round. Ranges that
+close soon after a change now start a round, and count as under-replicated until it ends.

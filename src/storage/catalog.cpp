@@ -132,6 +132,7 @@ std::map<GenerationId, Catalog::Generation> Catalog::get_open_generations() cons
 void Catalog::apply_item(const EntryItem& item, Location location) {
   const Extent extent{item.generation, item.is_copy, {item.index, item.index + 1}, location};
   if (item.is_copy) {
+    ++closing_count_;
     get_log(item.generation.log).closed_extents.append_extent(extent);
     recently_closed_extents_[item.generation.log].append_extent(extent);
   } else if (Generation* generation = find_generation(item.generation)) {
@@ -161,6 +162,7 @@ void Catalog::apply_item(const StateItem& item, Location) {
 void Catalog::apply_item(const ReleaseItem& item, Location) {
   auto node = generations_.extract(item.generation);
   if (!node) return;
+  ++closing_count_;
   Generation& generation = node.mapped();
   generation.extents.erase_range({generation.commit_index, UINT64_MAX});
   for (const Extent& extent : generation.extents.list_extents()) {

@@ -2,6 +2,7 @@
 // recovery and replay build it alike.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -53,6 +54,8 @@ class Catalog {
   // Forgets the oldest segment, unless an open generation needs it.
   Expiry expire_segment(std::uint64_t number);
 
+  // Changes whenever a release or a copy adds to the closed ranges.
+  std::uint64_t get_closing_count() const { return closing_count_; }
   // In the order of their first appearance.
   std::vector<LogDescription> list_logs() const;
   // The committed entries from `index` on that share its extent.
@@ -97,6 +100,7 @@ class Catalog {
   mutable std::mutex mutex_;
   std::map<Incarnation, Log> logs_;
   std::uint64_t log_count_ = 0;
+  std::atomic<std::uint64_t> closing_count_ = 0;
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
   std::uint64_t checkpoint_segment_number_ = 0;

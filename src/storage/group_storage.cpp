@@ -34,6 +34,10 @@ void GroupStorage::append_lazy_item(const auto& item) {
 
 void GroupStorage::open_generation(GenerationId id, std::uint64_t begin_index,
                                    const std::vector<std::string>& member_names) {
+  const auto previous = member_names_.lower_bound({id.log, 0});
+  if (previous == member_names_.end() || previous->first.log != id.log || previous->second != member_names)
+    has_group_changed_ = true;
+  member_names_[id] = member_names;
   open_batch_.append_item(publish_log_facts(id.log, member_names, 0));
   open_batch_.append_item(OpenItem{id, begin_index});
 }
@@ -56,10 +60,14 @@ void GroupStorage::mark_committed(GenerationId id, std::uint64_t end_index) {
 }
 
 void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
+  has_group_changed_ = true;
   add_log_facts(log, {}, end_index);
 }
 
-void GroupStorage::release_generation(GenerationId id) { append_lazy_item(ReleaseItem{id}); }
+void GroupStorage::release_generation(GenerationId id) {
+  member_names_.erase(id);
+  append_lazy_item(ReleaseItem{id});
+}
 
 void GroupStorage::add_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
                                  std::uint64_t end_index) {

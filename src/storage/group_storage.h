@@ -50,6 +50,8 @@ class GroupStorage {
   void add_log_facts(Incarnation log, const std::vector<std::string>& holder_names, std::uint64_t end_index);
   // For repair. A committed entry, after add_log_facts() for its log.
   void append_copy(GenerationId id, std::uint64_t index, const EntryView& entry);
+  // For repair. Whether a log was sealed or got other members since the previous call.
+  bool take_group_change() { return std::exchange(has_group_changed_, false); }
   const Catalog& get_catalog() { return log_.get_catalog(); }
   const std::string& get_node_name() const { return node_name_; }
 
@@ -86,6 +88,9 @@ class GroupStorage {
   BatchBuffer open_batch_;
   std::uint64_t submitted_position_;
   std::vector<GenerationId> rewrite_requests_;
+  std::map<GenerationId, std::vector<std::string>>
+      member_names_;  // Of the generations opened and not released.
+  bool has_group_changed_ = false;
 };
 
 }  // namespace hst::storage

@@ -3,7 +3,6 @@
 namespace hst::storage {
 namespace {
 
-constexpr std::size_t kFragmentSize = 384 << 10;
 // Several syncs of a very slow disk. The next round plans the copy again.
 constexpr Duration kPartTimeout = std::chrono::seconds{5};
 
@@ -54,14 +53,7 @@ void CopySender::send_part(Part& part) {
     if (is_first_task(part)) tasks_.pop_front();
     return part_.reset();
   }
-  Bytes bytes;
-  core::append_values(bytes, copy);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += kFragmentSize) {
-    const std::size_t size = std::min(kFragmentSize, bytes.size() - offset);
-    send_message(
-        host_, part.task.target_name,
-        CopyFragment{copy_id_, offset, offset + size == bytes.size(), ByteView(bytes).subspan(offset, size)});
-  }
+  send_message(host_, part.task.target_name, CopyRequest{copy_id_, std::move(copy)});
 }
 
 bool CopySender::is_first_task(const Part& part) const {
@@ -72,24 +64,13 @@ bool CopySender::is_first_task(const Part& part) const {
          task.copy.begin_index == part.task.copy.begin_index;
 }
 
-void CopyReceiver::handle_fragment(const std::string& sender_name, const CopyFragment& fragment) {
-  if (stored_copies_.contains(sender_name)) return;
-  Assembly& assembly = assemblies_[sender_name];
-  if (fragment.offset == 0) assembly = {fragment.copy_id};
-  if (fragment.copy_id != assembly.copy_id || fragment.offset != assembly.bytes.size()) return;
-  assembly.bytes.insert(assembly.bytes.end(), fragment.bytes.begin(), fragment.bytes.end());
-  if (!fragment.is_last) return;
-
-  RangeCopy copy;
-  core::Reader reader(assembly.bytes);
-  reader.read(copy);
-  const bool is_valid = reader.is_valid() && !copy.holder_names.empty();
-  assemblies_.erase(sender_name);
-  if (!is_valid) return;
+void CopyReceiver::store_copy(const std::string& sender_name, const CopyRequest& request) {
+  const RangeCopy& copy = request.copy;
+  if (stored_copies_.contains(sender_name) || copy.holder_names.empty()) return;
   storage_.add_log_facts(copy.generation.log, copy.holder_names, copy.end_index);
   std::uint64_t index = copy.begin_index;
   for (const Entry& entry : copy.entries) storage_.append_copy(copy.generation, index++, view_entry(entry));
-  stored_copies_[sender_name] = {fragment.copy_id, storage_.submit_changes()};
+  stored_copies_[sender_name] = {request.copy_id, storage_.submit_changes()};
 }
 
 void CopyReceiver::confirm_durable_copies() {

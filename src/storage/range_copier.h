@@ -52,14 +52,10 @@ class CopyReceiver {
  public:
   CopyReceiver(GroupStorage& storage, RepairHost& host) : storage_(storage), host_(host) {}
 
-  void handle_fragment(const std::string& sender_name, const CopyFragment& fragment);
+  void store_copy(const std::string& sender_name, const CopyRequest& request);
   void confirm_durable_copies();
 
  private:
-  struct Assembly {
-    std::uint64_t copy_id = 0;
-    Bytes bytes;
-  };
   struct StoredCopy {
     std::uint64_t copy_id = 0;
     std::uint64_t durable_position = 0;
@@ -67,8 +63,7 @@ class CopyReceiver {
 
   GroupStorage& storage_;
   RepairHost& host_;
-  // Both by sender, which has at most one copy here.
-  std::map<std::string, Assembly> assemblies_;
+  // By sender, which has at most one copy here.
   std::map<std::string, StoredCopy> stored_copies_;
 };
 

@@ -28,6 +28,7 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
       sender_(storage, host),
       receiver_(storage, host),
       round_(storage.get_incarnation().get_value()),
+      cluster_change_time_(now),
       round_start_(now),
       deadline_(now + kMinRoundInterval) {}
 
@@ -37,15 +38,20 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
   if (!decoded || storage_.get_failure()) return;
   std::visit(Overloaded{[&](const InventoryRequest& request) { answer_request(node_name, request); },
                         [&](const InventoryReply& reply) { handle_reply(node_name, reply); },
-                        [&](const CopyFragment& fragment) { receiver_.handle_fragment(node_name, fragment); },
+                        [&](const CopyRequest& request) { receiver_.store_copy(node_name, request); },
                         [&](const CopyConfirmation& confirmation) {
-                          if (sender_.handle_confirmation(confirmation, now)) handle_cluster_change(now);
+                          if (sender_.handle_confirmation(confirmation, now)) schedule_round(now);
                         }},
              *decoded);
   advance_time(now);
 }
 
 void RangeRepairer::advance_time(TimePoint now) {
+  if (storage_.take_group_change()) handle_cluster_change(now);
+  const std::uint64_t closing_count = storage_.get_catalog().get_closing_count();
+  // The delay lets the other members sync the same release.
+  if (std::exchange(closing_count_, closing_count) != closing_count && has_cluster_changed_recently())
+    schedule_round(now + kMinRoundInterval);
   if (!round_logs_ && now >= deadline_) start_round(now);
   if (round_logs_ && (pending_reply_count_ == 0 || now >= deadline_)) finish_round(now);
   sender_.advance_time(now);
@@ -57,28 +63,32 @@ TimePoint RangeRepairer::get_next_deadline() const {
 }
 
 void RangeRepairer::handle_cluster_change(TimePoint now) {
-  has_cluster_changed_ = true;
-  if (!round_logs_) deadline_ = std::min(deadline_, std::max(now, round_start_ + kMinRoundInterval));
+  cluster_change_time_ = now;
+  schedule_round(now);
+}
+
+void RangeRepairer::schedule_round(TimePoint time) {
+  needs_next_round_ = true;
+  if (!round_logs_) deadline_ = std::min(deadline_, std::max(time, round_start_ + kMinRoundInterval));
 }
 
 std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
   std::vector<Incarnation> logs;
-  if (storage_.get_failure()) return logs;
-  if (!is_leaving()) {
-    for (const auto& [log, state] : log_states_) {
-      if (state.is_under_replicated) logs.push_back(log);
-    }
-    return logs;
-  }
-  // A drain must also wait for the ranges that no round has examined yet.
   for (const LogDescription& log : list_closed_logs()) {
-    IndexSet remaining = make_index_set(log.closed_ranges);
-    if (const auto state = log_states_.find(log.log); state != log_states_.end()) {
-      for (const auto& range : state->second.drained_indexes) remaining.erase(range);
-    }
-    if (!remaining.empty()) logs.push_back(log.log);
+    const auto entry = log_states_.find(log.log);
+    const LogState state = entry == log_states_.end() ? LogState{} : entry->second;
+    IndexSet unexamined = make_index_set(log.closed_ranges);
+    for (const auto& range : state.examined_indexes) unexamined.erase(range);
+    const bool is_uncertain = !unexamined.empty() && (is_leaving() || has_cluster_changed_recently());
+    if (is_uncertain || (is_leaving() ? !state.is_drained : state.is_under_replicated))
+      logs.push_back(log.log);
   }
   return logs;
+}
+
+// A generation normally closes on all its members. One that closes after a change probably lacks one of them.
+bool RangeRepairer::has_cluster_changed_recently() const {
+  return round_start_ - cluster_change_time_ < kIdleRoundInterval;
 }
 
 void RangeRepairer::answer_request(const std::string& node_name, const InventoryRequest& request) {
@@ -149,7 +159,7 @@ void RangeRepairer::start_round(TimePoint now) {
   round_logs_ = list_closed_logs();
   round_start_ = now;
   deadline_ = now + kInventoryTimeout;
-  has_cluster_changed_ = false;
+  needs_next_round_ = false;
   outdated_logs_.clear();
   pending_reply_count_ = 0;
 
@@ -184,7 +194,7 @@ void RangeRepairer::finish_round(TimePoint now) {
   round_logs_.reset();
   sender_.replace_tasks(std::move(tasks));
   deadline_ = now + (is_under_replicated || is_leaving() ? kRepairRoundInterval : kIdleRoundInterval);
-  if (has_cluster_changed_ || !outdated_logs_.empty()) handle_cluster_change(now);
+  if (needs_next_round_ || !outdated_logs_.empty()) schedule_round(now);
 }
 
 void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::deque<CopyTask>& tasks) {
@@ -198,11 +208,12 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
 
   LogState& state = log_states_[log.log];
   state.is_under_replicated = false;
-  state.drained_indexes = is_leaving() ? make_index_set(log.closed_ranges) : IndexSet{};
+  state.is_drained = is_leaving();
+  state.examined_indexes = make_index_set(log.closed_ranges);
   for (const RepairPlan::Shortage& shortage : plan.shortages) {
     if (!host_.select_holder(shortage.serving_names, {})) continue;
     state.is_under_replicated = true;
-    if (!shortage.lacks_only_one_absent_holder) state.drained_indexes.clear();
+    if (!shortage.lacks_only_one_absent_holder) state.is_drained = false;
   }
 
   std::vector<std::string> holder_names = log.holder_names;
@@ -246,7 +257,7 @@ void RangeRepairer::select_candidate(LogState& state, const std::vector<std::str
   const std::optional<std::string> name = host_.select_holder(holder_names, excluded_names);
   if (!name) return state.candidate_names.clear();
   state.candidate_names.push_back(*name);
-  has_cluster_changed_ = true;
+  needs_next_round_ = true;
 }
 
 }  // namespace hst::storage

@@ -38,7 +38,8 @@ class RangeRepairer {
     std::vector<std::string>
         candidate_names;  // The nodes that were selected as new holders; the last is current.
     bool is_under_replicated = false;
-    IndexSet drained_indexes;  // Have enough copies without this node.
+    bool is_drained = false;    // It has enough copies without this node.
+    IndexSet examined_indexes;  // To which the two flags apply.
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
@@ -48,6 +49,8 @@ class RangeRepairer {
   bool is_leaving() const;
   std::vector<LogDescription> list_closed_logs() const;
   std::vector<std::string> list_peer_names(const LogDescription& log);
+  bool has_cluster_changed_recently() const;
+  void schedule_round(TimePoint time);
   void start_round(TimePoint now);
   void finish_round(TimePoint now);
   std::vector<Holder> list_holders(const LogDescription& log, TimePoint now);
@@ -66,8 +69,10 @@ class RangeRepairer {
   std::uint64_t round_;
   std::optional<std::vector<LogDescription>> round_logs_;  // Set during a round: as they were at its start.
   std::size_t pending_reply_count_ = 0;
-  bool has_cluster_changed_ = false;     // Since the start of the round.
+  bool needs_next_round_ = false;        // Something has changed since the start of the round.
   std::set<Incarnation> outdated_logs_;  // Have a holder that the round has not asked.
+  std::uint64_t closing_count_ = 0;
+  TimePoint cluster_change_time_;
   TimePoint round_start_;
   TimePoint deadline_;  // To finish the current round, or to start the next.
 };

@@ -10,7 +10,7 @@ enum class Membership : std::uint8_t { kServing, kDraining, kRemoved };
 // The cluster as a RangeRepairer sees it. No call here calls the repairer.
 class RepairHost {
  public:
-  // To that node's RangeRepairer::handle_message(). The message may be lost, and has at most 512 KiB.
+  // To that node's RangeRepairer::handle_message(). The message may be lost, and can be as large as an entry.
   virtual void send_repair_message(const std::string& node_name, ByteView message) = 0;
   // Also for this node. Whether a node is reachable does not matter.
   virtual Membership get_membership(const std::string& node_name) const = 0;
@@ -52,14 +52,11 @@ struct RangeCopy {
   HST_WIRE_FIELDS(generation, holder_names, end_index, begin_index, entries)
 };
 
-// A part of an encoded RangeCopy, because one entry can exceed a message.
-struct CopyFragment {
+struct CopyRequest {
   static constexpr std::uint8_t kType = 3;
   std::uint64_t copy_id = 0;
-  std::uint64_t offset = 0;
-  bool is_last = false;
-  ByteView bytes;
-  HST_WIRE_FIELDS(copy_id, offset, is_last, bytes)
+  RangeCopy copy;
+  HST_WIRE_FIELDS(copy_id, copy)
 };
 
 // The copy is durable.
@@ -69,7 +66,7 @@ struct CopyConfirmation {
   HST_WIRE_FIELDS(copy_id)
 };
 
-using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyFragment, CopyConfirmation>;
+using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation>;
 
 void send_message(RepairHost& host, const std::string& node_name, const auto& message) {
   Bytes bytes;

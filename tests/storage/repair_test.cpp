@@ -17,7 +17,6 @@ struct RepairTest : testing::Test {
         : GroupHarness(node_name, node_name.front()), test(parent) {}
 
     void send_repair_message(const std::string& target_name, ByteView message) override {
-      EXPECT_LE(message.size(), 512 << 10);
       test.messages.push_back({name, target_name, Bytes(message.begin(), message.end())});
     }
     Membership get_membership(const std::string& node_name) const override {
@@ -114,6 +113,17 @@ TEST_F(RepairTest, OwnerWithEmptyDiskGetsItsRecordsBack) {
   EXPECT_EQ(list_reporters(), "");
   EXPECT_EQ(replay_text(nodes.at("a").disk).text, kText);
   EXPECT_THAT(replay_text(nodes.at("a").disk).warnings, testing::IsEmpty());
+}
+
+TEST_F(RepairTest, RangeClosedAfterClusterChangeIsReportedUntilCopied) {
+  run_for(31s);
+  for (const char* name : {"a", "b"}) nodes.at(name).repairer->handle_cluster_change(nodes.at(name).now);
+  run_for(1s);
+  for (const char* name : {"a", "b"}) nodes.at(name).write_closed_generation({kLog, 2}, kText.size(), "xyz");
+  EXPECT_EQ(list_reporters(), "ab");
+  run_for(2s);
+  EXPECT_EQ(list_holders("abcdefghxyz"), "abc");
+  EXPECT_EQ(list_reporters(), "");
 }
 
 TEST_F(RepairTest, AbsentHolderIsReportedAtOnceAndReplacedAfterRepairDelay) {
