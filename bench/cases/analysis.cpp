@@ -52,4 +52,10 @@ Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, T
   return max_latency;
 }
 
+std::optional<Duration> find_outage_latency(std::span<const OrderTimes> orders, TimePoint failure_time) {
+  const auto first_order = std::ranges::lower_bound(orders, failure_time, {}, &OrderTimes::scheduled_time);
+  if (first_order == orders.end()) return std::nullopt;
+  return find_max_latency(orders, failure_time, first_order->reply_time);
+}
+
 }  // namespace hst::bench

@@ -20,5 +20,8 @@ double confirm_rate(double rate, const std::function<bool(double)>& is_sustained
 
 // The largest latency of the `orders` that were outstanding at some time in [begin, end].
 Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, TimePoint end);
+// The largest latency of the `orders` that were outstanding between `failure_time` and the first reply to an
+// order scheduled after it. Empty if there is no such order.
+std::optional<Duration> find_outage_latency(std::span<const OrderTimes> orders, TimePoint failure_time);
 
 }  // namespace hst::bench

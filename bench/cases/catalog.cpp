@@ -12,6 +12,16 @@ std::vector<CaseImplementation> bind_implementations(MeasureFunction measure,
   return result;
 }
 
+// The first of `implementations` is HST with its default number of log copies. The peers keep one copy.
+std::vector<CaseImplementation> add_one_copy_variant(std::vector<CaseImplementation> implementations) {
+  const auto measure = [measure_default = implementations.front().measure](RunOptions options) {
+    options.node_settings += "replica_count = 1\n";
+    return measure_default(options);
+  };
+  implementations.insert(implementations.begin() + 1, {"hst_one_copy", measure});
+  return implementations;
+}
+
 }  // namespace
 
 std::vector<BenchmarkCase> list_cases() {
@@ -21,9 +31,11 @@ std::vector<BenchmarkCase> list_cases() {
   const std::vector handoff_methods{kHst, kTcpPipelined, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
   auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpPipelined, kTcpTlsReconnect});
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
+  auto order_rate_log = add_one_copy_variant(bind_implementations(measure_order_rate_log, transports));
+  order_rate_log.push_back({"hst_owner_core", measure_owner_order_rate});
   return {
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
-       bind_implementations(measure_handoff_delay, handoff_methods)},
+       add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods))},
       {"handoff_floor",
        "The same at every RTT, against no-op requests",
        3600ms,
@@ -31,26 +43,32 @@ std::vector<BenchmarkCase> list_cases() {
        {{"hst", std::bind_front(measure_handoff_floor, false)},
         {"no_op", std::bind_front(measure_handoff_floor, true)},
         {"floor", measure_stall_floor}}},
-      {"background_latency",
-       "p99 excess latency of unmoved connections during a drain",
+      {"background_latency", "p99 excess latency of unmoved connections during a drain", 8s, 1334,
+       add_one_copy_variant({{"hst", std::bind_front(measure_background_latency, true)},
+                             {"no_handoffs", std::bind_front(measure_background_latency, false)}})},
+      {"failover_delay",
+       "p99 delay after a gateway at 80% load is killed or paused",
+       4s,
+       667,
+       {{"hst", std::bind_front(measure_failover_delay, std::nullopt)},
+        {"hst_venue_load", std::bind_front(measure_failover_delay, kVenueGatewayRate)}}},
+      {"slow_disk",
+       "p99 excess latency while one gateway's syncs take 1 s",
        8s,
-       1334,
-       {{"hst", std::bind_front(measure_background_latency, true)},
-        {"no_handoffs", std::bind_front(measure_background_latency, false)}}},
-      {"handoff_duration",
-       "p99 duration at 2,000 handoffs/s and 30% loss",
-       3s,
-       6000,
-       {{"hst", measure_handoff_duration}}},
-      {"drain", "Time to drain 30 gateways at 30% loss", 5s, 20'000, {{"hst", measure_drain}}},
+       2000,
+       {{"hst", std::bind_front(measure_slow_disk, true)},
+        {"no_fault", std::bind_front(measure_slow_disk, false)}}},
+      {"handoff_duration", "p99 duration at 2,000 handoffs/s and 30% loss", 3s, 6000,
+       add_one_copy_variant({{"hst", measure_handoff_duration}})},
+      {"drain", "Time to drain 30 gateways at 30% loss", 5s, 20'000,
+       add_one_copy_variant({{"hst", measure_drain}})},
       {"order_rate", "Highest rate of one core with p99 under 5 ms", 10s, 10'000,
        bind_implementations(measure_order_rate, transports)},
       {"order_rate_skewed", "The same with skewed rates", 10s, 10'000,
        bind_implementations(measure_order_rate_skewed, transports)},
-      {"order_rate_log", "The same with the delivery log", 10s, 10'000,
-       bind_implementations(measure_order_rate_log, transports)},
+      {"order_rate_log", "The same with the delivery log", 10s, 10'000, order_rate_log},
       {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667,
-       bind_implementations(measure_order_cpu, transports)},
+       add_one_copy_variant(bind_implementations(measure_order_cpu, transports))},
       {"handoff_cpu", "CPU per handoff, source and target", 3s, 2000, handoff_cpu},
       {"handoff_rate", "Handoffs per second of one source core", 500ms, 20'000,
        bind_implementations(measure_handoff_rate, {kHst, kRawUdp})},
@@ -64,8 +82,9 @@ std::vector<BenchmarkCase> list_cases() {
        "Logons per second of one core, against bare TLS accepts",
        {},
        15'000,
-       bind_implementations(measure_logon_rate, {kHst, kTcpTls})},
-      {"wire_overhead", "Bytes per datagram above the payload", 15s, 1, {{"hst", measure_wire_overhead}}},
+       add_one_copy_variant(bind_implementations(measure_logon_rate, {kHst, kTcpTls}))},
+      {"wire_overhead", "Bytes per datagram above the payload", 15s, 1,
+       add_one_copy_variant({{"hst", measure_wire_overhead}})},
       {"connect", "Time of hst connect to echo a file", {}, 1, {{"hst", measure_connect_command}}},
       {"ctl", "Time of hst ctl commands", {}, 1000, {{"hst", measure_ctl_command}}},
       {"log", "Time of hst log and of log recovery", {}, 667, {{"hst", measure_log_command}}},

@@ -66,8 +66,8 @@ void write_order_log(const std::filesystem::path& directory, std::uint32_t conne
 
 Measurement measure_connect_command(const RunOptions& options) {
   const CpuReservation cpus;
-  const ServerGroup servers({.admission_count = 1, .is_log_enabled = true, .application = "echo"},
-                            options.hst_program, cpus.get_reserved_cpu());
+  const ServerGroup servers({.admission_count = 1, .is_log_enabled = true, .application = "echo"}, options,
+                            cpus.get_reserved_cpu());
   const auto time_echo = [&](const std::string& name, std::size_t size) {
     const TemporaryDirectory directory;
     Bytes input(size);
@@ -75,7 +75,7 @@ Measurement measure_connect_command(const RunOptions& options) {
     const std::filesystem::path input_path = directory.write_file("input", to_text(input));
     const std::filesystem::path output_path = directory.get_path() / "output";
     time_command("sync", {{"sync", input_path}});  // Otherwise the write-back would delay the log.
-    Metric metric = time_command(name, {{options.hst_program.path, "connect", "--cluster",
+    Metric metric = time_command(name, {{options.hst_program, "connect", "--cluster",
                                          servers.get_cluster().path, "--account", "bench"},
                                         input_path,
                                         output_path});
@@ -101,7 +101,7 @@ Measurement measure_ctl_command(const RunOptions& options) {
                                                {"rebalance"}}) {
       const std::string name = arguments.front();
       arguments.insert(arguments.begin(),
-                       {options.hst_program.path, "ctl", "--cluster", testbed.get_cluster().path});
+                       {options.hst_program, "ctl", "--cluster", testbed.get_cluster().path});
       metrics.push_back(time_command(name, {arguments}));
     }
     testbed.run_load({.closed_loop_depth = 1});  // Verifies each connection.
@@ -118,10 +118,10 @@ Measurement measure_log_command(const RunOptions& options) {
     };
     const CpuReservation cpus;
     const ServerGroup servers({.admission_count = 1, .is_log_enabled = true, .prepare_cluster = write_log},
-                              options.hst_program, cpus.get_reserved_cpu());
+                              options, cpus.get_reserved_cpu());
     const Metric recovery = make_elapsed_metric("recovery", start_time);
     const auto time_log = [&](const std::string& name, std::vector<std::string> arguments) {
-      arguments.insert(arguments.begin(), {options.hst_program.path, "log", "--cluster",
+      arguments.insert(arguments.begin(), {options.hst_program, "log", "--cluster",
                                            servers.get_cluster().path, "--name", "gateway-0"});
       return time_command(name, {arguments});
     };
@@ -137,14 +137,14 @@ Measurement measure_history_check(const RunOptions& options) {
     const std::filesystem::path& path = directory.get_path();
     const std::string scenario = fmt::format(kHistoryScenario, format_duration(options.duration),
                                              connection_count, 5 * connection_count);
-    time_command("run", {{options.hst_program.path, "run", directory.write_file("scenario.toml", scenario),
+    time_command("run", {{options.hst_program, "run", directory.write_file("scenario.toml", scenario),
                           "--output-directory", path / "run"}});
     const Metric merge = time_command(
-        "merge", {{options.hst_program.path, "report", path / "run", "--output-directory", path / "report"}});
+        "merge", {{options.hst_program, "report", path / "run", "--output-directory", path / "report"}});
 
     write_order_log(path / "log", connection_count / 3);
     const TimePoint start_time = read_clock();
-    history::LogReducer reducer("gateway-0", /*is_gateway=*/true);
+    history::LogReducer reducer("gateway-0");
     replay_delivery_log(path / "log", [&](const ReplayedRecord& record) { reducer.add_record(record); });
     reducer.make_history();
     return std::vector{merge, make_elapsed_metric("log_reduction", start_time)};

@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kClientRtt = 30ms;
 constexpr std::uint32_t kBusyCount = 8;
 constexpr double kBusyRate = 2000;
 constexpr double kOrdinaryRate = 5;
@@ -83,7 +82,7 @@ Measurement measure_delay(Implementation implementation, Duration rtt, bool is_n
   }
   testbed.verify_logs();
   return {{{"p99_delay", get_p99_ms(delays), "ms"},
-           {"p50_delay", to_milliseconds(delays.get_percentile(0.5).value()), "ms"},
+           {"p50_delay", get_percentile_ms(delays, 0.5), "ms"},
            {"sample_count", static_cast<double>(delays.get_count()), "handoffs"}},
           is_valid};
 }
@@ -118,7 +117,7 @@ Measurement measure_stall_floor(const RunOptions&) {
     log.flush_records();
     sync_times.record(read_clock() - start_time);
   }
-  const double sync_ms = to_milliseconds(sync_times.get_percentile(0.5).value());
+  const double sync_ms = get_percentile_ms(sync_times, 0.5);
   return {{{"floor", 1.5 * to_milliseconds(kServerRtt) + sync_ms, "ms"}, {"log_sync", sync_ms, "ms"}}};
 }
 

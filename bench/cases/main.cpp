@@ -40,8 +40,7 @@ std::vector<CaseImplementation> select_implementations(const BenchmarkCase& benc
   if (selected.empty()) selected = benchmark.implementations;
   if (!arguments.baseline_program.empty()) {
     selected.push_back({"hst_baseline", [&](RunOptions options) {
-                          options.hst_program = {.path = arguments.baseline_program,
-                                                 .verifies_order_bodies = false};
+                          options.hst_program = arguments.baseline_program;
                           return benchmark.implementations.front().measure(options);
                         }});
   }
@@ -49,10 +48,9 @@ std::vector<CaseImplementation> select_implementations(const BenchmarkCase& benc
 }
 
 void run_case(const BenchmarkCase& benchmark, const Arguments& arguments) {
-  RunOptions options{{arguments.hst_program},
+  RunOptions options{arguments.hst_program,
                      arguments.duration ? parse_duration(*arguments.duration) : benchmark.default_duration,
-                     arguments.connection_count.value_or(benchmark.default_connection_count),
-                     arguments.seed};
+                     arguments.connection_count.value_or(benchmark.default_connection_count), arguments.seed};
   if (arguments.duration && options.duration == Duration::zero())
     throw_invalid_input("--duration must be positive");
   const std::vector<CaseImplementation> implementations = select_implementations(benchmark, arguments);

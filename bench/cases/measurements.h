@@ -9,6 +9,10 @@
 namespace hst::bench {
 
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+inline constexpr Duration kClientRtt = std::chrono::milliseconds{30};
+// 2,000,000 orders/s on 600 gateways.
+inline constexpr double kVenueGatewayRate = 3333;
+inline constexpr double kMaxGeneratorLagMs = 1;  // At p99.
 
 struct Metric {
   std::string name;
@@ -22,12 +26,16 @@ struct Measurement {
   bool is_valid = true;  // False if the load generator limited the result.
 };
 
-inline double get_p99_ms(const LatencyHistogram& histogram) {
-  const std::optional<Duration> p99 = histogram.get_percentile(0.99);
-  return p99 ? to_milliseconds(*p99) : kInfinity;
+inline double get_percentile_ms(const LatencyHistogram& histogram, double fraction) {
+  const std::optional<Duration> percentile = histogram.get_percentile(fraction);
+  return percentile ? to_milliseconds(*percentile) : kInfinity;
 }
 
-inline bool is_generator_on_time(const LoadResult& result) { return get_p99_ms(result.generator_lag) <= 1; }
+inline double get_p99_ms(const LatencyHistogram& histogram) { return get_percentile_ms(histogram, 0.99); }
+
+inline bool is_generator_on_time(const LoadResult& result) {
+  return get_p99_ms(result.generator_lag) <= kMaxGeneratorLagMs;
+}
 
 inline double get_microseconds_each(Duration total, std::uint64_t count) {
   return 1e6 * to_seconds(total) / static_cast<double>(count);
@@ -39,6 +47,7 @@ using MeasureFunction = Measurement(Implementation, const RunOptions&);
 MeasureFunction measure_order_rate;
 MeasureFunction measure_order_rate_skewed;
 MeasureFunction measure_order_rate_log;
+Measurement measure_owner_order_rate(const RunOptions& options);
 MeasureFunction measure_order_cpu;
 MeasureFunction measure_bulk;
 MeasureFunction measure_bulk_handoff;
@@ -55,7 +64,12 @@ Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options);
 Measurement measure_stall_floor(const RunOptions& options);
 Measurement measure_background_latency(bool has_drain, const RunOptions& options);
 
+// failover_case.cpp
+// An empty `order_rate` selects 80% of the gateway's capacity.
+Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options);
+
 // scenario_cases.cpp
+Measurement measure_slow_disk(bool has_fault, const RunOptions& options);
 Measurement measure_handoff_duration(const RunOptions& options);
 Measurement measure_drain(const RunOptions& options);
 Measurement measure_wire_overhead(const RunOptions& options);

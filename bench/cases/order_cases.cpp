@@ -1,55 +1,30 @@
 // Throughput and CPU cost of orders and bulk data.
 #include "bench/cases/analysis.h"
 #include "bench/cases/measurements.h"
+#include "bench/cases/rate_search.h"
 
 namespace hst::bench {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kMaxP99Ms = 5;
-constexpr double kInitialRate = 16'000;
 constexpr std::uint32_t kBulkReplySize = 64 << 10;
 
-struct Trial {
-  double p99_ms = 0;
-  double cpu_us_per_order = 0;
-  bool is_generator_on_time = true;
-};
-
-Trial run_trial(Testbed& testbed, const Load& load) {
-  const Duration initial_cpu_time = testbed.read_node_cpu_time("gateway-0");
-  const LoadResult result = testbed.run_load(load);
-  const Duration cpu_time = testbed.read_node_cpu_time("gateway-0") - initial_cpu_time;
-  return {get_p99_ms(result.latency), get_microseconds_each(cpu_time, result.latency.get_count()),
-          is_generator_on_time(result)};
-}
-
 Measurement search_order_rate(const ServerLayout& layout, const RunOptions& options,
-                              decltype(compute_equal_rates) compute_rates) {
+                              RateSearch::RateDistribution compute_rates) {
   Testbed testbed(layout, options);
   testbed.connect_terminals(options.connection_count);
-  const Duration short_duration = options.duration / 10;
-  testbed.run_load({short_duration, compute_equal_rates(options.connection_count, kInitialRate)});
-  Trial passed_trial;
-  Trial failed_trial;
-  const auto is_sustained = [&](Duration duration, double rate) {
-    const Trial trial = run_trial(testbed, {duration, compute_rates(options.connection_count, rate)});
-    (trial.p99_ms < kMaxP99Ms ? passed_trial : failed_trial) = trial;
-    return trial.p99_ms < kMaxP99Ms;
-  };
-  const double short_trial_rate = find_highest_rate(kInitialRate, [&](double rate) {
-    // A failure may be one stall of the machine, which would misdirect the whole search.
-    if (is_sustained(short_duration, rate)) return true;
-    return is_sustained(short_duration, rate);
-  });
-  const double rate = confirm_rate(short_trial_rate, std::bind_front(is_sustained, options.duration));
+  RateSearch search(testbed, options.connection_count, compute_rates);
+  const double short_trial_rate = search.find_rate(options.duration / 10);
+  const double rate =
+      confirm_rate(short_trial_rate, std::bind_front(&RateSearch::is_sustained, &search, options.duration));
   testbed.verify_logs();
+  const Trial& trial = search.get_last_passed_trial();
   return {{{"order_rate", rate, "orders/s"},
            {"short_trial_rate", short_trial_rate, "orders/s"},
-           {"p99_latency", passed_trial.p99_ms, "ms"},
-           {"cpu_per_order", passed_trial.cpu_us_per_order, "us"}},
-          failed_trial.is_generator_on_time && passed_trial.is_generator_on_time};
+           {"p99_latency", trial.p99_ms, "ms"},
+           {"cpu_per_order", trial.cpu_us_per_order, "us"}},
+          trial.is_generator_on_time && search.get_last_failed_trial().is_generator_on_time};
 }
 
 }  // namespace
@@ -63,18 +38,25 @@ Measurement measure_order_rate_skewed(Implementation implementation, const RunOp
 }
 
 Measurement measure_order_rate_log(Implementation implementation, const RunOptions& options) {
-  return search_order_rate({.implementation = implementation, .is_log_enabled = true}, options,
-                           compute_equal_rates);
+  return search_order_rate(
+      {.implementation = implementation, .is_log_enabled = true, .are_all_nodes_pinned = true}, options,
+      compute_equal_rates);
+}
+
+Measurement measure_owner_order_rate(const RunOptions& options) {
+  return search_order_rate({.is_log_enabled = true}, options, compute_equal_rates);
 }
 
 Measurement measure_order_cpu(Implementation implementation, const RunOptions& options) {
   Testbed testbed({.implementation = implementation, .is_log_enabled = true}, options);
   testbed.connect_terminals(options.connection_count);
-  const std::vector<double> rates = compute_skewed_rates(options.connection_count, 3333);
+  const std::vector<double> rates = compute_skewed_rates(options.connection_count, kVenueGatewayRate);
   testbed.run_load({options.duration / 8, rates});
   const Trial trial = run_trial(testbed, {options.duration, rates});
   testbed.verify_logs();
-  return {{{"cpu_per_order", trial.cpu_us_per_order, "us"}, {"p99_latency", trial.p99_ms, "ms"}},
+  return {{{"cpu_per_order", trial.cpu_us_per_order, "us"},
+           {"owner_cpu_per_order", trial.owner_cpu_us_per_order, "us"},
+           {"p99_latency", trial.p99_ms, "ms"}},
           trial.is_generator_on_time};
 }
 

@@ -52,16 +52,31 @@ order_rate = 2000
 link.rtt = "30ms"
 )";
 
+constexpr std::string_view kSlowDiskScenario = R"(duration = "{duration}"
+admission_count = 1
+gateway_count = 3
+server_link.rtt = "0.3ms"
+events = [{events}]
+[[terminals]]
+name = "bench"
+count = {count}
+order_rate = {order_rate}
+zipf_exponent = 1.0
+link.rtt = "30ms"
+)";
+
 class Report {
  public:
   Report(const std::string& scenario, const RunOptions& options) {
     const TemporaryDirectory directory;
     const std::filesystem::path& path = directory.get_path();
-    ChildProcess process({.arguments = {options.hst_program.path, "run",
-                                        directory.write_file("scenario.toml", scenario), "--json", "--seed",
-                                        std::to_string(options.seed), "--output-directory", path / "output"},
-                          .output_path = path / "stdout",
-                          .error_path = path / "stderr"});
+    ChildProcess process(
+        {.arguments = {options.hst_program, "run",
+                       directory.write_file("scenario.toml", scenario + "[node]\n" + options.node_settings),
+                       "--json", "--seed", std::to_string(options.seed), "--output-directory",
+                       path / "output"},
+         .output_path = path / "stdout",
+         .error_path = path / "stderr"});
     process.wait_for_exit(options.duration + 10min);
     json_ = nlohmann::json::parse(read_file(path / "stdout"), nullptr, /*allow_exceptions=*/false);
     if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0) {
@@ -81,6 +96,29 @@ class Report {
 };
 
 }  // namespace
+
+Measurement measure_slow_disk(bool has_fault, const RunOptions& options) {
+  const auto run_scenario = [&](Duration duration, std::string events) {
+    if (has_fault) {
+      events += fmt::format(
+          R"({{ at = "0s", action = "slow_disk", nodes = "gateway-0", sync_delay = "1s", duration = "{}" }})",
+          format_duration(duration));
+    }
+    return Report(fmt::format(kSlowDiskScenario, fmt::arg("duration", format_duration(duration)),
+                              fmt::arg("events", events), fmt::arg("count", options.connection_count),
+                              fmt::arg("order_rate", 5 * options.connection_count)),
+                  options);
+  };
+  const Report steady = run_scenario(options.duration, "");
+  const Report drain =
+      run_scenario(2s + options.duration / 2, R"({ at = "2s", action = "drain", nodes = "gateway-0" }, )");
+  return {{{"p99_excess_latency", steady.get_number("/background_latency_ms/p99"), "ms"},
+           {"max_excess_latency", steady.get_number("/background_latency_ms/max"), "ms"},
+           {"drain_duration", drain.get_number("/drains/max_duration_s"), "s"},
+           {"drain_handoff_duration", drain.get_number("/handoffs/duration_ms/p99"), "ms"}},
+          steady.has_passed() && drain.has_passed() &&
+              steady.get_number("/generator_lag_ms/p99") <= kMaxGeneratorLagMs};
+}
 
 Measurement measure_handoff_duration(const RunOptions& options) {
   Measurement measurement;

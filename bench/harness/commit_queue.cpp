@@ -1,15 +1,27 @@
 #include "bench/harness/commit_queue.h"
 
+#include <sys/eventfd.h>
+
+#include <utility>
+
 namespace hst::bench {
 
-CommitQueue::CommitQueue(const ClusterConfig& cluster, const ClusterNode& node) {
+CommitQueue::CommitQueue(EventLoop& loop, const ClusterConfig& cluster, const ClusterNode& node)
+    : commit_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   if (!cluster.settings.is_log_enabled) return;
   log_.emplace(node.log_directory, DeliveryLogConfig{.segment_size = cluster.settings.log_segment_size});
+  const int descriptor = commit_event_.get();
+  log_->set_commit_callback([descriptor] { eventfd_write(descriptor, 1); });
+  loop.watch_descriptor(descriptor, {.is_readable = true}, [descriptor](Readiness) {
+    eventfd_t commit_count = 0;
+    eventfd_read(descriptor, &commit_count);
+  });
 }
 
 std::uint64_t CommitQueue::append_record(const DeliveryRecord& record) {
   log_->append_record(record);
-  return open_batch_.number;
+  has_unsubmitted_records_ = true;
+  return open_batch_number_;
 }
 
 void CommitQueue::queue_output(Stream* const& stream) {
@@ -19,14 +31,25 @@ void CommitQueue::queue_output(Stream* const& stream) {
 }
 
 void CommitQueue::run_after_commit(std::uint64_t batch_number, std::function<void()> callback) {
-  if (batch_number < open_batch_.number) return callback();
-  open_batch_.callbacks.push_back(std::move(callback));
+  const std::uint64_t age = open_batch_number_ - batch_number;
+  if (age > submitted_batches_.size()) return callback();
+  Batch& batch = age == 0 ? open_batch_ : submitted_batches_[submitted_batches_.size() - age];
+  batch.callbacks.push_back(std::move(callback));
 }
 
 void CommitQueue::commit_output() {
-  if (log_) log_->flush_records();
-  release_batch(open_batch_);
-  ++open_batch_.number;
+  if (!log_) return release_batch(open_batch_);
+  if (has_unsubmitted_records_ || !open_batch_.output.empty()) {
+    open_batch_.position = std::exchange(has_unsubmitted_records_, false) ? log_->submit_batch() : 0;
+    submitted_batches_.push_back(std::exchange(open_batch_, std::exchange(spare_batch_, {})));
+    ++open_batch_number_;
+  }
+  const std::uint64_t committed_position = log_->poll_committed_position();
+  while (!submitted_batches_.empty() && submitted_batches_.front().position <= committed_position) {
+    release_batch(submitted_batches_.front());
+    spare_batch_ = std::move(submitted_batches_.front());
+    submitted_batches_.pop_front();
+  }
 }
 
 void CommitQueue::release_batch(Batch& batch) {

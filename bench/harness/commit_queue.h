@@ -5,13 +5,15 @@
 
 #include "bench/transports/transport.h"
 #include "hst/delivery_log.h"
+#include "support/files.h"
 
 namespace hst::bench {
 
-// Holds a peer server's output until the log records before it are committed.
+// Holds a peer server's output until the log records before it are committed. Like an Endpoint, it submits
+// one batch in each loop iteration and never waits for the disk.
 class CommitQueue {
  public:
-  CommitQueue(const ClusterConfig& cluster, const ClusterNode& node);
+  CommitQueue(EventLoop& loop, const ClusterConfig& cluster, const ClusterNode& node);
 
   bool has_log() const { return log_.has_value(); }
   // Returns the number of the record's batch.
@@ -27,7 +29,7 @@ class CommitQueue {
 
  private:
   struct Batch {
-    std::uint64_t number = 1;
+    std::uint64_t position = 0;  // The log's committed position that includes it.
     Bytes output;
     std::vector<std::pair<Stream* const*, std::size_t>> output_ends;  // Each stream's end offset in `output`.
     std::vector<std::function<void()>> callbacks;
@@ -35,8 +37,13 @@ class CommitQueue {
 
   static void release_batch(Batch& batch);
 
+  OwnedDescriptor commit_event_;
   std::optional<DeliveryLog> log_;
+  std::deque<Batch> submitted_batches_;  // Their numbers end before `open_batch_number_`.
   Batch open_batch_;
+  Batch spare_batch_;  // Empty, and kept for its capacity.
+  std::uint64_t open_batch_number_ = 1;
+  bool has_unsubmitted_records_ = false;
 };
 
 }  // namespace hst::bench

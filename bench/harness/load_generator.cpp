@@ -15,7 +15,9 @@ class LoadGenerator::Worker {
          std::size_t stride, std::uint64_t seed)
       : first_index_(first_index),
         stride_(stride),
-        transport_(create_transport(config.implementation, {loop_, cluster})),
+        transport_(create_transport(
+            config.implementation,
+            {.loop = loop_, .cluster = cluster, .failover_timeout = config.failover_timeout})),
         context_{.config = config,
                  .transport = transport_.get(),
                  .random = std::mt19937_64{seed * stride + first_index}} {

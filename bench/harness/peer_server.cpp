@@ -180,7 +180,7 @@ SocketAddress get_next_gateway_address(const ClusterConfig& cluster, const Clust
 
 void run_peer_server(Implementation implementation, const ClusterConfig& cluster, const ClusterNode& node) {
   EventLoop loop;
-  ServerState server{implementation, load_token_keys(cluster), CommitQueue(cluster, node)};
+  ServerState server{implementation, load_token_keys(cluster), CommitQueue(loop, cluster, node)};
   std::deque<PeerSession> sessions;
   const auto create_session = [&]() -> StreamHandler& {
     return sessions.emplace_back(server, ConnectionId{sessions.size() + 1});

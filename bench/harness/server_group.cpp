@@ -1,7 +1,9 @@
 #include "bench/harness/server_group.h"
 
+#include <csignal>
 #include <thread>
 
+#include "bench/harness/system_usage.h"
 #include "bench/transports/sockets.h"
 #include "hst/cluster_credentials.h"
 #include "support/units.h"
@@ -24,8 +26,8 @@ link.rtt = "{}"
 
 }  // namespace
 
-ServerGroup::ServerGroup(const ServerLayout& layout, const HstProgram& hst_program, int pinned_cpu) {
-  write_cluster(layout, hst_program);
+ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, int pinned_cpu) {
+  write_cluster(layout, options);
   if (layout.prepare_cluster) layout.prepare_cluster(cluster_);
   const bool is_hst = layout.implementation == Implementation::kHst;
   const std::string rtt = format_duration(layout.client_rtt.value_or(Duration::zero()));
@@ -34,13 +36,13 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const HstProgram& hst_progr
                                 format_duration(kServerRtt), rtt));
   for (const ClusterNode& node : is_hst ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
     Arguments arguments =
-        is_hst ? Arguments{hst_program.path, "node", "--name", node.name}
+        is_hst ? Arguments{options.hst_program, "node", "--name", node.name}
                : Arguments{get_program_path(), "serve", node.name, to_string(layout.implementation)};
-    if (node.name == layout.pinned_node)
+    if (node.name == layout.pinned_node || layout.are_all_nodes_pinned)
       arguments.insert(arguments.begin(), {"taskset", "-c", std::to_string(pinned_cpu)});
     start_process(node.name, arguments);
     if (!layout.client_rtt) continue;
-    start_process("proxy-" + node.name, is_hst ? Arguments{hst_program.path, "proxy", "--scenario",
+    start_process("proxy-" + node.name, is_hst ? Arguments{options.hst_program, "proxy", "--scenario",
                                                            scenario_path, "--nodes", node.name}
                                                : Arguments{get_program_path(), "relay", node.name, rtt});
   }
@@ -55,7 +57,7 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const HstProgram& hst_progr
   }
 }
 
-void ServerGroup::write_cluster(const ServerLayout& layout, const HstProgram& hst_program) {
+void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& options) {
   std::vector<ClusterNode> nodes;
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, layout.admission_count},
                                     {NodeRole::kGateway, layout.gateway_count}}) {
@@ -67,10 +69,10 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const HstProgram& hs
       node.peer_address = ports_.reserve_address();
     }
   }
-  cluster_ = write_cluster_file(
-      directory_.get_path() / "cluster.toml", nodes,
-      fmt::format("application = {:?}\nlog = {}\n{}", layout.application, layout.is_log_enabled,
-                  hst_program.verifies_order_bodies ? "verify_order_bodies = true\n" : ""));
+  cluster_ =
+      write_cluster_file(directory_.get_path() / "cluster.toml", nodes,
+                         fmt::format("application = {:?}\nlog = {}\nverify_order_bodies = true\n{}",
+                                     layout.application, layout.is_log_enabled, options.node_settings));
   create_missing_credentials(cluster_);
 }
 
@@ -79,6 +81,21 @@ void ServerGroup::start_process(const std::string& name, Arguments arguments) {
   processes_.try_emplace(name, ProcessOptions{.arguments = arguments,
                                               .output_path = get_output_path(name, "stdout"),
                                               .error_path = get_output_path(name, "stderr")});
+}
+
+Duration ServerGroup::read_total_cpu_time() const {
+  Duration cpu_time{};
+  for (const ClusterNode& node : cluster_.nodes) {
+    if (processes_.contains(node.name)) cpu_time += read_cpu_time(get_pid(node.name));
+  }
+  return cpu_time;
+}
+
+void ServerGroup::send_signal(const std::string& node_name, int signal) {
+  processes_.at(node_name).send_signal(signal);
+  if (signal != SIGKILL) return;
+  processes_.erase(node_name);
+  std::filesystem::remove_all(cluster_.get_node(node_name).log_directory);
 }
 
 void ServerGroup::check_processes() {

@@ -18,28 +18,37 @@ struct ServerLayout {
   std::size_t admission_count = 3;  // Only HST starts admission nodes.
   bool is_log_enabled = false;
   std::optional<Duration> client_rtt;  // Empty: no proxy.
+  std::optional<Duration> failover_timeout;
   std::string pinned_node = "gateway-0";
+  bool are_all_nodes_pinned = false;  // To the same CPU.
   std::string application = "orders";
   std::function<void(const ClusterConfig&)> prepare_cluster;  // If set, it runs before any process starts.
 };
 
-struct HstProgram {
-  std::string path;
-  bool verifies_order_bodies = true;  // The program of the `baseline` tag lacks the setting.
+struct RunOptions {
+  std::string hst_program;
+  Duration duration{};
+  std::uint32_t connection_count = 0;
+  std::uint64_t seed = 1;
+  std::string node_settings;  // Lines of the [node] table.
 };
 
 class ServerGroup {
  public:
   // Returns when every process is ready.
-  ServerGroup(const ServerLayout& layout, const HstProgram& hst_program, int pinned_cpu);
+  ServerGroup(const ServerLayout& layout, const RunOptions& options, int pinned_cpu);
 
   const ClusterConfig& get_cluster() const { return cluster_; }
   int get_pid(const std::string& node_name) const { return processes_.at(node_name).get_pid(); }
+  // Of the running nodes, without their proxies.
+  Duration read_total_cpu_time() const;
+  // SIGKILL also deletes the node's log.
+  void send_signal(const std::string& node_name, int signal);
   // Throws if a process has exited.
   void check_processes();
 
  private:
-  void write_cluster(const ServerLayout& layout, const HstProgram& hst_program);
+  void write_cluster(const ServerLayout& layout, const RunOptions& options);
   void start_process(const std::string& name, std::vector<std::string> arguments);
   std::filesystem::path get_output_path(const std::string& name, std::string_view extension) const;
 

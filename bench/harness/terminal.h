@@ -19,6 +19,7 @@ struct TerminalConfig {
   std::vector<SocketAddress> gateway_addresses;  // A redirect leads to the next of these, cyclically.
   Secret token_key{};
   bool is_logon_skipped = false;  // The terminal stops after the handshake.
+  std::optional<Duration> failover_timeout;
 };
 
 // What the terminals of one thread share. Only the atomic members may be read from another thread.

@@ -20,7 +20,7 @@ constexpr std::size_t kMaxThreadCount = 12;
 
 std::string get_gateway_name(std::size_t index) { return "gateway-" + std::to_string(index); }
 
-TerminalConfig create_terminal_config(Implementation implementation, const ClusterConfig& cluster,
+TerminalConfig create_terminal_config(const ServerLayout& layout, const ClusterConfig& cluster,
                                       bool is_logon_skipped) {
   const auto list_addresses = [&](NodeRole role) {
     std::vector<SocketAddress> addresses;
@@ -28,10 +28,13 @@ TerminalConfig create_terminal_config(Implementation implementation, const Clust
     return addresses;
   };
   const std::vector<SocketAddress> gateways = list_addresses(NodeRole::kGateway);
-  return {implementation,
-          implementation == Implementation::kHst ? list_addresses(NodeRole::kAdmission)
-                                                 : std::vector{gateways[0]},
-          gateways, load_token_keys(cluster).front(), is_logon_skipped};
+  return {layout.implementation,
+          layout.implementation == Implementation::kHst ? list_addresses(NodeRole::kAdmission)
+                                                        : std::vector{gateways[0]},
+          gateways,
+          load_token_keys(cluster).front(),
+          is_logon_skipped,
+          layout.failover_timeout};
 }
 
 // Returns the number of orders.
@@ -52,13 +55,14 @@ std::uint64_t verify_logged_orders(const LogPayload& payload) {
 
 Testbed::Testbed(const ServerLayout& layout, const RunOptions& options, bool is_logon_skipped)
     : layout_(layout),
-      servers_(layout, options.hst_program, cpus_.get_reserved_cpu()),
+      servers_(layout, options, cpus_.get_reserved_cpu()),
       control_socket_(create_socket(SOCK_DGRAM)),
       generator_(servers_.get_cluster(),
-                 create_terminal_config(layout.implementation, servers_.get_cluster(), is_logon_skipped),
+                 create_terminal_config(layout, servers_.get_cluster(), is_logon_skipped),
                  std::min(cpus_.get_other_cpu_count(), kMaxThreadCount), options.seed) {
-  if (layout.implementation == Implementation::kHst)
-    controller_.emplace(loop_, servers_.get_cluster(), kProgressTimeout);
+  if (layout.implementation != Implementation::kHst) return;
+  controller_.emplace(loop_, servers_.get_cluster(), kProgressTimeout);
+  wait_for_replication();
 }
 
 void Testbed::connect_terminals(std::uint32_t terminal_count) {
@@ -147,17 +151,42 @@ LoadResult Testbed::run_load(const Load& load) {
   return finish_load();
 }
 
-void Testbed::verify_logs() const {
-  if (!layout_.is_log_enabled) return;
-  std::uint64_t order_count = 0;
-  for (const ClusterNode& node : servers_.get_cluster().get_nodes(NodeRole::kGateway)) {
-    replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
-      if (const auto payload = parse_log_payload(record.payload))
-        order_count += verify_logged_orders(*payload);
-    });
+std::uint64_t Testbed::count_logged_orders() const {
+  std::vector<std::string> directories;
+  for (const ClusterNode& node : servers_.get_cluster().nodes) {
+    if (std::filesystem::exists(node.log_directory)) directories.push_back(node.log_directory);
   }
-  check_condition(order_count == sent_order_count_ || layout_.implementation == Implementation::kRawUdp,
+  std::uint64_t order_count = 0;
+  replay_cluster_logs(directories, [&](const ReplayedRecord& record) {
+    if (const auto payload = parse_log_payload(record.payload)) order_count += verify_logged_orders(*payload);
+  });
+  return order_count;
+}
+
+void Testbed::verify_logs() {
+  if (!layout_.is_log_enabled) return;
+  // A member records that an entry is committed shortly after the reply has left.
+  const auto count_missing_orders = [&] {
+    const auto missing_count = static_cast<std::int64_t>(sent_order_count_ - count_logged_orders());
+    return layout_.implementation == Implementation::kRawUdp ? 0 : missing_count;
+  };
+  check_condition(wait_for_zero(count_missing_orders, kProgressTimeout),
                   "the number of logged orders differs from the number sent");
+}
+
+void Testbed::wait_for_replication() {
+  const auto count_unready_nodes = [&] {
+    std::optional<OperationResult> result;
+    controller_->send_request(controller_->get_node_names(), StatusRequest{},
+                              [&](const OperationResult& replies) { result = replies; });
+    while (!result) run_until(read_clock() + 1ms);
+    return std::ssize(result->failures) + std::ranges::count_if(result->replies, [](const auto& reply) {
+             const ReplicationStatus& status = std::get<NodeStatus>(reply.second).replication;
+             return status.log != Incarnation{} &&
+                    (!status.can_commit || !status.under_replicated_logs.empty());
+           });
+  };
+  check_condition(wait_for_zero(count_unready_nodes, kProgressTimeout), "a log lacked copies for 30 s");
 }
 
 void Testbed::run_until(TimePoint deadline) {

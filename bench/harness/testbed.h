@@ -8,13 +8,6 @@
 
 namespace hst::bench {
 
-struct RunOptions {
-  HstProgram hst_program;
-  Duration duration{};
-  std::uint32_t connection_count = 0;
-  std::uint64_t seed = 1;
-};
-
 class Testbed {
  public:
   Testbed(const ServerLayout& layout, const RunOptions& options, bool is_logon_skipped = false);
@@ -35,8 +28,11 @@ class Testbed {
   // Waits for the end of the load and for its replies.
   LoadResult finish_load();
   LoadResult run_load(const Load& load);
-  // Throws unless the gateways' logs, if enabled, hold as many orders as were sent, and each is intact.
-  void verify_logs() const;
+  // Throws unless the nodes' logs, if enabled, hold as many orders as were sent, and each is intact.
+  void verify_logs();
+  // Returns when every log has all its copies.
+  void wait_for_replication();
+  void send_signal(const std::string& node_name, int signal) { servers_.send_signal(node_name, signal); }
 
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
@@ -45,8 +41,10 @@ class Testbed {
   Duration read_node_cpu_time(const std::string& node_name) const {
     return read_cpu_time(get_pid(node_name));
   }
+  Duration read_total_cpu_time() const { return servers_.read_total_cpu_time(); }
 
  private:
+  std::uint64_t count_logged_orders() const;
   // Returns false if `get_count` stays at one positive value for `timeout`.
   bool wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout);
   void send_move_request(const std::vector<std::string>& sources, const MoveRequest& request);

@@ -1,7 +1,8 @@
-#include <map>
+#include <list>
 
 #include "bench/transports/sockets.h"
 #include "bench/transports/transport.h"
+#include "hst/client_driver.h"
 #include "hst/cluster_credentials.h"
 
 namespace hst::bench {
@@ -12,63 +13,74 @@ constexpr std::uint32_t kMaxSocketCount = 10'000;
 
 class HstStream final : public Stream {
  public:
-  HstStream(Endpoint& endpoint, ConnectionHandle handle, StreamHandler& handler)
-      : endpoint_(endpoint), handle_(handle), handler_(handler) {}
+  HstStream(Client& client, ConnectionHandle handle, bool is_resumable, StreamHandler& handler)
+      : connector_(client, handle, [this](const ConnectorEvent& event) { handle_event(event); }),
+        handler_(handler),
+        is_resumable_(is_resumable) {}
 
   void send_data(ByteView data) override {
-    check_condition(endpoint_.write(handle_, data).size == data.size(), "the HST connection refused a write");
-  }
-
-  void handle_event(const Event& event) {
-    std::visit(
-        Overloaded{[&](const Connected&) { handler_.handle_connect(*this); },
-                   [&](const Readable&) {
-                     endpoint_.consume(handle_, handler_.handle_data(*this, endpoint_.peek(handle_)));
-                   },
-                   [&](const HandoffFinished& finished) {
-                     if (finished.outcome == HandoffOutcome::kCommitted) handler_.handle_handoff();
-                   },
-                   [&](const Closed& closed) {
-                     handler_.handle_close(fmt::format("{} {}", to_string(closed.cause), closed.reason));
-                   },
-                   [](const auto&) {}},
-        event.details);
+    if (backlog_.empty()) data = data.subspan(connector_.write(data).size);
+    backlog_.insert(backlog_.end(), data.begin(), data.end());
   }
 
  private:
-  Endpoint& endpoint_;
-  ConnectionHandle handle_;
+  void handle_event(const ConnectorEvent& event) {
+    std::visit(Overloaded{[&](const Connected&) { handler_.handle_connect(*this); },
+                          [&](const Readable&) {
+                            connector_.consume(handler_.handle_data(*this, connector_.peek()));
+                          },
+                          [&](const Writable&) { send_data(std::exchange(backlog_, {})); },
+                          [&](const HandoffFinished& finished) {
+                            if (finished.outcome == HandoffOutcome::kCommitted) handler_.handle_handoff();
+                          },
+                          [&](const Closed& closed) {
+                            close_reason_ = fmt::format("{} {}", to_string(closed.cause), closed.reason);
+                            if (!is_resumable_) handler_.handle_close(close_reason_);
+                          },
+                          [&](const FinalOffsetResolved&) {
+                            if (connector_.resume() != Status::kOk) handler_.handle_close(close_reason_);
+                          },
+                          [](const auto&) {}},
+               event);
+  }
+
+  Connector connector_;
   StreamHandler& handler_;
+  bool is_resumable_;
+  std::string close_reason_;
+  Bytes backlog_;  // Bounded by the load generator's outstanding orders.
 };
 
 struct ClientEndpoint {
   ClientEndpoint(EventLoop& loop, const EndpointConfig& config)
-      : endpoint(config, read_clock()),
-        driver(loop, endpoint, {parse_address("127.0.0.1:0")},
-               [this](const Event& event) { streams.at(event.handle).handle_event(event); }) {}
+      : endpoint(config, read_clock()), driver(loop, client, {parse_address("127.0.0.1:0")}) {}
 
   Endpoint endpoint;
-  UdpDriver driver;
-  std::map<ConnectionHandle, HstStream> streams;
+  Client client{endpoint};
+  ClientDriver driver;
+  std::list<HstStream> streams;
 };
 
 class HstTransport final : public Transport {
  public:
   explicit HstTransport(const TransportConfig& config)
-      : loop_(config.loop), config_{.credentials = load_terminal_credentials(config.cluster)} {}
+      : loop_(config.loop),
+        config_{.credentials = load_terminal_credentials(config.cluster)},
+        options_{config.failover_timeout} {}
 
   void open_stream(std::uint32_t terminal_index, const SocketAddress& address,
                    StreamHandler& handler) override {
     if (terminal_index < kMaxSocketCount)
       clients_.push_back(std::make_unique<ClientEndpoint>(loop_, config_));
     ClientEndpoint& client = *clients_[stream_count_++ % clients_.size()];
-    const ConnectionHandle handle = client.endpoint.connect(address);
-    client.streams.try_emplace(handle, client.endpoint, handle, handler);
+    client.streams.emplace_back(client.client, client.endpoint.connect(address, {}, options_),
+                                options_.failover_timeout.has_value(), handler);
   }
 
  private:
   EventLoop& loop_;
   EndpointConfig config_;
+  ConnectOptions options_;
   std::vector<std::unique_ptr<ClientEndpoint>> clients_;
   std::size_t stream_count_ = 0;
 };

@@ -74,6 +74,7 @@ struct TransportConfig {
   // For a server. HST has none here, because its server is `hst node`.
   const ClusterNode* node = nullptr;
   HandlerFactory handler_factory;
+  std::optional<Duration> failover_timeout;  // If set, an HST client resumes after losing its owner.
 };
 
 class RecordLayerFactory;

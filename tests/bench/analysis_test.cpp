@@ -42,5 +42,13 @@ TEST(AnalysisTest, WindowIncludesOnlyOverlappingOrders) {
   EXPECT_EQ(find_max_latency(orders, start + 51ms, start + 80ms), 100ms);
 }
 
+TEST(AnalysisTest, OutageEndsWithTheFirstNewReply) {
+  const TimePoint start;
+  const OrderTimes orders[] = {
+      {start, start + 210ms}, {start + 20ms, start + 210ms}, {start + 211ms, start + 900ms}};
+  EXPECT_EQ(find_outage_latency(orders, start + 10ms), 210ms);
+  EXPECT_EQ(find_outage_latency(orders, start + 1s), std::nullopt);
+}
+
 }  // namespace
 }  // namespace hst::bench
