@@ -1,5 +1,7 @@
 #include "loadtest/history/log_reader.h"
 
+#include <fmt/core.h>
+
 #include <atomic>
 #include <future>
 
