@@ -20,10 +20,6 @@ inline constexpr std::uint32_t kMinMessageSize = kHeaderSize;
 inline constexpr std::uint32_t kMaxMessageSize = 1 << 20;  // The default limit.
 inline constexpr double kMaxReportRate = 1e6;
 
-// The reason with which a draining admission node aborts a new connection. The terminal should try another
-// node.
-inline constexpr std::string_view kDrainingReason = "the node is draining";
-
 // An hst::LogonRequest with the parameters of the `orders` application.
 struct LogonRequest {
   std::string_view token;

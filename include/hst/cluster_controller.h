@@ -54,7 +54,7 @@ class ClusterController {
   // Throws Error unless each of `nodes` is a member and has `role`.
   void check_nodes(const NodeNames& nodes, std::optional<NodeRole> role = {}) const;
 
-  // Sends the same request to each of `nodes`: status, locate, refuse_handoffs or pause_reader.
+  // Sends the same request to each of `nodes`, and leaves the directory unchanged.
   void send_request(const NodeNames& nodes, const ControlRequest::Body& request, const Callback& callback);
   // Sets the drain marks and moves every connection away.
   void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback);

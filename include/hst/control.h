@@ -14,7 +14,6 @@ namespace hst {
 // The name in the kClient certificate that may issue control requests.
 inline constexpr std::string_view kOperatorName = "operator";
 inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{250};
-inline constexpr std::size_t kMaxUnmovedConnections = 1000;
 
 // --- Requests that are answered with MoveProgress: at once, every kControlProgressInterval, and at the end.
 

@@ -3,7 +3,8 @@
 //   Bytes save_state() const override { return encode_state(credit_, open_orders_); }
 //   decode_state(saved.state, session->credit_, session->open_orders_);
 //
-// A field is an integer, bool, enum, double, Duration, or a pair, string or standard container of fields.
+// A field is an integer, bool, enum, double, Duration or StrongInteger, or a pair, string or standard
+// container of fields.
 #pragma once
 
 #include <bit>
@@ -43,6 +44,8 @@ class StateWriter {
       write_field(std::bit_cast<std::uint64_t>(field));
     } else if constexpr (std::same_as<Field, Duration>) {
       write_field(std::int64_t{field.count()});
+    } else if constexpr (requires { field.get_value(); }) {
+      write_field(std::uint64_t{field.get_value()});
     } else if constexpr (std::ranges::sized_range<Field>) {
       write_field(static_cast<std::uint32_t>(field.size()));
       if constexpr (ByteRange<Field>) {
@@ -80,6 +83,8 @@ class StateReader {
       return std::bit_cast<double>(read_field<std::uint64_t>());
     } else if constexpr (std::same_as<Field, Duration>) {
       return Duration{read_field<std::int64_t>()};
+    } else if constexpr (requires(Field field) { field.get_value(); }) {
+      return Field{read_field<std::uint64_t>()};
     } else if constexpr (ByteRange<Field>) {
       const ByteView bytes = read_bytes(read_field<std::uint32_t>());
       return Field(bytes.begin(), bytes.end());

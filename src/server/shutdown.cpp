@@ -1,5 +1,7 @@
 #include "server/shutdown.h"
 
+#include "support/logging.h"
+
 namespace hst::server {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 
 void Shutdown::start_drain() {
   if (phase_ != Phase::kRunning) return;
+  log_info("shutdown started", {{"connections", is_prompt_ ? "close" : "move"}});
   drainer_.start_shutdown();
   enter_phase(Phase::kDraining, MovePolicy{}.timeout);
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });

@@ -177,7 +177,8 @@ TEST_F(AdmissionTest, LogonOutlastsAnAttemptThatIsLongerThanLivenessTimeout) {
 TEST_F(AdmissionTest, DrainedAdmissionNodeAbortsNewConnections) {
   start_cluster(1);
   run_move("admission-0", DrainRequest{});
-  EXPECT_EQ(wait_for_close_reason(start_logon("alice")), venue::kDrainingReason);
+  EXPECT_EQ(wait_for_close_reason(start_logon("alice")), "the node is draining");
+  EXPECT_EQ(terminals_.back().closed->reason_code, ReasonCode::kDraining);
   send_request("admission-0", UndrainRequest{});
   EXPECT_TRUE(log_on("alice").is_logged_on);
 }

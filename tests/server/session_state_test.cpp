@@ -15,8 +15,9 @@ using namespace std::chrono_literals;
 constexpr TimePoint kStateTime{1h};
 
 TEST(StateCodecTest, RestoresFieldsAndRejectsOtherSizes) {
-  using Fields = std::tuple<std::int16_t, bool, double, Duration, std::map<std::string, std::vector<int>>>;
-  const Fields expected{-2, true, 0.5, -3s, {{"a", {1, -1}}, {"\xff", {}}}};
+  using Fields =
+      std::tuple<std::int16_t, bool, double, Duration, ConnectionId, std::map<std::string, std::vector<int>>>;
+  const Fields expected{-2, true, 0.5, -3s, ConnectionId{7}, {{"a", {1, -1}}, {"\xff", {}}}};
   Bytes state = std::apply([](const auto&... fields) { return encode_state(fields...); }, expected);
   const auto decode_fields = [](ByteView input) {
     Fields result;

@@ -7,14 +7,14 @@
 namespace hst::node {
 namespace {
 
-class MoverTest : public NodeFixture {
+class MoveTest : public NodeFixture {
  protected:
   void log_on_to_first_gateway(int terminal_count) {
     for (int index = 0; index < terminal_count; ++index) log_on(choose_account("gateway-0"));
   }
 };
 
-TEST_F(MoverTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
+TEST_F(MoveTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
   start_cluster(3);
   log_on_to_first_gateway(10);
   const auto store = open_directory_store(cluster_);
@@ -32,7 +32,7 @@ TEST_F(MoverTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
   EXPECT_EQ(get_status("gateway-0").connection_count, 10);
 }
 
-TEST_F(MoverTest, UndrainWaitsForHandoffsInProgressButNotForever) {
+TEST_F(MoveTest, UndrainWaitsForHandoffsInProgressButNotForever) {
   start_cluster(2, "prepare_timeout = '1h'");
   log_on_to_first_gateway(1);
   terminals_.front().close_socket();
@@ -46,7 +46,7 @@ TEST_F(MoverTest, UndrainWaitsForHandoffsInProgressButNotForever) {
   controller_.reset();
 }
 
-TEST_F(MoverTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
+TEST_F(MoveTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
   start_cluster(2, "prepare_timeout = '1h'");
   log_on_to_first_gateway(150);
   for (Terminal& terminal : terminals_) terminal.close_socket();
@@ -59,7 +59,7 @@ TEST_F(MoverTest, SilentClientsAreNamedAndDoNotDelayTheOthers) {
   EXPECT_EQ(get_status("gateway-0").state, NodeState::kDraining);
 }
 
-TEST_F(MoverTest, DrainFailsAndNamesTheConnectionsThatTimedOut) {
+TEST_F(MoveTest, DrainFailsAndNamesTheConnectionsThatTimedOut) {
   start_cluster(2, "liveness_timeout = '3s'");
   log_on_to_first_gateway(1);
   const std::string account = choose_account("gateway-0");
@@ -69,7 +69,7 @@ TEST_F(MoverTest, DrainFailsAndNamesTheConnectionsThatTimedOut) {
   EXPECT_THAT(drain.output, testing::ContainsRegex("lost: .*" + account + ".*timed_out.*moved 1 of 2"));
 }
 
-TEST_F(MoverTest, UndrainAfterTwoDrainsLeavesEveryConnection) {
+TEST_F(MoveTest, UndrainAfterTwoDrainsLeavesEveryConnection) {
   start_cluster(2);
   log_on_to_first_gateway(7);
   ChildProcess& target = nodes_.at("gateway-1").get_process();
@@ -83,7 +83,7 @@ TEST_F(MoverTest, UndrainAfterTwoDrainsLeavesEveryConnection) {
   EXPECT_EQ(read_metric("gateway-0", R"(hst_handoff_attempts_total{outcome="committed"})"), 0);
 }
 
-TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
+TEST_F(MoveTest, RefusedMoveIsRetriedUntilItsTimeout) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
@@ -101,7 +101,7 @@ TEST_F(MoverTest, RefusedMoveIsRetriedUntilItsTimeout) {
   EXPECT_TRUE(handoffs[1].is_confirmed);
 }
 
-TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
+TEST_F(MoveTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
   uses_scenario_nodes_ = true;
   start_cluster(3);
   log_on_to_first_gateway(1);
@@ -117,7 +117,7 @@ TEST_F(MoverTest, ChainContinuesToAThirdGatewayAndItsResultSurvivesSigkill) {
   EXPECT_EQ(get_status(is_first_hop_to_1 ? "gateway-2" : "gateway-1").connection_count, 1);
 }
 
-TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
+TEST_F(MoveTest, PolicySetsTheCountAndThePace) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(40);
@@ -132,7 +132,7 @@ TEST_F(MoverTest, PolicySetsTheCountAndThePace) {
   EXPECT_GE(read_clock() - start_time, 380ms);
 }
 
-TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
+TEST_F(MoveTest, ShutdownWaitsForABrieflyUnavailableGateway) {
   uses_scenario_nodes_ = true;
   start_cluster(2);
   log_on_to_first_gateway(1);
@@ -141,7 +141,7 @@ TEST_F(MoverTest, ShutdownWaitsForABrieflyUnavailableGateway) {
   exchange_order(terminals_.front());
 }
 
-TEST_F(MoverTest, ShutdownOutlastsAnOutageOfTheOnlyTarget) {
+TEST_F(MoveTest, ShutdownOutlastsAnOutageOfTheOnlyTarget) {
   start_cluster(2);
   log_on_to_first_gateway(1);
   ChildProcess& target = nodes_.at("gateway-1").get_process();
@@ -151,7 +151,7 @@ TEST_F(MoverTest, ShutdownOutlastsAnOutageOfTheOnlyTarget) {
   exchange_order(terminals_.front());
 }
 
-TEST_F(MoverTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
+TEST_F(MoveTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
   uses_scenario_nodes_ = true;
   start_cluster(4);
   const Terminal& first_terminal = log_on(choose_account("gateway-0"));
