@@ -57,7 +57,11 @@ bool PeerTable::accept_sender(Link& link) {
   const bool was_responsive = is_responsive(peer);
   if (link.incarnation != peer.incarnation_) {
     // A paused process that wakes must not displace the one that has taken over its name.
-    if (link.incarnation == peer.previous_incarnation_ && was_responsive) return false;
+    if (link.incarnation == peer.previous_incarnation_ && peer.is_connected_ &&
+        get_silence(peer) < Schedule::kTickInterval / 2) {
+      probe_peer(peer);
+      return false;
+    }
     peer.previous_incarnation_ = std::exchange(peer.incarnation_, link.incarnation);
     peer.is_connected_ = false;
   }
@@ -118,7 +122,7 @@ void PeerTable::open_link(Peer& peer) {
   if (&peer == &local_peer_) return;
   if (!std::exchange(peer.is_ping_unanswered_, true)) peer.ping_time_ = now;
   if (!peer.address_ || now < peer.next_open_time_) return;
-  peer.next_open_time_ = now + kHeartbeatInterval;
+  peer.next_open_time_ = now + Schedule::kTickInterval;
   peer.link_ = &get_link(network_->open_link(peer.name_, *peer.address_), peer.name_).messages;
   send_heartbeat(*peer.link_, /*is_ping=*/true);
 }

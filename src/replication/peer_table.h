@@ -97,7 +97,10 @@ class PeerTable {
   bool is_silent(const Peer& peer) const { return get_silence(peer) >= member_timeout_; }
   bool is_responsive(const Peer& peer) const;
   // Whether `peer` can vote and acknowledge.
-  bool is_usable(const Peer& peer) const { return is_responsive(peer) && !peer.health_.is_disk_failed; }
+  bool is_usable(const Peer& peer) const {
+    return (peer.is_connected_ || &peer == &local_peer_) && is_responsive(peer) &&
+           !peer.health_.is_disk_failed;
+  }
   // Whether the node has another process than `process`.
   bool is_replaced(const Peer& peer, Incarnation process) const {
     return peer.incarnation_ != Incarnation{} && peer.incarnation_ != process;

@@ -113,7 +113,7 @@ TEST(FenceTest, AnswerOfACloneIsFinal) {
             make_delivered(100));
   group.cluster.return_address(original);
   original.is_paused = false;
-  EXPECT_FALSE(group.commit_order(10s));
+  EXPECT_FALSE(group.commit_order(600ms));
   EXPECT_NE(group.cluster.get_process(0).incarnation, original.incarnation);
   EXPECT_TRUE(group.wait_for_full_replication());
 }

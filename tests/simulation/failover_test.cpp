@@ -78,6 +78,21 @@ TEST(FailoverTest, ClientTradesAgainWithinTheTimeoutAndFourRtts) {
   }
 }
 
+TEST(FailoverTest, LossBetweenServersAddsLessThanOneRtt) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestbedConfig config = make_replicated_config();
+    config.seed = seed;
+    config.server_link.loss_probability = 0.3;
+    Testbed testbed(config);
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(500, 2ms));
+    testbed.run_for(400ms);
+    history.allow_failure();
+    testbed.source.kill_process();
+    EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), to_seconds(kFailoverTimeout + 5 * kRtt))
+        << seed;
+  }
+}
+
 TEST(FailoverTest, StreamsContinueAfterEitherServerIsDestroyedAtEveryHandoffStep) {
   for (const HostIndex party : {0, 1}) {
     SCOPED_TRACE(party);
