@@ -48,3 +48,10 @@ All three were kept. C needs A, and is the only gain that exceeds the noise by i
 The 4 MiB workload hung in about one run of eight, and only under CPU load, so the congestion controller was suspected first. A dump of
 the offsets showed every byte received and 245 kB unread. `StreamReader` calls `resume_reading()` before it creates its waiter, and the
 transport delivered inside that call, which woke nobody. Fifteen tests had passed with this bug; the sixteenth fails without the fix.
+
+## Asynchronous commits in C
+
+The endpoint no longer waits for its log, but `hst_run_once` was documented to, and a program may act on an order after it returns. Making it
+asynchronous would change that silently. Renaming `log_directory` would stop every server with a log from compiling, although most do not
+depend on it. So the call still waits by default, and `commit_in_background` selects the endpoint's own behavior. Its gain is that a hanging
+sync stops no keepalive or vote; its effect on throughput was not measured.

@@ -29,7 +29,14 @@ std::optional<std::string> get_refusal_reason(const SocketAddress& peer, const S
 
 BridgeListener::BridgeListener(VenueClient& client, const SocketAddress& address, bool allows_other_users)
     : client_(client), socket_(create_listening_socket(address)), allows_other_users_(allows_other_users) {
-  if (!allows_other_users_) hold_fin_segments(socket_);
+  if (!allows_other_users_) {
+    hold_fin_segments(socket_);
+    if (!is_closed_socket_user_known()) {
+      log_warning(
+          "the kernel forgets a closed socket's user, so a TCP peer that closes at once needs "
+          "--allow-other-users");
+    }
+  }
   watch_socket();
 }
 
