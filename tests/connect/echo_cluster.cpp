@@ -48,6 +48,11 @@ void EchoCluster::kill_node(const std::string& node) const {
   ASSERT_TRUE(wait_until([&] { return kill(pid, 0) != 0; }));
 }
 
+void EchoCluster::destroy_node(const std::string& node) const {
+  kill_node(node);
+  EXPECT_GT(remove_all(get_directory() / "logs" / node), 0);
+}
+
 std::string EchoCluster::read_log(const std::string& node) const {
   const ProgramResult result = run_command({"log", "--name", node, "--account", "alice", "--raw"});
   EXPECT_EQ(result.exit_status, 0) << result.errors;

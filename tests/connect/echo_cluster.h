@@ -16,6 +16,8 @@ class EchoCluster : public LocalCluster {
   void move_account(const std::string& node) const;
   // Sends SIGKILL and waits until the node has exited.
   void kill_node(const std::string& node) const;
+  // Kills the node and deletes its log directory.
+  void destroy_node(const std::string& node) const;
   std::string read_log(const std::string& node) const;
 };
 

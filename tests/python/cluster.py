@@ -6,6 +6,7 @@ import json
 import os
 import pathlib
 import select
+import shutil
 import signal
 import tempfile
 import unittest
@@ -55,6 +56,10 @@ class ClusterTestCase(unittest.IsolatedAsyncioTestCase):
         signal.pidfd_send_signal(descriptor, signal.SIGKILL)
         select.select([descriptor], [], [])  # Waits for the exit.
         os.close(descriptor)
+
+    async def destroy_node(self, name: str) -> None:
+        await self.kill_node(name)
+        shutil.rmtree(self.directory / "logs" / name)
 
     async def read_log(self, gateway: str) -> bytes:
         return await self.run_command("log", "--name", gateway, "--raw")

@@ -77,6 +77,34 @@ TEST(TerminalsRunTest, ReportsOrdersAsInDoubtWithoutAFinalOffset) {
   EXPECT_EQ(report["connections"]["final_offset_unknown"], report["connections"]["failed"]);
 }
 
+TEST(TerminalsRunTest, SuspendedTerminalsFailOnlyBeyondTheLivenessTimeout) {
+  nlohmann::json report = run_scenario(R"(
+duration = "5s"
+node = { liveness_timeout = "3s" }
+terminals = [{ name = "brief", count = 10, order_rate = 200 }, { name = "long", count = 10, order_rate = 200 }]
+events = [
+  { at = "0.2s", action = "pause", class = "brief", fraction = 1.0, duration = "0.5s" },
+  { at = "0.2s", action = "pause", class = "long", fraction = 0.5, duration = "4s" },
+]
+)");
+  EXPECT_EQ(report["classes"]["brief"]["connections"]["failed"], 0);
+  EXPECT_EQ(report["classes"]["long"]["connections"]["failed"], 5);
+  EXPECT_EQ(report["connections"]["final_offset_resolved"], 5);
+}
+
+TEST(TerminalsRunTest, ResumedTerminalsGetEveryReplyAndReport) {
+  nlohmann::json report = run_scenario(R"(
+duration = "3s"
+terminals = [{ name = "trader", count = 20, order_rate = 1000, report_rate = 200, failover_timeout = "500ms", link = { rtt = "10ms" } }]
+events = [{ at = "0.5s", action = "kill", nodes = "gateway-0" }]
+)");
+  EXPECT_GT(report["connections"]["resumed"], 0);
+  EXPECT_EQ(report["connections"]["resumed"], report["connections"]["failed"]);
+  EXPECT_EQ(report["connections"]["established"], 20);
+  EXPECT_GE(report["connections"]["failover_delay_ms"]["max"], 500);
+  EXPECT_EQ(report["orders"]["answered"], report["orders"]["sent"]);
+}
+
 TEST(TerminalsRunTest, SharesSocketsWithoutARunner) {
   const LocalCluster cluster;
   const TemporaryDirectory directory;
