@@ -36,7 +36,7 @@ async def log_on(
     The streams carry what follows the logon. `parameters` are 16 bytes for the gateway's application.
     `initial_offset` is the offset of the first written byte: pass the final offset from which you resend.
 
-    With `failover_timeout`, an owner that is silent for that many seconds counts as lost. `resume_callback` then
+    With `failover_timeout`, an owner that is silent for that many seconds is lost. `resume_callback` then
     receives an Interruption, and unless it returns False, both streams continue at another node.
 
     Raises LogonRejectedError, or the last node's ConnectionFailedError if none completes the logon.

@@ -13,7 +13,7 @@ from ._errors import ConnectionFailedError, Interruption, LogonRejectedError
 _MAX_COALESCED_SIZE = 2**14
 
 # Receives the endpoint and the connection to set, and returns an hst_status.
-ConnectionStarter = Callable[[ctypes.c_void_p, ctypes.c_uint64], int]
+ConnectionStarter = Callable[[ctypes.c_void_p, ctypes.c_uint64], Any]
 ResumeCallback = Callable[[Interruption], bool | None]
 
 

@@ -9,7 +9,7 @@ import tomllib
 from collections.abc import Sequence
 
 from . import _logon
-from ._errors import LogonRejectedError as LogonRejectedError
+from ._errors import LogonRejectedError as LogonRejectedError  # noqa: F401
 from ._native import split_address
 from ._streams import Config, StreamWriter
 from ._transport import ResumeCallback
