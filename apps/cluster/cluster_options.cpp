@@ -40,6 +40,7 @@ void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster
   check_option("--admissions", options.admission_count, cluster.get_nodes(NodeRole::kAdmission).size());
   check_option("--gateways", options.gateway_count, cluster.get_nodes(NodeRole::kGateway).size());
   check_option("--liveness-timeout", options.liveness_timeout, cluster.settings.endpoint.liveness_timeout);
+  check_option("--replica-count", options.replica_count, cluster.settings.replica_count);
   if (!options.program.empty()) {
     check_option("--program", std::optional{resolve_program(options.program)},
                  resolve_program(cluster.settings.program));
@@ -61,6 +62,7 @@ std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<Comman
       {"--admissions", &admission_count, "Number of admission nodes (default 1)"},
       {"--application", &application, "Gateway application: orders (default) or echo"},
       {"--program", &program, "Your own node program, which calls hst::run_server()"},
+      {"--replica-count", &replica_count, "Copies of each node's log (default 3)"},
       {"--liveness-timeout", &liveness_timeout, "Silence after which a connection ends (default 30s)"}};
   options.insert(options.end(), other_options.begin(), other_options.end());
   return options;
@@ -81,9 +83,10 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
   const std::string program_line =
       program.empty() ? "application = " + quote_toml(application.empty() ? "orders" : application)
                       : "program = " + quote_toml(resolve_program(program).string());
-  const std::string settings =
+  std::string settings =
       fmt::format("{}\nliveness_timeout = \"{}\"\n", program_line,
                   format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
+  if (replica_count) settings += fmt::format("replica_count = {}\n", *replica_count);
   return write_cluster_file(get_cluster_path(), nodes, settings);
 }
 

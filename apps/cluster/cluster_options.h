@@ -16,6 +16,7 @@ struct ClusterOptions {
   std::optional<std::uint64_t> gateway_count;
   std::string application;
   std::filesystem::path program;
+  std::optional<std::uint64_t> replica_count;
   std::optional<Duration> liveness_timeout;
 
   // Options that are bound to these fields, followed by `other_options`.

@@ -107,7 +107,7 @@ TEST(ConnectTest, FinalOffsetEqualsTheLogOfARestartedGateway) {
 }
 
 TEST(ConnectTest, FinalOffsetIsUnknownWhileTheGatewayIsDown) {
-  const EchoCluster cluster({"--liveness-timeout", "2s"});
+  const EchoCluster cluster({"--liveness-timeout", "2s", "--replica-count", "1"});
   PipedClient client(cluster, {"--final-offset-timeout", "100ms"});
   client.write_input("saved");
   ASSERT_TRUE(client.wait_for_output(5));

@@ -134,18 +134,6 @@ class StreamsTest(ClusterTestCase):
         writer.close()
         await writer.wait_closed()
 
-    async def test_a_silent_owner_fails_a_close_and_leaves_the_final_offset_unknown(self) -> None:
-        descriptor_count = count_descriptors()
-        _, writer = await self.log_on(liveness_timeout=3, final_offset_timeout=0.1)
-        await self.kill_node("gateway-0")
-        writer.write(b"in doubt")
-        writer.close()
-        with self.assertRaises(hst.ConnectionFailedError) as raised:
-            await writer.wait_closed()
-        self.assertEqual((raised.exception.saved_offset, raised.exception.sent_offset), (0, 8))
-        self.assertIsNone(await raised.exception.resolve_final_offset())
-        self.assertEqual(count_descriptors(), descriptor_count)
-
     async def test_abort_ends_a_drain_and_the_final_offset_matches_the_log(self) -> None:
         reader, writer = await self.log_on(send_buffer_size=100_000)
         writer.write(bytes(10_000_000))
@@ -197,3 +185,26 @@ class StreamsTest(ClusterTestCase):
                 await hst.open_connection(host, port, config)
         with self.assertRaisesRegex(ValueError, str(port + 65536)):
             await hst.open_connection(host, port + 65536, self.config)
+
+
+class SilentOwnerTest(ClusterTestCase):
+    async def close_at_silent_owner(self, final_offset_timeout: float | None) -> int | None:
+        descriptor_count = count_descriptors()
+        _, writer = await self.log_on(liveness_timeout=3, final_offset_timeout=final_offset_timeout)
+        await self.kill_node("gateway-0")
+        writer.write(b"in doubt")
+        writer.close()
+        with self.assertRaises(hst.ConnectionFailedError) as raised:
+            await writer.wait_closed()
+        self.assertEqual((raised.exception.saved_offset, raised.exception.sent_offset), (0, 8))
+        final_offset = await raised.exception.resolve_final_offset()
+        self.assertEqual(count_descriptors(), descriptor_count)
+        return final_offset
+
+    async def test_one_copy_of_the_log_leaves_the_final_offset_unknown(self) -> None:
+        await self.start_cluster("--application", "echo", "--replica-count", "1")
+        self.assertIsNone(await self.close_at_silent_owner(final_offset_timeout=0.1))
+
+    async def test_replicas_resolve_the_final_offset(self) -> None:
+        await self.start_cluster("--application", "echo")
+        self.assertEqual(await self.close_at_silent_owner(final_offset_timeout=None), 0)

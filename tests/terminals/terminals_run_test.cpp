@@ -1,4 +1,5 @@
 // Runs the terminals against real nodes, and checks their accounting against the delivery logs.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -71,10 +72,20 @@ TEST(TerminalsRunTest, ResendsFromTheFinalOffsetAfterARestart) {
 }
 
 TEST(TerminalsRunTest, ReportsOrdersAsInDoubtWithoutAFinalOffset) {
-  nlohmann::json report = run_scenario(std::string{kCrashScenario} + R"(action = "kill")");
+  const std::string scenario =
+      absl::StrReplaceAll(std::string{kCrashScenario}, {{"node = {", "node = { replica_count = 1,"}});
+  nlohmann::json report = run_scenario(scenario + R"(action = "kill")");
   EXPECT_GT(report["orders"]["in_doubt"], 0);
   EXPECT_EQ(report["orders"]["lost"], 0);
   EXPECT_EQ(report["connections"]["final_offset_unknown"], report["connections"]["failed"]);
+}
+
+TEST(TerminalsRunTest, ReplicasLeaveNoOrderInDoubt) {
+  nlohmann::json report = run_scenario(std::string{kCrashScenario} + R"(action = "kill")");
+  EXPECT_GT(report["orders"]["resent"], 0);
+  EXPECT_EQ(report["orders"]["in_doubt"], 0);
+  EXPECT_EQ(report["connections"]["final_offset_resolved"], report["connections"]["failed"]);
+  EXPECT_EQ(report["history"]["logged_orders"], report["orders"]["sent"]);
 }
 
 TEST(TerminalsRunTest, SuspendedTerminalsFailOnlyBeyondTheLivenessTimeout) {
