@@ -90,6 +90,7 @@ void Host::clone_process(Duration duration) {
   });
   pause_process(duration);
   SIM_TRACE(environment_.scheduler, name_, "FAULT cloned");
+  was_cloned_ = true;
   original_process_ = std::move(process_);
   record_crash();
   original_storage_ = std::exchange(storage_, std::make_unique<LogStorage>(environment_, *this));

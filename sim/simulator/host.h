@@ -26,7 +26,7 @@ class Host {
   // The real time that the host's steps took, including its application and the checkers.
   Duration get_busy_time() const { return busy_time_; }
   bool is_running() const { return process_ != nullptr; }
-  bool is_cloned() const { return original_process_ != nullptr; }
+  bool was_cloned() const { return was_cloned_; }
   // The next three require is_running().
   Process& get_process() const { return *process_; }
   Endpoint& get_endpoint() const { return process_->get_program().get_endpoint(); }
@@ -63,6 +63,7 @@ class Host {
   HostIndex index_;
   std::shared_ptr<const Credentials> credentials_;
   Duration busy_time_{};
+  bool was_cloned_ = false;
   std::unique_ptr<LogStorage> storage_;
   std::shared_ptr<Process> process_;
   // Set while the two above are those of a clone.

@@ -54,8 +54,9 @@ bool OperatorProgram::handle_reply(CommandRecord& command, const ControlReply::B
   command.last_reply_time = scheduler_.get_time();
   command.first_reply_time = std::min(command.first_reply_time, command.last_reply_time);
   if (const auto* progress = std::get_if<MoveProgress>(&reply)) {
-    // An admission node has connections, but no sessions.
-    if (progress->is_finished && command.node >= venue_.admission_node_count) {
+    // An admission node has no sessions, and a clone does not know those of the original process.
+    const bool is_cloned = process_.get_environment().servers[command.node]->was_cloned();
+    if (progress->is_finished && command.node >= venue_.admission_node_count && !is_cloned) {
       ++venue_.coverage[fmt::format("venue command with unmoved={} lost={}", progress->unmoved_count > 0,
                                     progress->lost_count > 0)];
       verify_move_result(venue_.sessions, command, *progress);

@@ -30,8 +30,8 @@ Venue::~Venue() {
   for (Host& host : simulation_.get_hosts()) host.kill_process();
 }
 
-std::unique_ptr<Program> Venue::start_server(Process& process, EndpointConfig endpoint) {
-  for (std::size_t index = directory_.members.size(); index < simulation_.get_servers().size(); ++index) {
+void Venue::list_members() {
+  for (std::size_t index = 0; index < simulation_.get_servers().size(); ++index) {
     const HandoffTarget target = simulation_.get_servers()[index]->get_target();
     directory_.members.push_back(
         {.name = target.name,
@@ -40,6 +40,10 @@ std::unique_ptr<Program> Venue::start_server(Process& process, EndpointConfig en
          .peer_address = target.peer_address,
          .failure_domain = target.name});
   }
+}
+
+std::unique_ptr<Program> Venue::start_server(Process& process, EndpointConfig endpoint) {
+  if (directory_.members.empty()) list_members();
   ServerConfig config{.directory = directory_, .endpoint = std::move(endpoint)};
   config.directory_change_callback = [this, &host = process.get_host()](
                                          const DirectoryChange& change,
@@ -98,7 +102,7 @@ void Venue::write_fills(Host& node) {
 
 void Venue::restart_node(Host& node) {
   node.schedule_task({}, [this, &node] {
-    if (node.is_cloned()) return;
+    if (node.was_cloned()) return;
     history_.has_shutdown = true;
     node.get_program<ServerProgram>().start_shutdown();
   });

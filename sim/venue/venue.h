@@ -36,6 +36,7 @@ class Venue {
   std::string describe_misplaced_sessions(const std::function<bool(const SessionHistory&)>& filter) const;
 
  private:
+  void list_members();
   std::unique_ptr<Program> start_server(Process& process, EndpointConfig endpoint);
 
   Simulation& simulation_;

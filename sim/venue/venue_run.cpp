@@ -178,7 +178,17 @@ class VenueRun {
     venue_.set_directory(directory);
     venue_.wait_for_restarts();
     if (is_replicated_) faults_.repair_cluster();
-    for (const Host* node : simulation_.get_servers()) venue_.send_request(*node, UndrainRequest{});
+    std::erase_if(directory.members, [&](const ClusterNode& member) {
+      return !(*std::ranges::find(simulation_.get_servers(), member.name, &Host::get_name))->is_running();
+    });
+    venue_.set_directory(directory);
+    run_on_all_nodes(UndrainRequest{});
+  }
+
+  void run_on_all_nodes(const ControlRequest::Body& request) {
+    for (const Host* node : simulation_.get_servers()) {
+      if (node->is_running()) venue_.send_request(*node, request);
+    }
     venue_.wait_for_replies();
   }
 
@@ -194,9 +204,7 @@ class VenueRun {
       simulation_.run_for(500ms);
     }
     const TimePoint rebalance_time = simulation_.get_time();
-    for (const Host* node : std::span(simulation_.get_servers()).subspan(history_.admission_node_count))
-      venue_.send_request(*node, RebalanceRequest{});
-    venue_.wait_for_replies();
+    run_on_all_nodes(RebalanceRequest{});
     const std::string misplaced = venue_.describe_misplaced_sessions(
         [&](const SessionHistory& session) { return session.activation_time < rebalance_time; });
     SIM_REQUIRE(misplaced.empty(), "command: a rebalance has finished{}", misplaced);
