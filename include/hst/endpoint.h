@@ -125,6 +125,7 @@ class Endpoint {
   // Whether the peer has finished its direction, so that no byte will follow those in peek().
   bool is_peer_finished(ConnectionHandle handle) const;
   // The next three calls also apply to a frozen connection, at whichever server owns it after the vote.
+  // They travel on the peer link, so they are lost if it fails or the target has handed the connection on.
   // Ends the outgoing direction (half-close). Idempotent. When both have ended, Closed reports kCompleted.
   Status finish(ConnectionHandle handle);
   // Stops delivery, waits at most the liveness timeout until the written bytes are saved, and then aborts.
@@ -150,7 +151,7 @@ class Endpoint {
   // Starts to move a server connection. Data flows until FreezeRequested. One attempt runs at a time.
   Status start_handoff(ConnectionHandle handle, const HandoffTarget& target);
   // Answers FreezeRequested. Returns kInvalidState if the attempt of `epoch` has ended, or if a deferred
-  // acknowledgement is missing.
+  // acknowledgement is missing. It includes record_checkpoint(), which also counts if the attempt aborts.
   Status freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state);
   // Votes to abort. A frozen connection may still commit; HandoffFinished tells.
   Status cancel_handoff(ConnectionHandle handle);

@@ -38,6 +38,8 @@ std::optional<Bytes> SessionRunner::save_session(SessionHost& host, bool is_pinn
   std::swap(host.state.is_pinned, is_pinned);
   Bytes state = encode_session_state(host.state, application_state, context_.get_time());
   host.state.is_pinned = is_pinned;
+  // freeze() logs this state as a checkpoint, so a later change must not repeat the unrecorded ones.
+  host.flags.needs_checkpoint = true;
   return state;
 } catch (const std::exception& error) {
   log_session_problem(context_, host, "cannot save the session", error.what());

@@ -1,1 +1,1 @@
-hst_add_test(simulation_test hst_simulator)
+hst_add_test(simulation_test hst_sim_venue)
