@@ -23,6 +23,8 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
+  if (profile_.max_handshake_silence)
+    timeout_.start(std::min(*profile_.max_handshake_silence, context_.config.liveness_timeout));
   if (!is_complete() || was_complete) return;
   timer_.start();
   // The server of a resume is now a possible owner, whose silence the connection detects.
@@ -48,7 +50,7 @@ std::optional<std::string> ClientHandshake::get_failure() const {
     return fmt::format("{} has no log group", to_string(address_));
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
   return fmt::format("{} did not complete the handshake {}", to_string(address_),
-                     resume_point_ ? "of a resume in time" : "within liveness_timeout");
+                     resume_point_ || profile_.max_handshake_silence ? "in time" : "within liveness_timeout");
 }
 
 ServerParameters ClientHandshake::get_server_parameters() const {

@@ -115,6 +115,18 @@ TEST(CrashTest, ConnectionSurvivesTheTargetUntilItMayHaveVoted) {
   });
 }
 
+TEST(CrashTest, PeerLinkHandshakeThatARestartInterruptsIsReplaced) {
+  Testbed testbed;
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(100, 100ms));
+  testbed.start_handoff(history, testbed.target);
+  testbed.wait_until([&] { return testbed.target.get_endpoint().get_statistics().datagrams_sent > 0; });
+  testbed.target.crash_process(1ms);
+  testbed.run_for(6s);
+  testbed.start_handoff(history, testbed.target);
+  testbed.run_for(5 * kRtt);
+  EXPECT_EQ(history.get_attempts().back().source_outcome, HandoffOutcome::kCommitted);
+}
+
 TEST(CrashTest, SuspendedClientFailsAsSoonAsItResumes) {
   Testbed testbed;
   ConnectionHistory& history = send_second_order(testbed);
