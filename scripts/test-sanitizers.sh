@@ -41,6 +41,8 @@ UBSAN_OPTIONS+=:print_summary=1
 
 run_tests asan "${asan_tests[@]}"
 cmake --build build/asan --target hst_sim
-build/asan/hst_sim --seeds 1-500 --jobs "$(nproc)"
+for suite in transport calls replication server; do
+  build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
+done
 run_tests tsan "${tsan_tests[@]}"
 [[ -z $(ls "$report_directory") ]]

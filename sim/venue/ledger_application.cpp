@@ -25,7 +25,12 @@ class LedgerSession final : public Base {
   LedgerSession(Process& process, VenueHistory& history, const Ledger& ledger)
       : process_(process), history_(history), ledger_(ledger) {}
   ~LedgerSession() override {
-    if (record_) record_->end_time = std::min(record_->end_time, scheduler_.get_time());
+    const TimePoint now = scheduler_.get_time();
+    // While the log cannot commit, a session can move on without an activation.
+    if (!record_)
+      record_ = &history_.sessions.emplace_back(
+          SessionHistory{&terminal_, process_.get_host().get_index(), now, now, CloseCause::kHandedOff});
+    record_->end_time = std::min(record_->end_time, now);
   }
 
   void increment_counter(CounterIndex index) {

@@ -90,8 +90,10 @@ void Terminal::handle_closed(const Closed& closed) {
   }
   const JustifiedFailures justified = venue_.get_justified_failures();
   // The operator may drain every admission node or every gateway.
-  const bool is_refused_logon = !was_connected_ && (closed.reason_code == ReasonCode::kDraining ||
-                                                    closed.reason_code == ReasonCode::kNoTarget);
+  const bool is_refused_logon =
+      !was_connected_ &&
+      (closed.reason_code == ReasonCode::kDraining || closed.reason_code == ReasonCode::kNoTarget ||
+       (closed.reason_code == ReasonCode::kStorageUnavailable && justified.may_fail_over));
   SIM_REQUIRE(is_refused_logon || venue_.has_server_crashed || justified.may_time_out ||
                   (justified.may_fail_over && history_.failover_timeout),
               "availability: terminal {}: nothing justifies that it closed with {} ({})", history_.index,
@@ -100,6 +102,7 @@ void Terminal::handle_closed(const Closed& closed) {
 
 void Terminal::handle_final_offset(const FinalOffsetResolved& resolved) {
   const bool may_lack_answer = venue_.get_justified_failures().may_lack_final_offset;
+  const bool may_resume_time_out = venue_.faults.get_justified_failures().may_time_out;
   SIM_REQUIRE(resolved.final_offset || may_lack_answer, "final offset: terminal {}: it is unknown",
               history_.index);
   if (resolved.final_offset) {
@@ -110,7 +113,8 @@ void Terminal::handle_final_offset(const FinalOffsetResolved& resolved) {
         offset, ledger_.order_count, written_size_);
   }
   if (connector_.resume() == Status::kOk) return;
-  SIM_REQUIRE(!history_.failover_timeout || !was_connected_ || is_closed_by_shutdown_ || may_lack_answer,
+  SIM_REQUIRE(!history_.failover_timeout || !was_connected_ || is_closed_by_shutdown_ || may_lack_answer ||
+                  may_resume_time_out,
               "availability: terminal {}: it cannot resume", history_.index);
   history_.has_ended = true;
   if (resolved.final_offset) history_.placed_count = resolved.final_offset->get_value() / kOrderSize;

@@ -179,7 +179,8 @@ class VenueRun {
     venue_.wait_for_restarts();
     if (is_replicated_) faults_.repair_cluster();
     std::erase_if(directory.members, [&](const ClusterNode& member) {
-      return !(*std::ranges::find(simulation_.get_servers(), member.name, &Host::get_name))->is_running();
+      return is_replicated_ &&
+             !(*std::ranges::find(simulation_.get_servers(), member.name, &Host::get_name))->is_running();
     });
     venue_.set_directory(directory);
     run_on_all_nodes(UndrainRequest{});

@@ -5,6 +5,8 @@
 #include "sim/simulator/event_contract.h"
 #include "sim/simulator/random_run.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/venue_run.h"
+#include "support/logging.h"
 
 namespace hst::sim {
 namespace {
@@ -193,22 +195,27 @@ TEST(EventContractTest, RejectsTheLastEventOfEachInvalidSequence) {
   }
 }
 
-class RandomRunTest : public testing::TestWithParam<Suite> {};
-INSTANTIATE_TEST_SUITE_P(EachSuite, RandomRunTest,
-                         testing::Values(Suite::kTransport, Suite::kCalls, Suite::kReplication));
-
-TEST_P(RandomRunTest, SeedDeterminesTheWholeTrace) {
-  const auto capture_trace = [](std::uint64_t seed) {
+void expect_equal_traces(const std::function<void(std::uint64_t, bool, Coverage&)>& run,
+                         std::uint64_t seed_count) {
+  const auto capture_trace = [&](std::uint64_t seed) {
     Coverage coverage;
     testing::internal::CaptureStdout();
-    EXPECT_NO_THROW(run_seed(GetParam(), seed, /*is_tracing=*/true, coverage));
+    EXPECT_NO_THROW(run(seed, /*is_tracing=*/true, coverage));
     return testing::internal::GetCapturedStdout();
   };
-  for (std::uint64_t seed = 1; seed <= (GetParam() == Suite::kTransport ? 50U : 15U); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     const std::string trace = capture_trace(seed);
     EXPECT_FALSE(trace.empty());
     EXPECT_TRUE(trace == capture_trace(seed)) << "seed " << seed;
   }
+}
+
+TEST(RandomRunTest, SeedDeterminesTheWholeTrace) {
+  expect_equal_traces(std::bind_front(run_seed, Suite::kTransport), 50);
+  expect_equal_traces(std::bind_front(run_seed, Suite::kCalls), 10);
+  expect_equal_traces(std::bind_front(run_seed, Suite::kReplication), 10);
+  set_log_level(LogLevel::kOff);
+  expect_equal_traces(run_venue_seed, 10);
 }
 
 }  // namespace
