@@ -68,9 +68,9 @@ enum class ReceiveBudgetState : std::uint8_t {
 
 // All connections of one UDP port, client and server side. One thread uses it at a time.
 //
-// UdpDriver runs it on a socket. Another driver repeats these steps: advance_time, handle_datagram for each
-// datagram received, poll_event until it is empty, poll_transmit until it is empty, and then a wait for a
-// datagram or get_next_deadline.
+// UdpDriver runs it on a socket. Another driver repeats these steps: advance_time, queue_datagram for each
+// datagram received, handle_queued_datagrams, poll_event until it is empty, poll_transmit until it is empty,
+// and then a wait for a datagram or get_next_deadline.
 class Endpoint {
  public:
   // Throws Error if `config` is invalid.
@@ -85,6 +85,11 @@ class Endpoint {
   // time is ignored. Like every driver call, it throws Error if the delivery store has failed.
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
+  // Like handle_datagram, with overload control: the endpoint handles a bounded amount of work before each
+  // transmission, the most urgent first, and keeps a copy of the other datagrams. A driver passes all that
+  // its socket holds, and then calls handle_queued_datagrams().
+  void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
+  void handle_queued_datagrams();
   std::optional<Event> poll_event();
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. It first submits the new
   // records to the delivery store, as one batch.
@@ -158,6 +163,7 @@ class Endpoint {
   Status accept_handoff(ConnectionHandle handle);
   Status refuse_handoff(ConnectionHandle handle, const Reason& reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
+  // That link then has keepalives. One that only handoffs have opened sends nothing between them.
   void open_peer_link(const HandoffTarget& target);
   // How long the peer link to `target` has been overdue for an answer; zero if it is not. It tells a dead
   // target from a silent client.
@@ -171,6 +177,8 @@ class Endpoint {
   void apply_peer_filter();
   // Whether peek() is empty for all recorded connections, because the store is behind or cannot commit.
   bool is_delivery_stalled() const;
+  // How long the datagrams of established connections have recently waited. Zero without overload.
+  Duration get_queue_delay() const;
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, and no peer
   // is waiting for a last packet.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;

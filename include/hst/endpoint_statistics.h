@@ -16,8 +16,9 @@ enum class DropReason : std::uint8_t {
   kBufferLimit,
   kHandshakeLimit,
   kConnectionLimit,
+  kOverload,
 };
-inline constexpr std::size_t kDropReasonCount = 9;
+inline constexpr std::size_t kDropReasonCount = 10;
 
 // A snake_case name, suitable as a metric label.
 std::string_view to_string(DropReason reason);

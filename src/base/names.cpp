@@ -46,7 +46,7 @@ std::string_view to_string(ReasonCode code) {
 std::string_view to_string(DropReason reason) {
   constexpr std::array kNames{
       "malformed",   "unsupported_version", "unknown_route",   "authentication_failed", "duplicate",
-      "stale_epoch", "buffer_limit",        "handshake_limit", "connection_limit"};
+      "stale_epoch", "buffer_limit",        "handshake_limit", "connection_limit",      "overload"};
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<std::size_t>(reason));
 }

@@ -47,6 +47,7 @@ class RepeatTimer {
   void start() { deadline_ = kImmediately; }
   void stop() { deadline_ = kNever; }
   void limit_deadline(TimePoint latest) { deadline_ = std::min(deadline_, latest); }
+  void postpone(TimePoint earliest) { deadline_ = std::max(deadline_, earliest); }
   bool is_running() const { return deadline_ != kNever; }
   TimePoint get_deadline() const { return deadline_; }
 

@@ -65,6 +65,11 @@ void ClientConnection::handle_cleartext_packet(const RetryPacket& packet) {
   if (handshake_) handshake_->handle_packet(packet);
 }
 
+void ClientConnection::handle_cleartext_packet(const BusyPacket& packet) {
+  // A busy server is not a silent one.
+  if (handshake_ && handshake_->handle_packet(packet)) keepalive_.reset_silence();
+}
+
 void ClientConnection::handle_query_reply(const auto& reply) {
   if (resolver_) return resolver_->handle_reply(reply);
   if (has_consented() && candidate_->owner.handle_reply(reply)) {
@@ -342,12 +347,11 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
 
 void ClientConnection::update_timers() {
   if (handshake_) {
-    keepalive_.record_request(context_.now);
-    const std::optional<std::string> failure = handshake_->get_failure();
+    const std::optional<Reason> failure = handshake_->get_failure();
     if (failure) {
       end_connection(CloseCause::kHandshakeFailed, *failure);
-    } else {
-      handshake_->send_due_packets();
+    } else if (handshake_->send_due_packets()) {
+      keepalive_.record_request(context_.now);
     }
   }
   update_close_state();

@@ -20,6 +20,7 @@ class ClientConnection final : public Connection {
   void handle_datagram(const SocketAddress& source, ByteView datagram) override;
   void handle_cleartext_packet(const HandshakePacket& packet);
   void handle_cleartext_packet(const RetryPacket& packet);
+  void handle_cleartext_packet(const BusyPacket& packet);
   void handle_cleartext_packet(const StatusReplyPacket& packet);
   void handle_cleartext_packet(const GroupReplyPacket& packet);
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;

@@ -20,6 +20,7 @@ ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const So
 
 void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   if (packet.id.token != stream_.get_identity().id.token) return;
+  is_deferred_ = false;
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
@@ -37,18 +38,31 @@ void ClientHandshake::handle_packet(const RetryPacket& packet) {
   timer_.start();
 }
 
-void ClientHandshake::send_due_packets() {
-  timeout_.anchor(context_.now);
-  if (!timer_.poll_due(context_.now, get_rtt())) return;
-  timer_.limit_deadline(context_.now + profile_.max_handshake_interval);
-  stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+bool ClientHandshake::handle_packet(const BusyPacket& packet) {
+  if (packet.id.token != stream_.get_identity().id.token || stream_.get_identity().received_size > 0)
+    return false;
+  // The packet is not authenticated, so its delay is bounded. The random part spreads the deferred clients.
+  const Duration delay = std::min(packet.retry_delay, context_.config.liveness_timeout / 8);
+  timer_.postpone(context_.now + delay + delay * context_.generate_random<Token>().front() / UINT8_MAX);
+  is_deferred_ = true;
+  return true;
 }
 
-std::optional<std::string> ClientHandshake::get_failure() const {
+bool ClientHandshake::send_due_packets() {
+  timeout_.anchor(context_.now);
+  if (!timer_.poll_due(context_.now, get_rtt())) return false;
+  timer_.limit_deadline(context_.now + profile_.max_handshake_interval);
+  stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+  return true;
+}
+
+std::optional<Reason> ClientHandshake::get_failure() const {
   if (const auto* failure = std::get_if<Handshake::Failed>(&stream_.get_progress())) return failure->reason;
   if (resume_point_ && is_complete() && !get_server_parameters().resume)
     return fmt::format("{} has no log group", to_string(address_));
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
+  if (is_deferred_)
+    return Reason(ReasonCode::kOverloaded, fmt::format("{} is overloaded", to_string(address_)));
   return fmt::format("{} did not complete the handshake {}", to_string(address_),
                      resume_point_ || profile_.max_handshake_silence ? "in time" : "within liveness_timeout");
 }

@@ -13,10 +13,13 @@ class ClientHandshake {
 
   void handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
-  void send_due_packets();
+  // Returns whether `packet` belongs to this handshake.
+  bool handle_packet(const BusyPacket& packet);
+  // Returns whether any were due.
+  bool send_due_packets();
 
   // Empty unless the handshake has failed or timed out.
-  std::optional<std::string> get_failure() const;
+  std::optional<Reason> get_failure() const;
   bool is_complete() const { return stream_.is_complete(); }
   // Both require is_complete().
   ServerParameters get_server_parameters() const;
@@ -34,6 +37,7 @@ class ClientHandshake {
   MacField cookie_{};
   RepeatTimer timer_;
   Timeout timeout_;
+  bool is_deferred_ = false;  // The server's last answer was BUSY.
 };
 
 }  // namespace hst::core

@@ -233,6 +233,9 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
+    if (context_.queue_delay > 0s && is_in_group(context_.application) &&
+        peer_capabilities_.contains(Capability::kQueueDelay))
+      packet.frames.write_tagged(QueueDelayFrame{context_.queue_delay});
     if (is_sending()) write_stream(packet);
   } else if (datagram_size > 0) {
     datagrams_->write_frames(packet);
@@ -248,7 +251,8 @@ void Connection::write_stream(OutgoingPacket& packet) {
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
   channel_->add_acknowledgement(context_.now, packet);
   stream_.fill_packet(context_.now, packet);
-  if (side_ == Side::kClient && packet.header.segment) keepalive_.record_request(context_.now);
+  if (packet.header.segment && !packet.header.segment->allows_late_ack)
+    keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
   context_.statistics.stream_bytes_sent += new_size;
   context_.statistics.stream_bytes_resent += packet.data.size() - new_size;
@@ -257,8 +261,9 @@ void Connection::write_stream(OutgoingPacket& packet) {
 // --- Timers ---
 
 TimePoint Connection::get_liveness_deadline() const {
-  return channel_ && !has_ended() ? channel_->get_last_receive_time() + context_.config.liveness_timeout
-                                  : kNever;
+  if (!channel_ || has_ended()) return kNever;
+  return keepalive_.get_liveness_deadline(side_, channel_->get_last_receive_time(),
+                                          context_.config.liveness_timeout);
 }
 
 TimePoint Connection::get_keepalive_deadline() const {

@@ -28,6 +28,8 @@ class Connection : public HandoffHost {
   // Delivery was stopped, so an earlier Readable may have found nothing to read.
   void restart_delivery();
   void handle_capacity_growth();
+  // A dormant connection sends no keepalive and outlasts the liveness timeout, unless it waits for an answer.
+  void set_dormant(bool is_dormant) { keepalive_.set_dormant(is_dormant); }
 
   ConnectionHandle get_handle() const final { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
@@ -35,6 +37,7 @@ class Connection : public HandoffHost {
   Duration get_silence() const { return keepalive_.get_silence(context_.now); }
   Side get_side() const { return side_; }
   bool is_in_group(const ConnectionGroup& group) const { return &group_ == &group; }
+  bool is_established() const { return get_access() != Access::kNone; }
   bool is_recorded() const { return is_recorded_; }
   Capabilities get_peer_capabilities() const { return peer_capabilities_; }
 

@@ -74,6 +74,7 @@ struct EndpointContext {
   const Incarnation unrecorded_incarnation;   // No store knows it, so none answers for its connections.
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
   Recorder recorder;
+  Duration queue_delay{};  // See Endpoint::get_queue_delay.
   bool is_store_poll_due = false;
   // The connections that wait for a send capacity which only other connections can free.
   absl::btree_set<std::pair<std::size_t, ConnectionHandle>> capacity_waiters;

@@ -10,7 +10,7 @@ inline constexpr Duration kOverdueSilence = 100ms;
 // Schedules keepalives and measures the peer's silence (protocol.md, "Liveness and addresses").
 class KeepaliveTimer {
  public:
-  // A request is a ping, a handshake packet or a client's stream data.
+  // A request is a ping, a handshake packet or stream data that needs a prompt acknowledgement.
   void record_request(TimePoint now) {
     silence_start_time_ = std::min(silence_start_time_, now);
     last_request_time_ = now;
@@ -19,22 +19,37 @@ class KeepaliveTimer {
     last_ping_time_ = now;
     record_request(now);
   }
-  void reset_silence() { silence_start_time_ = kNever; }
+  void reset_silence() {
+    silence_start_time_ = kNever;
+    was_dormant_ = is_dormant_;
+  }
+  void set_dormant(bool is_dormant) {
+    is_dormant_ = is_dormant;
+    was_dormant_ |= is_dormant;
+  }
 
   // The time since the oldest unanswered request.
   Duration get_silence(TimePoint now) const { return now - std::min(now, silence_start_time_); }
   TimePoint get_silence_start_time() const { return silence_start_time_; }
   TimePoint get_last_ping_time() const { return last_ping_time_; }
+  TimePoint get_liveness_deadline(Side side, TimePoint last_receive_time, Duration liveness_timeout) const {
+    if (!was_dormant_) return last_receive_time + liveness_timeout;
+    if (silence_start_time_ != kNever) return silence_start_time_ + liveness_timeout;
+    // The client ends first, so it never uses a connection that its server has forgotten.
+    return last_receive_time + (side == Side::kClient ? kDormantLifetime : 2 * kDormantLifetime);
+  }
   // The time of the next keepalive.
   TimePoint get_deadline(Side side, bool repeats_early, TimePoint last_receive_time, Duration rtt,
                          Duration liveness_timeout) const {
+    if (is_dormant_ && silence_start_time_ == kNever) return kNever;
     // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
     const Duration idle_time = side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
     Duration interval = liveness_timeout / 64;
     if (repeats_early && side == Side::kClient)
       interval = std::min(interval, get_repeat_interval(/*rtt=*/0s, get_silence(last_ping_time_)));
     const TimePoint deadline = std::max(last_receive_time + idle_time, last_ping_time_ + interval);
-    if (silence_start_time_ == kNever || last_request_time_ <= last_ping_time_) return deadline;
+    if (side == Side::kServer || silence_start_time_ == kNever || last_request_time_ <= last_ping_time_)
+      return deadline;
     // New data postpones the stream's probe, so a busy client pings on its own.
     const Duration repeat_interval = get_repeat_interval(4 * kOverdueSilence, get_silence(last_ping_time_));
     return std::min(deadline,
@@ -42,6 +57,10 @@ class KeepaliveTimer {
   }
 
  private:
+  static constexpr Duration kDormantLifetime = 24h;
+
+  bool is_dormant_ = false;
+  bool was_dormant_ = false;  // At some time since the last packet.
   TimePoint silence_start_time_ = kNever;
   TimePoint last_request_time_ = kImmediately;
   TimePoint last_ping_time_ = kImmediately;

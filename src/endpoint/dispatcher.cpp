@@ -16,10 +16,18 @@ void prefetch_connection(const Connection* connection) {
     __builtin_prefetch(reinterpret_cast<const char*>(connection) + offset);
 }
 
+std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
+  if (datagram.empty() || datagram.front() != HandshakePacket::kType) return std::nullopt;
+  const auto result = decode_cleartext_packet(datagram);
+  const auto* packet = std::get_if<CleartextPacket>(&result);
+  return packet == nullptr ? std::nullopt : std::optional(std::get<HandshakePacket>(*packet));
+}
+
 }  // namespace
 
 void Dispatcher::advance_time(TimePoint now) {
   context_.now = std::max(context_.now, now);
+  context_.queue_delay = ingress_queue_.get_delay(context_.now);
   // Only liveness applies here, before any queued packet is read. Retransmissions and handoff timeouts wait
   // for poll_transmit, because those packets may make them unnecessary.
   while (context_.scheduler.get_next_deadline() <= context_.now) {
@@ -46,6 +54,44 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
   dispatch_pending();
 }
 
+void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time) {
+  const IngressQueue::Classification classification = classify_datagram(datagram);
+  if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
+  if (!ingress_queue_.push({source, Bytes(datagram.begin(), datagram.end()), arrival_time, classification}))
+    shed_datagram(source, datagram);
+}
+
+void Dispatcher::handle_queued_datagrams() {
+  if (ingress_queue_.is_empty()) return;
+  while (const auto datagram = ingress_queue_.pop_expired(context_.now))
+    shed_datagram(datagram->source, datagram->bytes);
+  while (const auto datagram = ingress_queue_.pop_next(context_.now))
+    handle_datagram(datagram->source, datagram->bytes);
+  context_.queue_delay = ingress_queue_.get_delay(context_.now);
+}
+
+// Whatever is dropped without any work counts as control traffic, so that it never occupies the queue.
+IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) const {
+  if (const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram)) {
+    const bool is_first_flight =
+        packet->offset == 0 && !(packet->is_from_client && listener_.is_pending(packet->id));
+    const bool is_new_client = is_first_flight && packet->is_from_client && !packet->is_peer_link;
+    return {is_new_client ? TrafficClass::kNewHandshake : TrafficClass::kInProgress, packet->id.client_route,
+            /*runs_tls=*/is_first_flight};
+  }
+  const auto destination = is_protected_packet(datagram) ? decode_destination(datagram) : std::nullopt;
+  const Connection* connection = destination ? table_.find(destination->route) : nullptr;
+  if (connection == nullptr || connection->is_in_group(context_.links)) return {TrafficClass::kControl};
+  return {connection->is_established() ? TrafficClass::kEstablished : TrafficClass::kInProgress,
+          destination->route};
+}
+
+void Dispatcher::shed_datagram(const SocketAddress& source, ByteView datagram) {
+  context_.count_drop(DropReason::kOverload);
+  if (const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram))
+    listener_.defer_handshake(source, *packet);
+}
+
 void Dispatcher::handle_protected_datagram(const SocketAddress& source, ByteView datagram) {
   const std::optional<Destination> destination = decode_destination(datagram);
   if (!destination) return context_.count_drop(DropReason::kMalformed);
@@ -67,6 +113,10 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
     client->handle_cleartext_packet(packet);
     context_.schedule(client->get_handle());
   };
+  const auto pass_to_handshake = [&](const auto& packet) {
+    if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
+    pass_to_client(packet.id.client_route, packet);
+  };
   const bool is_server = context_.status_secret.has_value();
   const auto answer_query = [&](const auto& query) {
     if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
@@ -80,10 +130,8 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
             if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
             listener_.handle_packet(source, packet, datagram.size());
           },
-          [&](const RetryPacket& packet) {
-            if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
-            pass_to_client(packet.id.client_route, packet);
-          },
+          [&](const RetryPacket& packet) { pass_to_handshake(packet); },
+          [&](const BusyPacket& packet) { pass_to_handshake(packet); },
           [&](const StatusQueryPacket& packet) { answer_query(packet); },
           [&](const GroupQueryPacket& packet) { answer_query(packet); },
           [&](const GroupReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
@@ -114,6 +162,7 @@ std::optional<Event> Dispatcher::poll_event() {
 std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
+  ingress_queue_.start_slice();
   store_poller_.submit_open_batch();
   dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
@@ -162,7 +211,8 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
-      !context_.cleartext_datagrams.empty() || context_.has_due_capacity_waiter())
+      !context_.cleartext_datagrams.empty() || context_.has_due_capacity_waiter() ||
+      !ingress_queue_.is_empty())
     return context_.now;
   return std::min(
       {context_.scheduler.get_next_deadline(), listener_.get_deadline(), store_poller_.get_deadline()});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "endpoint/ingress_queue.h"
 #include "endpoint/listener.h"
 #include "endpoint/status_responder.h"
 #include "endpoint/store_poller.h"
@@ -15,6 +16,8 @@ class Dispatcher {
   // See Endpoint.
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
+  void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
+  void handle_queued_datagrams();
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   TimePoint get_next_deadline() const;
@@ -36,6 +39,8 @@ class Dispatcher {
   PeerRouter& get_peer_router() { return peer_router_; }
 
  private:
+  IngressQueue::Classification classify_datagram(ByteView datagram) const;
+  void shed_datagram(const SocketAddress& source, ByteView datagram);
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);
   void handle_cleartext_datagram(const SocketAddress& source, ByteView datagram);
   // Runs the work that an input has left for the peer links and the store, until none remains.
@@ -50,6 +55,7 @@ class Dispatcher {
   PeerRouter peer_router_{context_, table_};
   StatusResponder status_responder_{context_, table_};
   StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
+  IngressQueue ingress_queue_;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

@@ -36,6 +36,12 @@ void Endpoint::handle_datagram(const SocketAddress& source, ByteView datagram) {
   implementation_->handle_datagram(source, datagram);
 }
 
+void Endpoint::queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time) {
+  implementation_->queue_datagram(source, datagram, arrival_time);
+}
+
+void Endpoint::handle_queued_datagrams() { implementation_->handle_queued_datagrams(); }
+
 std::optional<Event> Endpoint::poll_event() { return implementation_->poll_event(); }
 
 std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
@@ -181,6 +187,8 @@ void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
 void Endpoint::apply_peer_filter() { implementation_->get_peer_router().apply_peer_filter(); }
 
 bool Endpoint::is_delivery_stalled() const { return implementation_->get_context().recorder.is_stalled(); }
+
+Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();

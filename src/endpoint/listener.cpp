@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kAmplificationLimit = 3;
 // A cookie is valid in the period of its issue and in the next.
 constexpr Duration kCookiePeriod = 30s;
+// A deferred client then sends a fifth of the packets that an unanswered one does.
+constexpr Duration kBusyRetryDelay = 500ms;
 // The last quarter of max_pending_handshakes is reserved for hosts that have fewer than this.
 constexpr std::size_t kReservedHandshakesPerHost = 8;
 
@@ -34,6 +36,11 @@ void Listener::handle_packet(const SocketAddress& source, const HandshakePacket&
   if (stream.is_complete()) return accept_connection(pending, source);
   stream.send_output(context_, source, make_cookie(source, packet.id, context_.now),
                      kAmplificationLimit * datagram_size);
+}
+
+void Listener::defer_handshake(const SocketAddress& source, const HandshakePacket& packet) {
+  if (packet.is_from_client && packet.offset == 0 && !is_pending(packet.id))
+    context_.send_cleartext(source, encode_with_mac(kPublicMacKey, BusyPacket{packet.id, kBusyRetryDelay}));
 }
 
 Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress& source,

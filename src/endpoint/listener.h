@@ -14,6 +14,9 @@ class Listener {
       : context_(context), table_(table), cookie_secret_(context.generate_random<Secret>()) {}
 
   void handle_packet(const SocketAddress& source, const HandshakePacket& packet, std::size_t datagram_size);
+  // Tells the client of a new handshake to try again later.
+  void defer_handshake(const SocketAddress& source, const HandshakePacket& packet);
+  bool is_pending(const HandshakeId& id) const { return handshakes_by_token_.contains(id.token); }
   void expire_handshakes();
   TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }
 

@@ -5,9 +5,9 @@
 namespace hst {
 namespace {
 
-// Datagrams per driver and iteration, after which no further batch is started. The send limit is higher so
-// that replies and retransmissions keep up with a saturated receive path.
-constexpr std::size_t kReceiveLimit = 512;
+// Datagrams per driver and iteration, after which no further batch is started. Reading is ten times cheaper
+// than handling, so under overload the queue forms in the endpoint, which can prioritize it.
+constexpr std::size_t kReceiveLimit = 2048;
 constexpr std::size_t kSendLimit = 1024;
 
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
@@ -110,10 +110,12 @@ class UdpDriver::Implementation final : public io::Task {
     do {
       const auto datagrams = loop_.receive_batch.receive_datagrams(socket_.get_descriptor());
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
-      endpoint_.advance_time(read_clock());
-      for (const auto& [source, payload] : datagrams) endpoint_.handle_datagram(source, payload);
+      const TimePoint now = read_clock();
+      endpoint_.advance_time(now);
+      for (const auto& [source, payload] : datagrams) endpoint_.queue_datagram(source, payload, now);
       count += datagrams.size();
     } while (loop_.receive_batch.is_full() && count < kReceiveLimit);
+    endpoint_.handle_queued_datagrams();
   }
 
   void set_deadline(TimePoint deadline) {
@@ -129,6 +131,7 @@ class UdpDriver::Implementation final : public io::Task {
   void advance_endpoint() {
     loop_.tasks.add_task(*this);
     endpoint_.advance_time(read_clock());
+    endpoint_.handle_queued_datagrams();
   }
 
   EventLoop::Implementation& loop_;

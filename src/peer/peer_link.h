@@ -18,6 +18,8 @@ class PeerLink {
   void read_messages(const std::function<void(const PeerMessage&)>& handler);
   // Fails the link unless the server `name` is a compatible member of the cluster.
   void verify_peer(const std::string& name);
+  // See Connection.
+  void set_dormant(bool is_dormant) { use_connection().set_dormant(is_dormant); }
   void abort(const Reason& reason) { use_connection().abort(reason); }
 
   // The part of the stream that the peer has yet to read.

@@ -7,12 +7,21 @@ namespace hst::core {
 // At a source, both links to one target. Otherwise one link.
 struct PeerRouter::Peer {
   bool is_target = false;
+  bool is_kept_alive = false;  // Otherwise a link without an attempt sends nothing.
   PeerKey key;
   // They fail together, and are empty from then on.
   std::optional<PeerLink> control_link;
   std::optional<PeerLink> bulk_link;
   absl::btree_map<ConnectionEpoch, ConnectionHandle> attempts;
   absl::btree_set<ConnectionHandle> bulk_users;
+
+  void keep_alive() {
+    if (!std::exchange(is_kept_alive, true)) update_dormancy();
+  }
+  void update_dormancy() {
+    if (control_link) control_link->set_dormant(attempts.empty() && !is_kept_alive);
+    if (bulk_link) bulk_link->set_dormant(attempts.empty());
+  }
 };
 
 class PeerRouter::Sender final : public PeerSender {
@@ -21,10 +30,12 @@ class PeerRouter::Sender final : public PeerSender {
          ConnectionHandle user)
       : router_(router), peer_(std::move(peer)), attempt_(attempt), user_(user) {
     peer_->attempts[attempt_] = user_;
+    peer_->update_dormancy();
   }
   ~Sender() override {
     peer_->attempts.erase(attempt_);
     peer_->bulk_users.erase(user_);
+    peer_->update_dormancy();
   }
   Sender(const Sender&) = delete;
   Sender& operator=(const Sender&) = delete;
@@ -60,7 +71,17 @@ class PeerRouter::Sender final : public PeerSender {
   const ConnectionHandle user_;
 };
 
+// The senders outlive the router, and may outlive a link's connection.
+PeerRouter::~PeerRouter() {
+  for (const auto& [handle, peer] : peers_by_link_) {
+    peer->control_link.reset();
+    peer->bulk_link.reset();
+  }
+}
+
 // --- Links for handoffs ---
+
+void PeerRouter::open_target_link(const HandoffTarget& target) { get_target_peer(target)->keep_alive(); }
 
 std::unique_ptr<PeerSender> PeerRouter::open_sender(const HandoffTarget& target,
                                                     const ConnectionEpoch& attempt, ConnectionHandle source) {
@@ -98,7 +119,7 @@ void PeerRouter::apply_peer_filter() {
 // --- Links for the store ---
 
 PeerLinkId PeerRouter::open_link(const std::string& name, const SocketAddress& peer_address) {
-  const auto peer = std::make_shared<Peer>(Peer{.key = {peer_address, name}});
+  const auto peer = std::make_shared<Peer>(Peer{.is_kept_alive = true, .key = {peer_address, name}});
   return PeerLinkId{connect_link(peer, peer->control_link).get_value()};
 }
 
@@ -152,6 +173,7 @@ void PeerRouter::handle_event(const Event& event) {
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
   if (std::holds_alternative<Accepted>(event.details) || std::holds_alternative<Connected>(event.details)) {
     link.verify_peer(peer->key.name);
+    peer->update_dormancy();
   } else if (std::holds_alternative<Readable>(event.details)) {
     link.read_messages([&](const PeerMessage& message) {
       dispatch_message(event.handle, peer, message, /*is_datagram=*/false);
@@ -170,6 +192,7 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
                                   const PeerMessage& message, bool is_datagram) {
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
+    peer->keep_alive();
     return context_.use_replicated_store().handle_message(PeerLinkId{link.get_value()}, peer->key.name,
                                                           store_message->data);
   }

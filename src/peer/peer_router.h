@@ -11,9 +11,10 @@ namespace hst::core {
 class PeerRouter final : public PeerNetwork {
  public:
   PeerRouter(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
+  ~PeerRouter();
 
   // See Endpoint.
-  void open_target_link(const HandoffTarget& target) { get_target_peer(target); }
+  void open_target_link(const HandoffTarget& target);
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();
   // Connects the source of `attempt` with `target`.

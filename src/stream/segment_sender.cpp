@@ -40,6 +40,8 @@ SegmentSender::SegmentSender(const RecoveryProfile& profile, const PathEstimate&
 }
 
 void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer) {
+  const auto* queue = packet.find_frame<QueueDelayFrame>();
+  peer_queue_delay_ = queue == nullptr ? 0s : std::min(queue->delay, kMaxProbeInterval);
   bool has_progress = false;
   if (const auto& acknowledgement = packet.header.acknowledgement) {
     has_progress |= buffer.mark_saved(acknowledgement->saved_offset);
@@ -86,8 +88,10 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
 
 TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   if (is_probe_due_) return kImmediately;
-  if (!buffer.get_lost_ranges().empty() || !buffer.get_unsent_range().is_empty())
+  const OffsetRange unsent = buffer.get_unsent_range();
+  if (!buffer.get_lost_ranges().empty() || unsent.get_size() >= mtu_.get_datagram_size())
     return recovery_.get_send_time();
+  if (!unsent.is_empty()) return std::max(recovery_.get_send_time(), batch_time_);
   return std::max(recovery_.get_send_time(), copies_.get_due_time());
 }
 
@@ -102,6 +106,8 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
     return mtu_.write_probe(packet, now + get_probe_timeout());
   }
   write_segment(now, packet, is_reply, buffer);
+  // Data that waits for one queue delay at most doubles its latency, and saves the peer a packet per message.
+  batch_time_ = peer_queue_delay_ > 0s ? now + std::min(peer_queue_delay_, kLateAckDelay) : kImmediately;
   is_probe_due_ = false;
   probe_deadline_ = now + get_probe_timeout();
 }
@@ -144,7 +150,8 @@ bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
   const Duration min_margin = is_path_lossy() ? kLossyProbeMargin : profile_->clean_probe_margin;
-  const Duration base = rtt.get_current() + std::max(4 * rtt.get_deviation(), min_margin) +
+  const Duration base = rtt.get_current() + 2 * peer_queue_delay_ +
+                        std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
   Duration timeout = base;
   for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)

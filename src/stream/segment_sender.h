@@ -45,6 +45,8 @@ class SegmentSender {
 
   LossRecovery recovery_;
   TimePoint probe_deadline_ = kNever;
+  Duration peer_queue_delay_{};
+  TimePoint batch_time_ = kImmediately;  // Before it, new data waits until it fills a packet.
   RedundantCopies copies_;
   // While a range report is awaited: what earlier epochs sent without getting a SACK. The report decides
   // which of it to resend. SACKed bytes have moved with the state, and only a probe would resend them.

@@ -51,6 +51,15 @@ struct RetryPacket {
   HST_WIRE_FIELDS(id, cookie, mac)
 };
 
+// The server has no time for the handshake now, and has kept no state.
+struct BusyPacket {
+  static constexpr std::uint8_t kType = 0x86;
+  HandshakeId id;
+  Duration retry_delay{};
+  MacField mac{};
+  HST_WIRE_FIELDS(id, retry_delay, mac)
+};
+
 struct StatusQuestion {
   Route client_route = 0;
   Token challenge{};
@@ -107,7 +116,7 @@ struct GroupReplyPacket {
 };
 
 using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket,
-                                     GroupQueryPacket, GroupReplyPacket>;
+                                     GroupQueryPacket, GroupReplyPacket, BusyPacket>;
 
 template <WireMessage PacketType>
 Bytes encode_cleartext_packet(const PacketType& packet) {

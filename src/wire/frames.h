@@ -197,11 +197,18 @@ struct ResumeFrame {
   HST_WIRE_FIELDS(epoch, incarnation, secret)
 };
 
+// The sender is overloaded, and the receiver's packets wait for `delay`.
+struct QueueDelayFrame {
+  static constexpr std::uint8_t kType = 23;
+  Duration delay{};
+  HST_WIRE_FIELDS(delay)
+};
+
 using Frame =
     std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
                  MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
                  CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
-                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame>;
+                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 
