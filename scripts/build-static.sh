@@ -5,9 +5,9 @@ cd "$(dirname "$0")/.."
 
 output_directory=$PWD/build/static
 dependency_archive=$output_directory/libdependencies.a
-# Debian ships these five only as shared libraries.
-shared_only_packages=(libcpp-httplib-dev libfmt-dev libspdlog-dev libtomlplusplus-dev prometheus-cpp-dev)
-shared_only_pattern='/lib(cpp-httplib|fmt|spdlog|tomlplusplus|prometheus-cpp-core)\.so'
+# Debian ships these only as shared libraries.
+shared_only_packages=(libcpp-httplib-dev libfmt-dev libisal-dev libspdlog-dev libtomlplusplus-dev prometheus-cpp-dev)
+shared_only_pattern='/lib(cpp-httplib|fmt|isal|spdlog|tomlplusplus|prometheus-cpp-core)\.so'
 
 # Unpacks the source packages NAME=VERSION... into the current directory, without changing the system's APT sources.
 download_sources() {
@@ -31,6 +31,7 @@ build_dependencies() (
     -name '*.cc' -print0 -o -name '*.cpp' -print0 |
     xargs -0 -P "$(nproc)" -I{} c++ -std=c++20 -O2 -DNDEBUG -w -ffunction-sections \
       $(pkg-config --cflags cpp-httplib spdlog tomlplusplus) -c {} -o {}.o
+  make -s -C libisal-*/ -f Makefile.unx -j "$(nproc)" units=erasure_code lib
   find . -name '*.o' -exec ar qcs "$dependency_archive" {} +
 )
 

@@ -125,10 +125,16 @@ void run_studies(bool includes_orders, bool includes_bulk) {
   for (const NetworkCase& network :
        {clean,
         {"clean, 230 ms", {.delay = 115ms}},
+        {"0.2% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.002}},
+        {"1% loss, 5 ms", {.delay = 2500us, .loss_probability = 0.01}},
+        {"1% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.01}},
+        {"1% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.01}},
+        {"1% in bursts, 30 ms", {.delay = 15ms, .loss_probability = 0.01, .mean_burst_length = 3}},
+        {"5% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.05}},
         lossy,
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
         {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}}}) {
-    for (const Duration interval : {500us, 50'000us, 1'000'000us}) {
+    for (const Duration interval : {500us, 20'000us, 1'000'000us}) {
       if (includes_orders) study_orders(network, interval);
     }
   }

@@ -182,11 +182,13 @@ void Connection::skip_stream_to(StreamOffset send_offset, StreamOffset receive_o
 
 void Connection::start_epoch(const PathEstimate& estimate) {
   const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
-  stream_.start_epoch(estimate, std::clamp(context_.config.max_mtu - ip_and_udp_header_size,
-                                           kBaseDatagramSize, kMaxDatagramSize));
+  stream_.start_epoch(
+      estimate,
+      std::clamp(context_.config.max_mtu - ip_and_udp_header_size, kBaseDatagramSize, kMaxDatagramSize),
+      peer_capabilities_);
 }
 
-bool Connection::receive_packet(const Packet& packet) {
+void Connection::receive_packet(const Packet& packet) {
   keepalive_.reset_silence();
   if (packet.header.has_frames) {
     is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
@@ -201,13 +203,17 @@ bool Connection::receive_packet(const Packet& packet) {
   if (get_access() == Access::kNone || has_ended()) {
     if (packet.header.segment) context_.count_drop(DropReason::kStaleEpoch);
     channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
-    return false;
+    return;
   }
   const bool is_kept = stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet));
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
+  if (is_kept && packet.header.segment) {
+    handle_kept_segment(*packet.header.segment, packet.data.size());
+    for (const OffsetRange& range : stream_.apply_repair_symbols(packet))
+      handle_kept_segment({range.begin}, range.get_size());
+  }
   notify_application();
-  return is_kept && packet.header.segment;
 }
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {

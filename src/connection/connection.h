@@ -85,6 +85,8 @@ class Connection : public HandoffHost {
   virtual bool defers_close() const = 0;
   // Adds the frames that are piggybacked on a packet of the current channel, but do not cause one.
   virtual void attach_frames(Writer& /*frames*/) {}
+  // The stream has kept `size` bytes that arrived or were recovered.
+  virtual void handle_kept_segment(const Segment& /*segment*/, std::size_t /*size*/) {}
   // On a recorded connection: the application has consumed `range`, or has written `data` or FIN.
   virtual void record_input(OffsetRange /*range*/, ByteView /*payload*/) {}
   virtual void record_output(ByteView /*data*/) {}
@@ -92,8 +94,8 @@ class Connection : public HandoffHost {
   void start_epoch(const PathEstimate& estimate);
   // For a resume. See Stream::skip_to().
   void skip_stream_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
-  // The last step for each new packet of the current channel. Returns whether the stream kept its segment.
-  bool receive_packet(const Packet& packet);
+  // The last step for each new packet of the current channel.
+  void receive_packet(const Packet& packet);
   CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
   // Requires that `packet` has a CloseFrame.
   static Reason get_close_reason(const Packet& packet);

@@ -182,10 +182,11 @@ void ServerConnection::handle_datagram(const SocketAddress& address, ByteView da
   // A client acknowledges only after it has been welcomed. A resuming one stops sending its proof then.
   if (packet->header.acknowledgement && packet->find_frame<ResumeFrame>() == nullptr) welcome_timer_.stop();
   if (packet->header.has_frames) handle_frames(*packet);
-  if (!receive_packet(*packet)) return;
-  apply_input<Leaving>([&](SourceHandoff& source) {
-    source.handle_client_segment(*packet->header.segment, packet->data.size());
-  });
+  receive_packet(*packet);
+}
+
+void ServerConnection::handle_kept_segment(const Segment& segment, std::size_t size) {
+  apply_input<Leaving>([&](SourceHandoff& source) { source.handle_client_segment(segment, size); });
 }
 
 void ServerConnection::handle_frames(const Packet& packet) {
@@ -377,9 +378,7 @@ void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
 
 void ServerConnection::handle_forwarded_chunk(const ChunkMessage& chunk) {
   if (has_ended() || !stream_.get_receive_buffer().import_chunk(chunk)) return;
-  apply_input<Leaving>([&](SourceHandoff& source) {
-    source.handle_client_segment({chunk.offset, chunk.has_fin}, chunk.data.size());
-  });
+  handle_kept_segment({chunk.offset, chunk.has_fin}, chunk.data.size());
   notify_application();
 }
 

@@ -87,6 +87,7 @@ class ServerConnection final : public Connection {
   void report_closed(Closed closed) override;
   bool defers_close() const override { return get_access() < Access::kSendOnly; }
   void attach_frames(Writer& frames) override;
+  void handle_kept_segment(const Segment& segment, std::size_t size) override;
   void record_input(OffsetRange range, ByteView payload) override;
   void record_output(ByteView data) override;
 

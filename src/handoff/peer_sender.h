@@ -12,13 +12,15 @@ enum class LinkKind : std::uint8_t { kControl, kBulk };
 // break, nothing is sent, so no OFFER or STATE can reach a target twice.
 class PeerSender {
  public:
-  // The largest chunk data that send_datagram takes.
+  // The largest chunk data that forward_chunk takes.
   static constexpr std::size_t kMaxDatagramChunkSize = 1120;
 
   virtual ~PeerSender() = default;
   virtual void send_message(LinkKind link_kind, const PeerMessage::Body& body) = 0;
   // Unreliable, and may overtake other messages.
   virtual void send_datagram(const PeerMessage::Body& body) = 0;
+  // Reliable while the control link has little to send, and otherwise a datagram.
+  virtual void forward_chunk(ChunkMessage chunk) = 0;
   // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and
   // the connection is updated whenever the backlog shrinks.
   virtual OffsetRange get_bulk_backlog() = 0;

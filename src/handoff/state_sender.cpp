@@ -52,7 +52,7 @@ bool StateSender::poll_progress() {
 void StateSender::add_segment(const Segment& segment, std::size_t size) {
   const StreamOffset end = segment.offset + size;
   if (link_kind_) from_client_.ranges.insert({segment.offset, end});
-  if (has_sent_state_ && segment.has_fin) peer_.send_datagram(ChunkMessage{.offset = end, .has_fin = true});
+  if (has_sent_state_ && segment.has_fin) peer_.forward_chunk(ChunkMessage{.offset = end, .has_fin = true});
 }
 
 bool StateSender::is_link_full() {
@@ -90,7 +90,7 @@ bool StateSender::send_chunks(Direction direction, const Buffer& buffer, StreamO
                              .offset = range.begin,
                              .data = buffer.get_view(range)};
     if (has_sent_state_) {
-      peer_.send_datagram(chunk);
+      peer_.forward_chunk(chunk);
     } else {
       peer_.send_message(*link_kind_, chunk);
     }

@@ -46,9 +46,16 @@ class PeerRouter::Sender final : public PeerSender {
   }
 
   void send_datagram(const PeerMessage::Body& body) override {
+    if (peer_->control_link) peer_->control_link->send_datagram({attempt_, body});
+  }
+
+  void forward_chunk(ChunkMessage chunk) override {
+    constexpr std::size_t kMaxBacklogSize = 32 << 10;  // A bulk connection must not delay other attempts.
     if (!peer_->control_link) return;
-    peer_->control_link->send_datagram({attempt_, body});
-    if (std::holds_alternative<ChunkMessage>(body)) ++router_.context_.statistics.frames_forwarded;
+    chunk.is_forwarded = true;
+    ++router_.context_.statistics.frames_forwarded;
+    if (peer_->control_link->get_backlog().get_size() >= kMaxBacklogSize) return send_datagram(chunk);
+    send_message(LinkKind::kControl, chunk);
   }
 
   OffsetRange get_bulk_backlog() override {
@@ -156,7 +163,7 @@ void PeerRouter::dispatch_all() {
     const auto peer = peers_by_link_.find(link);
     const std::optional<PeerMessage> message = decode_peer_message(bytes);
     if (peer != peers_by_link_.end() && message)
-      dispatch_message(link, std::shared_ptr(peer->second), *message, /*is_datagram=*/true);
+      dispatch_message(link, std::shared_ptr(peer->second), *message);
   }
   context_.link_datagrams.clear();
 }
@@ -175,9 +182,7 @@ void PeerRouter::handle_event(const Event& event) {
     link.verify_peer(peer->key.name);
     peer->update_dormancy();
   } else if (std::holds_alternative<Readable>(event.details)) {
-    link.read_messages([&](const PeerMessage& message) {
-      dispatch_message(event.handle, peer, message, /*is_datagram=*/false);
-    });
+    link.read_messages([&](const PeerMessage& message) { dispatch_message(event.handle, peer, message); });
   } else if (std::holds_alternative<Writable>(event.details)) {
     for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
@@ -189,7 +194,7 @@ void PeerRouter::handle_event(const Event& event) {
 }
 
 void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer,
-                                  const PeerMessage& message, bool is_datagram) {
+                                  const PeerMessage& message) {
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
     peer->keep_alive();
@@ -210,7 +215,7 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   }
   context_.schedule(target->get_handle());
   const auto* chunk = std::get_if<ChunkMessage>(&message.body);
-  if (is_datagram && chunk != nullptr) {
+  if (chunk != nullptr && chunk->is_forwarded) {
     target->handle_forwarded_chunk(*chunk);
   } else {
     target->handle_source_message(message.body);

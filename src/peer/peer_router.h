@@ -47,8 +47,7 @@ class PeerRouter final : public PeerNetwork {
 
   void dispatch_all();
   void handle_event(const Event& event);
-  void dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer, const PeerMessage& message,
-                        bool is_datagram);
+  void dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer, const PeerMessage& message);
   void handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
                     const OfferMessage& offer);
   std::optional<Reason> check_offer(const OfferMessage& offer) const;

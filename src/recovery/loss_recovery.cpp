@@ -78,12 +78,14 @@ TimePoint LossRecovery::get_loss_deadline() const {
 PathEstimate LossRecovery::estimate_path(Duration rtt) const {
   // The same window on a much shorter path would multiply the send rate.
   const double scale = std::min(1.0, 2.0 * rtt / rtt_.get_smoothed());
-  return {rtt, static_cast<std::uint32_t>(scale * congestion_.get_measured_window()), loss_rate_};
+  return {rtt, static_cast<std::uint32_t>(scale * congestion_.get_measured_window()), loss_rate_,
+          loss_history_.get_counts()};
 }
 
 void LossRecovery::remove_from_flight(SentPacket& packet, bool is_lost) {
   packet.is_in_flight = false;
   bytes_in_flight_ -= packet.size + kPacketOverhead;
+  loss_history_.add_packet(is_lost);
   loss_rate_ += ((is_lost ? UINT16_MAX : 0) - loss_rate_) / kLossAverageLength;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "recovery/congestion_controller.h"
+#include "recovery/loss_history.h"
 #include "recovery/mtu_search.h"
 #include "recovery/sent_ranges.h"
 #include "wire/peer_messages.h"
@@ -11,7 +12,10 @@ namespace hst::core {
 class LossRecovery {
  public:
   explicit LossRecovery(const PathEstimate& estimate)
-      : rtt_(estimate.rtt), congestion_(estimate.congestion_window), loss_rate_(estimate.loss_rate) {}
+      : rtt_(estimate.rtt),
+        congestion_(estimate.congestion_window),
+        loss_history_(estimate.loss_counts),
+        loss_rate_(estimate.loss_rate) {}
 
   void handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class);
   // Returns whether a packet was SACKed for the first time. `frame` may be null.
@@ -19,7 +23,10 @@ class LossRecovery {
                    SentRanges& ranges);
   void detect_losses(TimePoint now, SentRanges& ranges);
   // A missing packet of the peer suggests loss in both directions, though not enough for redundant copies.
-  void handle_incoming_gap() { loss_rate_ = std::max(loss_rate_, kSuspectedLossRate); }
+  void handle_incoming_packet(bool is_in_order) {
+    if (!is_in_order) loss_rate_ = std::max(loss_rate_, kSuspectedLossRate);
+    loss_history_.add_packet(/*is_lost=*/!is_in_order);
+  }
   bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
 
   // When detect_losses will next find a loss.
@@ -28,6 +35,9 @@ class LossRecovery {
   std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   const RttEstimator& get_rtt() const { return rtt_; }
   double get_loss_rate() const { return loss_rate_ / 65536.0; }
+  double get_long_term_loss_rate() const { return loss_history_.get_rate(); }
+  // Since the oldest one in flight.
+  std::size_t get_sent_packet_count() const { return packets_.size() - first_index_; }
   bool has_recent_loss() const { return loss_rate_ > kSuspectedLossRate / 4; }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
@@ -56,6 +66,7 @@ class LossRecovery {
   RttEstimator rtt_;
   CongestionController congestion_;
   BlackHoleDetector black_hole_detector_;
+  LossHistory loss_history_;
   std::uint16_t loss_rate_;  // A moving average, in units of 1/65536.
 };
 

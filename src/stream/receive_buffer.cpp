@@ -34,7 +34,29 @@ bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
     }
   }
   if (has_fin) fin_offset_ = end;
+  if (decoder_) decoder_->add_bytes(offset, data);
   return true;
+}
+
+void ReceiveBuffer::keep_history() {
+  if (decoder_) return;
+  decoder_ = std::make_unique<RepairDecoder>();
+  for (const OffsetRange& range : get_held_ranges()) decoder_->add_bytes(range.begin, get_view(range));
+}
+
+OffsetRangeSet ReceiveBuffer::apply_repair_symbols(PacketNumber packet_number, OffsetRange window,
+                                                   ByteView symbols) {
+  keep_history();
+  for (std::size_t index = 0; index < symbols.size() / kSymbolSize; ++index) {
+    RepairSymbol symbol(packet_number, index, window);
+    std::ranges::copy(symbols.subspan(index * kSymbolSize, kSymbolSize), symbol.sum.begin());
+    decoder_->add_symbol(symbol);
+  }
+  OffsetRangeSet inserted;
+  for (const OffsetRange& range : decoder_->decode()) {
+    if (insert(range.begin, decoder_->get_view(range), /*has_fin=*/false)) inserted.insert(range);
+  }
+  return inserted;
 }
 
 void ReceiveBuffer::advance_contiguous_offset(StreamOffset offset) {
@@ -96,6 +118,7 @@ bool ReceiveBuffer::import_state(const TransferredState& state) {
 void ReceiveBuffer::discard() {
   buffer_.release(buffer_.get_end());
   out_of_order_.clear();
+  discard_history();
 }
 
 }  // namespace hst::core

@@ -15,6 +15,13 @@ constexpr int kBlackHoleProbeCount = 3;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kLossyProbeMargin = 1ms;
 
+// With fewer packets in a round trip, the repair symbols of later packets would come too late.
+constexpr std::size_t kMinCodedPacketCount = 4;
+// One loss in a full history is not a lossy path.
+constexpr double kMinCodedLossRate = 0.0003;
+// The most that P5 covers. More redundancy could feed a queue that overflows.
+constexpr double kMaxCodedLossRate = 0.3;
+
 // Enough copies to bring the chance of losing all transmissions to about 1%.
 int get_copy_count(const LossRecovery& recovery) {
   const double loss_rate = recovery.get_loss_rate();
@@ -27,8 +34,12 @@ int get_copy_count(const LossRecovery& recovery) {
 }  // namespace
 
 SegmentSender::SegmentSender(const RecoveryProfile& profile, const PathEstimate& estimate,
-                             std::size_t datagram_size_limit, SendBuffer& buffer)
-    : recovery_(estimate), profile_(&profile), mtu_(datagram_size_limit) {
+                             std::size_t datagram_size_limit, Capabilities peer_capabilities,
+                             SendBuffer& buffer)
+    : recovery_(estimate),
+      profile_(&profile),
+      can_send_repair_symbols_(peer_capabilities.contains(Capability::kRepairSymbols)),
+      mtu_(datagram_size_limit) {
   OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
   if (resent.get_size() > kMaxBlindResendSize) {
     unreported_ranges_ = std::make_unique<OffsetRangeSet>(buffer.get_unreceived_ranges());
@@ -122,7 +133,19 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   const StreamOffset sendable_end = buffer.get_unsent_range().end;
   range.end =
       sendable_end - range.begin <= max_size ? sendable_end : std::min(range.end, range.begin + max_size);
+  const bool is_new = !range.is_empty() && range.begin == buffer.get_sent_offset();
+  const bool is_coded = (is_new || range.is_empty()) && should_send_repair_symbols() &&
+                        (!is_new || range.get_size() + kSymbolSize < max_size);
+  // The symbols protect the earlier packets, so only the last one of a burst gets copies.
+  if (is_coded && is_new) copies_ = {};
   if (is_path_lossy() || !copies_.is_empty()) range = add_copies(now, range, max_size);
+  if (const OffsetRangeSet& unreceived = buffer.get_unreceived_ranges(); is_coded && !unreceived.empty()) {
+    const ByteView window = buffer.get_view({std::min(unreceived.front().begin, range.begin), range.begin});
+    encoder_.write_frame(
+        packet, range, window.last(std::min(window.size(), kMaxRepairWindow)),
+        std::min(recovery_.get_long_term_loss_rate(), kMaxCodedLossRate),
+        kBaseDatagramSize - std::min(kBaseDatagramSize, packet.get_size() + range.get_size()));
+  }
 
   const bool allows_late_ack = is_reply && profile_->allows_late_acks && !is_probe_due_ && !is_path_lossy() &&
                                !buffer.is_finished() && buffer.get_free_size() >= kBulkSize;
@@ -143,6 +166,13 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
   // The copy of a full packet loses its tail if this packet has more frames.
   range.end = std::min(range.end, range.begin + max_size);
   return range;
+}
+
+bool SegmentSender::should_send_repair_symbols() const {
+  const RttEstimator& rtt = recovery_.get_rtt();
+  return can_send_repair_symbols_ && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
+         recovery_.get_long_term_loss_rate() >= kMinCodedLossRate && peer_queue_delay_ == 0s &&
+         std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }
 
 bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0.01; }

@@ -4,6 +4,7 @@
 #include "recovery/mtu_search.h"
 #include "recovery/recovery_profile.h"
 #include "recovery/redundant_copies.h"
+#include "recovery/repair_encoder.h"
 #include "stream/send_buffer.h"
 
 namespace hst::core {
@@ -12,16 +13,16 @@ namespace hst::core {
 inline constexpr Duration kAckDelay = 2ms;
 inline constexpr Duration kLateAckDelay = 250ms;
 
-// Decides when one epoch sends which stream bytes: retransmissions, new data, redundant copies and probes
+// Decides when one epoch sends which stream bytes: retransmissions, new data, redundancy and probes
 // (protocol.md, "Loss recovery").
 class SegmentSender {
  public:
   SegmentSender(const RecoveryProfile& profile, const PathEstimate& estimate, std::size_t datagram_size_limit,
-                SendBuffer& buffer);
+                Capabilities peer_capabilities, SendBuffer& buffer);
 
   // Applies the packet's ACK, SACK, window and reports.
   void handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer);
-  void handle_incoming_gap() { recovery_.handle_incoming_gap(); }
+  void handle_incoming_packet(bool is_in_order) { recovery_.handle_incoming_packet(is_in_order); }
   // Applies the loss and probe deadlines.
   void handle_timeout(TimePoint now, SendBuffer& buffer);
   TimePoint get_timeout_deadline() const { return std::min(probe_deadline_, recovery_.get_loss_deadline()); }
@@ -38,6 +39,7 @@ class SegmentSender {
  private:
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
   bool is_path_lossy() const;
+  bool should_send_repair_symbols() const;
   // Returns what to send in place of `required`, which is empty if the packet is only a copy.
   OffsetRange add_copies(TimePoint now, OffsetRange required, std::size_t max_size);
   void write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
@@ -55,6 +57,8 @@ class SegmentSender {
   std::uint8_t probe_count_ = 0;  // Since the last progress.
   bool is_probe_due_ = false;
   bool is_ack_late_ = false;  // Every packet in flight allows a late acknowledgement.
+  bool can_send_repair_symbols_;
+  RepairEncoder encoder_;
   MtuSearch mtu_;
 };
 

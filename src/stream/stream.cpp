@@ -14,7 +14,7 @@ constexpr Duration kMaxAnswerTimeout = 80ms;
 Stream::Stream(const RecoveryProfile& profile, const BufferLimits& limits)
     : receive_buffer_(limits.receive_size, limits.budget),
       send_buffer_(limits.send_size, limits.budget),
-      sender_(profile, {}, kBaseDatagramSize, send_buffer_) {}
+      sender_(profile, {}, kBaseDatagramSize, {}, send_buffer_) {}
 
 void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit) {
   const TransferredState state{.delivered_offset = receive_offset,
@@ -29,8 +29,11 @@ void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, Stre
             receive_offset.get_value());
 }
 
-void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit) {
-  sender_ = SegmentSender(sender_.get_profile(), estimate, datagram_size_limit, send_buffer_);
+void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit,
+                         Capabilities peer_capabilities) {
+  sender_ =
+      SegmentSender(sender_.get_profile(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
+  if (estimate.loss_counts.lost > 0) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
   window_repeat_count_ = 1;
@@ -43,7 +46,14 @@ Duration Stream::get_answer_timeout(int round_trip_count) const {
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order) {
-  if (!is_in_order) sender_.handle_incoming_gap();
+  sender_.handle_incoming_packet(is_in_order);
+  // Neither an idle connection nor a bulk transfer gets repair symbols.
+  if (packet.data.size() >= kBaseDatagramSize ||
+      (packet.data.empty() && packet.find_frame<PingFrame>() != nullptr)) {
+    receive_buffer_.discard_history();
+  } else if (!packet.data.empty() && sender_.get_recovery().get_long_term_loss_rate() > 0) {
+    receive_buffer_.keep_history();
+  }
   sender_.handle_feedback(now, packet, send_buffer_);
   if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
   if (packet.find_frame<RangeQueryFrame>()) {
@@ -58,6 +68,14 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   if (!segment) return true;
   schedule_acknowledgement(now, packet, is_in_order);
   return receive_buffer_.insert(segment->offset, packet.data, segment->has_fin);
+}
+
+OffsetRangeSet Stream::apply_repair_symbols(const Packet& packet) {
+  const auto* frame = packet.find_frame<RepairFrame>();
+  const StreamOffset end = packet.header.segment->offset;
+  if (frame == nullptr || frame->window_size > std::min(end.get_value(), kMaxRepairWindow)) return {};
+  return receive_buffer_.apply_repair_symbols(
+      packet.header.number, {StreamOffset{end.get_value() - frame->window_size}, end}, frame->symbols);
 }
 
 void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order) {

@@ -33,10 +33,13 @@ class Stream {
 
   // Makes a new stream continue an earlier one. It accepts the bytes before `receive_limit`.
   void skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
-  void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit);
+  void start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit,
+                   Capabilities peer_capabilities);
 
   // Returns whether the packet may be SACKed. `is_in_order` says that it has the next expected number.
   [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order);
+  // Call it for a packet whose segment was kept. Returns the ranges that its repair symbols have recovered.
+  OffsetRangeSet apply_repair_symbols(const Packet& packet);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
   TimePoint apply_deadlines(TimePoint now);
   // Whether the next packet must carry a PingFrame.

@@ -204,11 +204,19 @@ struct QueueDelayFrame {
   HST_WIRE_FIELDS(delay)
 };
 
+// Repair symbols over the `window_size` stream bytes that precede the packet's segment.
+struct RepairFrame {
+  static constexpr std::uint8_t kType = 24;
+  std::uint16_t window_size = 0;
+  ByteView symbols;
+  HST_WIRE_FIELDS(window_size, symbols)
+};
+
 using Frame =
     std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
                  MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
                  CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
-                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame>;
+                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, RepairFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

@@ -11,6 +11,7 @@ enum class Capability : std::uint32_t {
   kLogGroups = 1 << 1,      // LogGroupFrame and StallFrame.
   kPeerMessages2 = 1 << 2,  // The current layout of the peer messages. A peer link requires it.
   kQueueDelay = 1 << 3,     // QueueDelayFrame.
+  kRepairSymbols = 1 << 4,  // RepairFrame.
 };
 
 struct Capabilities {
@@ -19,7 +20,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b1111};
+inline constexpr Capabilities kLocalCapabilities{0b11111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {

@@ -21,12 +21,19 @@ struct ConnectionEpoch {
 enum class Direction : std::uint8_t { kFromClient, kToClient };
 constexpr Direction get_last_enumerator(Direction) { return Direction::kToClient; }
 
+struct LossCounts {
+  std::uint32_t lost = 0;
+  std::uint32_t total = 0;
+  HST_WIRE_FIELDS(lost, total)
+};
+
 // What a sender has learned about its path.
 struct PathEstimate {
   Duration rtt{};
   std::uint32_t congestion_window = 0;  // Zero if no congestion has been measured.
   std::uint16_t loss_rate = 0;          // In units of 1/65536.
-  HST_WIRE_FIELDS(rtt, congestion_window, loss_rate)
+  LossCounts loss_counts;
+  HST_WIRE_FIELDS(rtt, congestion_window, loss_rate, loss_counts)
 };
 
 inline constexpr std::size_t kMaxApplicationStateSize = std::size_t{16} << 20;
@@ -88,7 +95,8 @@ struct ChunkMessage {
   StreamOffset offset;
   bool has_fin = false;
   ByteView data;
-  HST_WIRE_FIELDS(direction, base_offset, offset, has_fin, data)
+  bool is_forwarded = false;  // It reached the source after STATE had left.
+  HST_WIRE_FIELDS(direction, base_offset, offset, has_fin, data, is_forwarded)
 };
 
 struct StateMessage {

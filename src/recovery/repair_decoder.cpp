@@ -1,0 +1,141 @@
+#include "recovery/repair_decoder.h"
+
+#include <bitset>
+
+namespace hst::core {
+namespace {
+
+// A symbol's window precedes its packet's segment.
+constexpr std::size_t kMinHistorySize = kMaxRepairWindow + kBaseDatagramSize;
+// Both bound the work for one packet.
+constexpr std::size_t kMaxSymbolCount = kSymbolSize;
+constexpr std::size_t kMaxGapCount = 16;
+
+// The coefficients of the unknown blocks, and then their sum.
+using Row = std::array<std::uint8_t, 2 * kSymbolSize>;
+
+// Gauss-Jordan elimination. Afterwards each remaining row has a leading 1 that no other row shares.
+void reduce_rows(std::vector<Row>& rows, std::size_t unknown_count) {
+  auto next_row = rows.begin();
+  for (std::size_t unknown = 0; unknown < unknown_count; ++unknown) {
+    const auto pivot = std::find_if(next_row, rows.end(), [&](const Row& row) { return row[unknown] != 0; });
+    if (pivot == rows.end()) continue;
+    Row normalized{};
+    add_multiple(invert_factor((*pivot)[unknown]), *pivot, normalized.data());
+    *pivot = std::exchange(*next_row, {});
+    for (Row& row : rows) {
+      if (row[unknown] != 0) add_multiple(row[unknown], normalized, row.data());
+    }
+    *next_row++ = normalized;
+  }
+  rows.erase(next_row, rows.end());
+}
+
+}  // namespace
+
+void RepairDecoder::add_bytes(StreamOffset offset, ByteView bytes) {
+  const StreamOffset end = offset + bytes.size();
+  if (end > history_begin_ + (kMinHistorySize + kMinHistorySize / 2)) {
+    const StreamOffset begin{end.get_value() - kMinHistorySize};
+    const auto removed_size = static_cast<std::ptrdiff_t>(std::min(begin - history_begin_, history_.size()));
+    history_.erase(history_.begin(), history_.begin() + removed_size);
+    history_begin_ = begin;
+    known_.erase({{}, begin});
+    std::erase_if(symbols_, [&](const RepairSymbol& symbol) { return symbol.range.begin < begin; });
+  }
+  if (end <= history_begin_) return;
+  history_.resize(std::max(history_.size(), end - history_begin_));
+  for (const OffsetRange& range : find_missing({std::max(offset, history_begin_), end})) {
+    std::ranges::copy(bytes.subspan(range.begin - offset, range.get_size()),
+                      &history_[range.begin - history_begin_]);
+    mark_known(range);
+  }
+}
+
+void RepairDecoder::add_symbol(RepairSymbol symbol) {
+  if (symbol.range.begin < history_begin_ || symbol.range.end > history_begin_ + history_.size()) return;
+  const OffsetRangeSet missing = find_missing(symbol.range);
+  if (missing.empty()) return;
+  known_.visit_intersection(symbol.range,
+                            [&](OffsetRange part) { symbol.add_bytes(part.begin, get_view(part)); });
+  symbol.range.begin = missing.front().begin;
+  if (symbols_.size() == kMaxSymbolCount) symbols_.erase(symbols_.begin());
+  symbols_.push_back(symbol);
+}
+
+void RepairDecoder::mark_known(OffsetRange range) {
+  known_.insert(range);
+  std::erase_if(symbols_, [&](const RepairSymbol& symbol) { return find_missing(symbol.range).empty(); });
+  for (RepairSymbol& symbol : symbols_) {
+    const OffsetRange part{std::max(range.begin, symbol.range.begin), std::min(range.end, symbol.range.end)};
+    if (!part.is_empty()) symbol.add_bytes(part.begin, get_view(part));
+  }
+}
+
+OffsetRangeSet RepairDecoder::find_missing(OffsetRange range) const {
+  OffsetRangeSet missing;
+  missing.insert(range);
+  known_.visit_intersection(range, [&](OffsetRange part) { missing.erase(part); });
+  return missing;
+}
+
+OffsetRangeSet RepairDecoder::decode() {
+  OffsetRangeSet missing;
+  // A packet rarely ends with a block, so each run of columns between these has its own unknowns.
+  std::bitset<kSymbolSize> boundaries;
+  for (const RepairSymbol& symbol : symbols_) {
+    for (const OffsetRange& gap : find_missing(symbol.range)) {
+      missing.insert(gap);
+      boundaries.set(gap.begin.get_value() % kSymbolSize).set(gap.end.get_value() % kSymbolSize);
+    }
+  }
+  OffsetRangeSet recovered;
+  if (missing.empty() || boundaries.count() > 2 * kMaxGapCount ||
+      symbols_.size() * kSymbolSize < missing.front().get_size()) {
+    return recovered;
+  }
+  for (std::size_t begin = 0, end = 1; end <= kSymbolSize; ++end) {
+    if (end == kSymbolSize || boundaries[end])
+      solve_columns({std::exchange(begin, end), end}, missing, recovered);
+  }
+  // Part of a gap could not be delivered, and would only fragment the known ranges.
+  OffsetRangeSet whole_gaps;
+  for (const OffsetRange& gap : missing) {
+    recovered.visit_intersection(gap, [&](OffsetRange part) {
+      if (part.get_size() == gap.get_size()) whole_gaps.insert(gap);
+    });
+  }
+  for (const OffsetRange& gap : whole_gaps) mark_known(gap);
+  return whole_gaps;
+}
+
+void RepairDecoder::solve_columns(Range<std::size_t> columns, const OffsetRangeSet& missing,
+                                  OffsetRangeSet& recovered) {
+  absl::InlinedVector<StreamOffset, kSymbolSize> unknowns;  // Each is the first missing byte in its block.
+  for (const OffsetRange& gap : missing) {
+    const std::size_t distance = (columns.begin - gap.begin.get_value()) % kSymbolSize;
+    for (StreamOffset offset = gap.begin + distance; offset < gap.end; offset += kSymbolSize)
+      unknowns.push_back(offset);
+  }
+  if (unknowns.empty() || unknowns.size() > kSymbolSize) return;
+
+  std::vector<Row> rows(symbols_.size());
+  for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
+    const RepairSymbol& symbol = symbols_[row_index];
+    for (std::size_t index = 0; index < unknowns.size(); ++index) {
+      if (unknowns[index] >= symbol.range.begin && unknowns[index] < symbol.range.end)
+        rows[row_index][index] = symbol.get_coefficient(unknowns[index].get_value() / kSymbolSize);
+    }
+    std::ranges::copy(symbol.sum, rows[row_index].begin() + kSymbolSize);
+  }
+  reduce_rows(rows, unknowns.size());
+  for (const Row& row : rows) {
+    const ByteView coefficients = ByteView(row).first(unknowns.size());
+    if (std::ranges::count(coefficients, 0) + 1 != std::ssize(coefficients)) continue;
+    const StreamOffset offset = unknowns[std::ranges::find(coefficients, 1) - coefficients.begin()];
+    std::copy_n(&row[kSymbolSize + columns.begin], columns.get_size(), &history_[offset - history_begin_]);
+    recovered.insert({offset, offset + columns.get_size()});
+  }
+}
+
+}  // namespace hst::core

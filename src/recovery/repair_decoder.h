@@ -1,0 +1,33 @@
+#pragma once
+
+#include "recovery/repair_code.h"
+
+namespace hst::core {
+
+// Keeps the latest stream bytes, also consumed ones, and recovers the missing ones from repair symbols.
+class RepairDecoder {
+ public:
+  void add_bytes(StreamOffset offset, ByteView bytes);
+  // Ignores a symbol that covers nothing missing, or bytes outside the history.
+  void add_symbol(RepairSymbol symbol);
+  // Returns the ranges that this call has recovered.
+  OffsetRangeSet decode();
+  // Requires that `range` is known.
+  ByteView get_view(OffsetRange range) const {
+    return ByteView(history_).subspan(range.begin - history_begin_, range.get_size());
+  }
+
+ private:
+  // Removes the new bytes in `range` from the symbols, which then hold only unknown ones.
+  void mark_known(OffsetRange range);
+  OffsetRangeSet find_missing(OffsetRange range) const;
+  // Solves the columns [begin, end) of the blocks, which have the same bytes missing.
+  void solve_columns(Range<std::size_t> columns, const OffsetRangeSet& missing, OffsetRangeSet& recovered);
+
+  StreamOffset history_begin_;
+  Bytes history_;
+  OffsetRangeSet known_;
+  std::vector<RepairSymbol> symbols_;  // Oldest first.
+};
+
+}  // namespace hst::core

@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "recovery/repair_decoder.h"
+
+namespace hst::core {
+namespace {
+
+struct CodedStream {
+  explicit CodedStream(std::uint64_t seed) : random(seed), bytes(200'000) {
+    for (std::uint8_t& byte : bytes) byte = random();
+  }
+
+  ByteView get_view(OffsetRange range) const {
+    return ByteView(bytes).subspan(range.begin.get_value(), range.get_size());
+  }
+
+  // Delivers `segment` with `symbol_count` symbols, and returns the number of bytes that were recovered.
+  std::size_t deliver_packet(OffsetRange segment, std::size_t symbol_count) {
+    decoder.add_bytes(segment.begin, get_view(segment));
+    const std::uint64_t end = segment.begin.get_value();
+    const OffsetRange window{StreamOffset{end - std::min(end, kMaxRepairWindow)}, segment.begin};
+    for (std::size_t index = 0; index < symbol_count; ++index) {
+      RepairSymbol symbol(PacketNumber{end}, index, window);
+      symbol.add_bytes(window.begin, get_view(window));
+      decoder.add_symbol(symbol);
+    }
+    std::size_t recovered_size = 0;
+    for (const OffsetRange& range : decoder.decode()) {
+      EXPECT_TRUE(std::ranges::equal(decoder.get_view(range), get_view(range)));
+      recovered_size += range.get_size();
+    }
+    return recovered_size;
+  }
+
+  std::mt19937_64 random;
+  Bytes bytes;
+  RepairDecoder decoder;
+};
+
+TEST(RepairCodeTest, UnalignedGapNeedsNoMoreSymbolsThanItsSize) {
+  CodedStream stream(1);
+  stream.deliver_packet({StreamOffset{0}, StreamOffset{100}}, 0);
+  const StreamOffset gap_end{100 + 2 * kSymbolSize};
+  EXPECT_EQ(stream.deliver_packet({gap_end, gap_end + 50}, 1), 0U);
+  EXPECT_EQ(stream.deliver_packet({gap_end + 50, gap_end + 90}, 1), 2 * kSymbolSize);
+}
+
+TEST(RepairCodeTest, RecoversExactBytesAtThirtyPercentLoss) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    CodedStream stream(seed);
+    std::size_t lost_size = 0;
+    std::size_t recovered_size = 0;
+    for (StreamOffset offset; offset < StreamOffset{190'000};) {
+      const OffsetRange segment{offset, offset + (1 + stream.random() % 274)};
+      offset = segment.end;
+      if (offset < StreamOffset{180'000} && stream.random() % 10 < 3) {
+        lost_size += segment.get_size();
+      } else {
+        recovered_size += stream.deliver_packet(segment, 7);
+      }
+    }
+    EXPECT_EQ(recovered_size, lost_size) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace hst::core
