@@ -330,7 +330,9 @@ bool ClientConnection::is_finished() const {
 
 std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) {
   update_timers();
-  if (!channel_) return std::nullopt;
+  // The server drops a protected packet that arrives ahead of the last handshake flight.
+  is_behind_flight_ = channel_ && handshake_ && !context_.cleartext_datagrams.empty();
+  if (!channel_ || is_behind_flight_) return std::nullopt;
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
   const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
@@ -393,6 +395,7 @@ std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteVie
 }
 
 TimePoint ClientConnection::get_deadline() const {
+  if (is_behind_flight_) return kImmediately;
   TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
   if (failover_) deadline = std::min(deadline, failover_->get_deadline());

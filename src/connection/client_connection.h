@@ -88,7 +88,8 @@ class ClientConnection final : public Connection {
   RetiredChannels retired_channels_;
   std::unique_ptr<OwnerEnd> owner_end_;
   TimePoint stall_start_time_ = kNever;  // Since when the owner cannot commit, by its own report.
-  bool is_established_ = false;          // The client has had a ticket, so it may send.
+  bool is_behind_flight_ = false;
+  bool is_established_ = false;  // The client has had a ticket, so it may send.
   std::optional<PossibleOwner> owner_;
   StreamOffset checkpoint_offset_;  // The owner's store need not hold the bytes before it.
 };

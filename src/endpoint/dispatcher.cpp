@@ -70,7 +70,6 @@ void Dispatcher::handle_queued_datagrams() {
   context_.queue_delay = ingress_queue_.get_delay(context_.now);
 }
 
-// Whatever is dropped without any work counts as control traffic, so that it never occupies the queue.
 IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) const {
   if (const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram)) {
     const bool is_first_flight =
@@ -81,6 +80,8 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
   }
   const auto destination = is_protected_packet(datagram) ? decode_destination(datagram) : std::nullopt;
   const Connection* connection = destination ? table_.find(destination->route) : nullptr;
+  // The route may belong to a handshake whose last flight is queued.
+  if (destination && connection == nullptr) return {TrafficClass::kInProgress, destination->route};
   if (connection == nullptr || connection->is_in_group(context_.links)) return {TrafficClass::kControl};
   return {connection->is_established() ? TrafficClass::kEstablished : TrafficClass::kInProgress,
           destination->route};
