@@ -15,7 +15,7 @@ not fit otherwise:
 | An election within 50 ms, and no idle cost | One election timeout and periodic heartbeats for each group; no call starts an election |
 | The owner leads without a working disk | A candidate stores its own term and vote |
 
-The roles that it would replace (`leader`, `candidate`, `follower`, `pre_vote`, `consensus`) are about a sixth of `src/replication`.
+The roles that it would replace (`leader`, `candidate`, `follower`, `pre_vote`, `consensus`) are about a seventh of `src/replication`.
 
 ## Decisions
 
@@ -67,7 +67,7 @@ A link without spare capacity probably cannot make up for the pause at each CLOS
 | Random test | A follower refused pre-votes for as long as its former candidate was alive, which blocked elections that need all members | A pre-vote names the highest known term |
 | Scripted test | When both members left and the owner died, they kept the snapshot but asked only the owner, for 2 s | They probe the owner, and then ask the new members |
 | Review | A limit of one voter with a relayed copy, meant to stop a very old disk, blocked recovery after a power loss | It applies only after tombstones were evicted |
-| Review | A shorter adopted log left the stale entries on disk under the new term | Recovery drops them. No test reaches this |
+| Review | A shorter adopted log left the stale entries on disk under the new term | Recovery drops them |
 | Review | A planned stop within 30 s of another node's crash left that node's log without a quorum | The members seal it first |
 | Simulator | A member with syncs near `member_timeout` was replaced and selected again every 3 s | It counts as draining for a minute |
 

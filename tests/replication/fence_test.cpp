@@ -192,6 +192,25 @@ TEST(FenceTest, ForcedRecoveryFromOneCopyGivesNoOffset) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
 }
 
+TEST(FenceTest, EntryThatALeaderDiscardedStaysDiscardedAfterARestart) {
+  GroupFixture group({.node_count = 5, .replica_count = 5});
+  for (const std::size_t member : {2, 3, 4}) group.cluster.set_link_cut(0, member, true);
+  EXPECT_FALSE(group.commit_order());
+  group.cluster.kill_node(0);
+  group.cluster.set_node_isolated(1, true);
+  group.workload.repeat_query(group.ownership, QueryKind::kProbe, 100ms);
+  // Node 1 accepts the new term, which has no entry yet to overwrite the order on its disk.
+  group.cluster.set_node_isolated(1, false);
+  group.cluster.run_for(100ms);
+  group.cluster.kill_node(1);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+
+  group.cluster.restart_node(1);
+  group.cluster.run_for(1s);
+  EXPECT_EQ(group.workload.query_process(group.cluster.get_process(1), group.ownership, QueryKind::kProbe),
+            make_delivered(100));
+}
+
 TEST(FenceTest, FiveCopiesSurviveTwoLosses) {
   GroupFixture group({.node_count = 5, .replica_count = 5});
   group.cluster.kill_node(0);
