@@ -7,6 +7,7 @@ local messages = { fields = {} }
 local WIRE_VERSION = 1
 local FIRST_HANDOFF_EPOCH = 2
 local FIXED_SIZES = { token = 8, mac = 16, ip = 16, secret = 32 }
+local SUMMARIZED_ENCODINGS = { vote = true, query_kind = true, store_message = true }
 local MALFORMED = {}  -- The error value for input that does not match the schema.
 
 local function add_field(field)
@@ -15,7 +16,7 @@ local function add_field(field)
 end
 
 local function create_field(filter_name, label, encoding)
-  if encoding == "" then return ProtoField.uint64(filter_name, label) end
+  if encoding == "" or encoding == "members" then return ProtoField.uint64(filter_name, label) end
   if encoding == "id" then return ProtoField.uint64(filter_name, label, base.HEX) end
   if encoding == "boolean" then return ProtoField.bool(filter_name, label) end
   if encoding == "ip" then return ProtoField.ipv6(filter_name, label) end
@@ -46,6 +47,7 @@ end
 
 local FRAMES = compile_layouts("hst.", schema.frames)
 local CLEARTEXT_PACKETS = compile_layouts("hst.", schema.cleartext_packets)
+local GROUP_MEMBER = compile_layout("hst.", schema.group_member)
 local PEER_HEADER = compile_layout("hst.peer.", schema.peer_header)
 local PEER_MESSAGES = compile_layouts("hst.peer.", schema.peer_messages)
 
@@ -81,7 +83,7 @@ local function read_steps(reader)
   return table.concat(steps, "; ")
 end
 
-local read_peer_message
+local read_message, read_peer_message
 
 local function read_member(reader, member)
   local node, encoding = { field = member.field, offset = reader.offset }, member.encoding
@@ -95,19 +97,30 @@ local function read_member(reader, member)
     local size = read_varint(reader):tonumber()
     node = read_peer_message(reader)
     require_valid(node.size == size)
+  elseif encoding == "optional_secret" then
+    local size = read_byte(reader) * FIXED_SIZES.secret
+    node.offset = reader.offset
+    read_bytes(reader, size)
+  elseif encoding == "members" then
+    node.value = read_varint(reader)
+    for index = 1, node.value:tonumber() do
+      node[index] = read_message(reader, GROUP_MEMBER, reader.offset)
+    end
+  elseif encoding == "store_message" then
+    node.value = read_bytes(reader, read_varint(reader):tonumber()):byte() or 0
   elseif encoding == "steps" then
     node.value = read_steps(reader)
   elseif encoding == "boolean" or schema.enumerations[encoding] then
     node.value = read_byte(reader)
-    node.summary = encoding == "verdict" and schema.enumerations.verdict[node.value] or nil
   else
     node.value = read_varint(reader)
   end
   node.size = reader.offset - node.offset
+  node.summary = SUMMARIZED_ENCODINGS[encoding] and schema.enumerations[encoding][node.value]
   return node
 end
 
-local function read_message(reader, layout, start_offset)
+function read_message(reader, layout, start_offset)
   local node = { field = require_valid(layout).field, offset = start_offset, summary = layout.name }
   for index, member in ipairs(layout) do
     node[index] = read_member(reader, member)
@@ -121,9 +134,11 @@ function read_peer_message(reader)
   local start_offset = reader.offset
   local size = Struct.unpack("<I4", read_bytes(reader, 4))
   local attempt = read_message(reader, PEER_HEADER, reader.offset)
-  require_valid(attempt[2].value:tonumber() >= FIRST_HANDOFF_EPOCH)
   local node = read_message(reader, PEER_MESSAGES[read_byte(reader)], start_offset)
   require_valid(node.size == 4 + size)
+  -- A STORE message belongs to no attempt.
+  local epoch = attempt[2].value:tonumber()
+  require_valid(epoch >= FIRST_HANDOFF_EPOCH or (epoch == 0 and node.summary:find("^STORE")))
   table.insert(node, 1, attempt)
   return node
 end

@@ -3,12 +3,19 @@
 local TICKET = " incarnation:id status_key:secret store_position"
 local QUESTION = " client_route challenge:token fence:boolean connection_id:id epoch incarnation:id"
   .. " first_store_position last_store_position"
+local GROUP = " group_version members:members"
+local REASON = " code retry_delay_us reason:text"
 
 return {
   enumerations = {
-    verdict = { [0] = "commit vote", "abort vote", "committed", "aborted" },
+    vote = { [0] = "commit vote", "abort vote", "committed", "aborted" },
     direction = { [0] = "from the client", "to the client" },
     result = { [0] = "unknown", "pending", "nothing", "delivered" },
+    query_kind = { [0] = "probe", "fence if silent", "fence" },
+    end_kind = { [0] = "finish", "close", "abort" },
+    store_message = { "Heartbeat", "Fragment", "RepairMessage", "SuccessorQuery", "SuccessorReply", "Append",
+                      "Acknowledgement", "GapReport", "Rejection", "Poll", "PollReply", "VoteRequest", "Vote",
+                      "Proposal", "Redirect" },
   },
   frames = {
     "PING",
@@ -27,21 +34,29 @@ return {
     "PROBE timestamp_us source_lost:boolean",
     "PROBE_ACK timestamp_us",
     "READY epoch path_token:token target_rtt_us",
-    "VERDICT epoch verdict:verdict cutover_offset requests_reply:boolean",
+    "VOTE epoch vote:vote cutover_offset requests_reply:boolean",
     "DATAGRAM message:peer_message",
+    "REASON code retry_delay_us",
+    "LOG_GROUP epoch" .. GROUP,
+    "STALL duration_us",
+    "RESUME epoch incarnation:id secret:secret",
   },
+  group_member = "MEMBER name:text ip:ip port",
   -- Precedes the type byte of each peer message.
   peer_header = "ATTEMPT connection_id:id epoch",
   peer_messages = {
-    "OFFER secret:secret client_route client_rtt_us buffered_size",
-    "ACCEPT target_route" .. TICKET,
-    "REFUSE reason:text",
+    "OFFER secret:secret client_route client_rtt_us buffered_size client_capabilities"
+      .. " resume_secret_hash:optional_secret application_protocol:text state_version",
+    "ACCEPT target_route" .. TICKET .. GROUP,
+    "REFUSE" .. REASON,
     "CHUNK direction:direction base_offset offset fin:boolean data:bytes",
     "STATE delivered_offset received_offset receive_limit fin_received:boolean saved_offset sent_offset"
       .. " written_offset send_limit fin_written:boolean rtt_us congestion_window loss_rate path_token:token"
-      .. " application_state:bytes",
-    "VERDICT verdict:verdict",
+      .. " source_incarnation:id source_position application_state:bytes",
+    "VOTE vote:vote",
     "FORGOTTEN",
+    "END_REQUEST kind:end_kind" .. REASON,
+    "STORE message:store_message",
   },
   cleartext_packets = {
     [0x80] = "HANDSHAKE client_route token:token from_client:boolean peer_link:boolean server_route"
@@ -49,5 +64,9 @@ return {
     [0x81] = "RETRY client_route token:token cookie:mac mac:mac",
     [0x82] = "STATUS_QUERY" .. QUESTION .. " mac:mac",
     [0x83] = "STATUS_REPLY" .. QUESTION .. " result:result end_offset mac:mac",
+    [0x84] = "GROUP_QUERY" .. QUESTION .. " kind:query_kind failover_timeout_us group_version member_index"
+      .. " mac:mac",
+    [0x85] = "GROUP_REPLY" .. QUESTION .. " queried_version member_index result:result end_offset" .. GROUP
+      .. " mac:mac",
   },
 }

@@ -1,9 +1,12 @@
 // Packets from the library's own encoder, so that a change to the wire format fails here until the dissector
 // follows.
+#include "replication/encoding.h"
+
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "connection/cleartext_mac.h"
+#include "replication/messages.h"
 #include "runtime/debug_files.h"
 #include "tests/wireshark/tshark.h"
 #include "wire/peer_messages.h"
@@ -99,6 +102,32 @@ TEST_F(EncodingTest, RecognizesAndDecodesEveryCleartextPacketType) {
   for (std::size_t index = 0; index < packets.size(); ++index)
     EXPECT_THAT(packets[index],
                 testing::Contains(testing::Pair(testing::EndsWith(".mac"), expected_macs[index])));
+}
+
+TEST_F(EncodingTest, DecodesGroupsReasonsAndOptionalFields) {
+  const LogGroup group{
+      3, {{"first", parse_address("192.0.2.7:7")}, {"second", parse_address("[2001:db8::8]:800")}}};
+  add_datagram(seal_packet(LogGroupFrame{keys.epoch, group}));
+  add_datagram(encode_with_mac(kPublicMacKey, GroupReplyPacket{.newer_group = group}));
+  for (const PeerMessage::Body& body : std::initializer_list<PeerMessage::Body>{
+           OfferMessage{.client = {.resume_secret_hash = Secret{9}}, .application_protocol = "orders"},
+           RefuseMessage{{ReasonCode::kDraining, "draining"}}}) {
+    Bytes buffer;
+    add_datagram(seal_packet({}, encode_peer_message({{keys.connection, keys.epoch}, body}, buffer)));
+  }
+  const std::vector<DissectedPacket> packets = dissect_packets();
+  // A DissectedPacket has the last value of a repeated field.
+  EXPECT_THAT(collect_values(packets, "hst.member.name"), ElementsAre("second", "second"));
+  EXPECT_THAT(collect_values(packets, "hst.member.port"), ElementsAre("800", "800"));
+  EXPECT_THAT(collect_values(packets, "hst.peer.offer.application_protocol"), ElementsAre("orders"));
+  EXPECT_THAT(collect_values(packets, "hst.peer.refuse.reason"), ElementsAre("draining"));
+}
+
+TEST_F(EncodingTest, ShowsTheTypeOfAReplicationMessage) {
+  const Bytes message = replication::encode_tagged(replication::Acknowledgement{.end_index = 300});
+  Bytes buffer;
+  add_datagram(seal_packet({}, encode_peer_message({.body = StoreMessage{message}}, buffer)));
+  EXPECT_THAT(dissect_packets({"-Yhst.peer.store.message == \"Acknowledgement\""}), SizeIs(1));
 }
 
 TEST_F(EncodingTest, RecognizesOnlyAuthenticPacketsOnUnknownPorts) {

@@ -84,11 +84,11 @@ TEST(LoopbackCaptureTest, DecryptsBothStreamsAcrossHandoffs) {
   for (const char* sender : {"client", "server"})
     EXPECT_TRUE(reassemble_stream(packets, sender).ends_with(input + input)) << sender;
   for (const char* name : {"hst.handshake", "hst.welcome", "hst.peer.offer", "hst.peer.accept", "hst.probe",
-                           "hst.ready", "hst.peer.state", "hst.peer.verdict", "hst.close"})
+                           "hst.ready", "hst.peer.state", "hst.peer.vote", "hst.close"})
     EXPECT_THAT(collect_values(packets, name), Not(IsEmpty())) << name;
   EXPECT_THAT(collect_values(packets, "hst.prepare.target_port"),
               Contains(std::to_string(cluster.get_node("gateway-1").public_address.port)));
-  EXPECT_THAT(collect_values(packets, "hst.verdict.epoch"), Contains("3"));
+  EXPECT_THAT(collect_values(packets, "hst.vote.epoch"), Contains("3"));
 }
 
 }  // namespace

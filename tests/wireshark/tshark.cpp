@@ -92,7 +92,9 @@ std::vector<std::string> collect_values(const std::vector<DissectedPacket>& pack
 }
 
 std::string reassemble_stream(const std::vector<DissectedPacket>& packets, std::string_view sender) {
-  const std::string connection_id = collect_values(packets, "hst.peer.attempt.connection_id").at(0);
+  std::vector<std::string> connection_ids = collect_values(packets, "hst.peer.attempt.connection_id");
+  std::erase(connection_ids, "0x0000000000000000");  // Those of STORE messages.
+  const std::string connection_id = connection_ids.at(0);
   std::string stream;
   for (const DissectedPacket& packet : packets) {
     if (!packet.contains("hst.data") || packet.at("hst.connection_id") != connection_id ||
