@@ -44,7 +44,9 @@ Measurement measure_failover_delay(std::optional<double> order_rate, const RunOp
                    .admission_count = 1,
                    .is_log_enabled = true,
                    .client_rtt = kClientRtt,
-                   .failover_timeout = kFailoverTimeout},
+                   .failover_timeout = kFailoverTimeout,
+                   // All terminals make their TLS handshakes at the same time.
+                   .max_generator_thread_count = 24},
                   options);
   testbed.connect_terminals(options.connection_count);
   testbed.gather_terminals();

@@ -18,6 +18,7 @@ struct Arguments {
   std::vector<std::string> implementations;
   std::string hst_program = std::filesystem::path{get_program_path()}.replace_filename("hst");
   std::string baseline_program;
+  std::vector<std::string> node_settings;
   // For the child processes.
   std::string cluster_path;
   std::string node_name;
@@ -51,6 +52,7 @@ void run_case(const BenchmarkCase& benchmark, const Arguments& arguments) {
   RunOptions options{arguments.hst_program,
                      arguments.duration ? parse_duration(*arguments.duration) : benchmark.default_duration,
                      arguments.connection_count.value_or(benchmark.default_connection_count), arguments.seed};
+  for (const std::string& setting : arguments.node_settings) options.node_settings += setting + '\n';
   if (arguments.duration && options.duration == Duration::zero())
     throw_invalid_input("--duration must be positive");
   const std::vector<CaseImplementation> implementations = select_implementations(benchmark, arguments);
@@ -114,6 +116,8 @@ int run_program(int argument_count, char** argument_values) {
       .add_option("--baseline-program", arguments.baseline_program,
                   "Another hst program, reported as hst_baseline")
       ->check(CLI::ExistingFile);
+  parser.add_option("--node-setting", arguments.node_settings, "A line for the [node] table")
+      ->allow_extra_args(false);
   parser.add_option("--seed", arguments.seed, "Seed of the first repetition")->capture_default_str();
   for (const BenchmarkCase& benchmark : list_cases()) {
     parser.add_subcommand(benchmark.name, benchmark.summary)

@@ -19,6 +19,7 @@ struct ServerLayout {
   bool is_log_enabled = false;
   std::optional<Duration> client_rtt;  // Empty: no proxy.
   std::optional<Duration> failover_timeout;
+  std::size_t max_generator_thread_count = 12;
   std::string pinned_node = "gateway-0";
   bool are_all_nodes_pinned = false;  // To the same CPU.
   std::string application = "orders";

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressTimeout = 30s;
 // The peers get their paced redirects in the same batches in which `hst node` starts its handoffs.
 constexpr Duration kRedirectBatchInterval = 5ms;
-constexpr std::size_t kMaxThreadCount = 12;
 
 std::string get_gateway_name(std::size_t index) { return "gateway-" + std::to_string(index); }
 
@@ -59,7 +58,7 @@ Testbed::Testbed(const ServerLayout& layout, const RunOptions& options, bool is_
       control_socket_(create_socket(SOCK_DGRAM)),
       generator_(servers_.get_cluster(),
                  create_terminal_config(layout, servers_.get_cluster(), is_logon_skipped),
-                 std::min(cpus_.get_other_cpu_count(), kMaxThreadCount), options.seed) {
+                 std::min(cpus_.get_other_cpu_count(), layout.max_generator_thread_count), options.seed) {
   if (layout.implementation != Implementation::kHst) return;
   controller_.emplace(loop_, servers_.get_cluster(), kProgressTimeout);
   wait_for_replication();
@@ -113,7 +112,11 @@ void Testbed::send_move_request(const std::vector<std::string>& sources, const M
     for (const auto& [node, reason] : result.failures) {
       throw std::runtime_error(fmt::format("a move request failed on {}: {}", node, reason));
     }
-    check_condition(result.sum_progress().unmoved_count == 0, "a connection could not be moved");
+    const MoveProgress progress = result.sum_progress();
+    if (progress.unmoved_count > 0) {
+      throw std::runtime_error(fmt::format("{} connections were not moved, the first because: {}",
+                                           progress.unmoved_count, progress.unmoved.at(0).reason));
+    }
     --pending_request_count_;
   });
 }
