@@ -40,6 +40,8 @@ return {
     "LOG_GROUP epoch" .. GROUP,
     "STALL duration_us",
     "RESUME epoch incarnation:id secret:secret",
+    "QUEUE_DELAY delay_us",
+    "REPAIR window_size symbols:bytes",
   },
   group_member = "MEMBER name:text ip:ip port",
   -- Precedes the type byte of each peer message.
@@ -49,10 +51,10 @@ return {
       .. " resume_secret_hash:optional_secret application_protocol:text state_version",
     "ACCEPT target_route" .. TICKET .. GROUP,
     "REFUSE" .. REASON,
-    "CHUNK direction:direction base_offset offset fin:boolean data:bytes",
+    "CHUNK direction:direction base_offset offset fin:boolean data:bytes forwarded:boolean",
     "STATE delivered_offset received_offset receive_limit fin_received:boolean saved_offset sent_offset"
-      .. " written_offset send_limit fin_written:boolean rtt_us congestion_window loss_rate path_token:token"
-      .. " source_incarnation:id source_position application_state:bytes",
+      .. " written_offset send_limit fin_written:boolean rtt_us congestion_window loss_rate lost_count"
+      .. " total_count path_token:token source_incarnation:id source_position application_state:bytes",
     "VOTE vote:vote",
     "FORGOTTEN",
     "END_REQUEST kind:end_kind" .. REASON,
@@ -68,5 +70,6 @@ return {
       .. " mac:mac",
     [0x85] = "GROUP_REPLY" .. QUESTION .. " queried_version member_index result:result end_offset" .. GROUP
       .. " mac:mac",
+    [0x86] = "BUSY client_route token:token retry_delay_us mac:mac",
   },
 }
