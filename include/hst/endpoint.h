@@ -143,7 +143,7 @@ class Endpoint {
   // --- Resumable state ---
 
   // A connection can be resumed only if one of these two calls follows its last consume(), write() and
-  // finish() before each poll_transmit(). Both do nothing unless ConnectionInfo::is_resumable.
+  // finish() before each driver call. Both do nothing unless ConnectionInfo::is_resumable.
   Status record_checkpoint(ConnectionHandle handle, ByteView application_state);
   // Records how the state differs from the last checkpoint and the changes since; empty if it does not. The
   // state of HandoffActivated is the first checkpoint, and that of Accepted is empty.

@@ -34,12 +34,14 @@ void ResumeAcceptor::handle_client_frames(const Packet& packet) {
   if (frame == nullptr || !std::holds_alternative<AwaitingProof>(state_)) return;
   state_ = ResumeRequest{
       {point_.connection, frame->epoch, frame->incarnation}, hash_resume_secret(frame->secret), epoch_};
+  // A retry needs more commits than the attempt before it, so on a slow disk an early one cannot succeed.
+  timeout_.start(context_.config.liveness_timeout);
 }
 
 std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
   timeout_.anchor(context_.now);
   if (timeout_.has_expired(context_.now))
-    refuse({ReasonCode::kTimeout, "the resume was not accepted within prepare_timeout"});
+    refuse({ReasonCode::kTimeout, "the resume was not accepted in time"});
   const auto* request = std::get_if<ResumeRequest>(&state_);
   if (request == nullptr) return std::nullopt;
   std::visit(
@@ -57,6 +59,8 @@ std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
   const auto* grant = std::get_if<ResumeGranted>(&state_);
   if (grant == nullptr) return std::nullopt;
   is_announced_ = true;
+  timeout_.start(context_.config.prepare_timeout);
+  timeout_.anchor(context_.now);
   return HandoffOffered{.state_version = grant->state_version, .is_resume = true};
 }
 
