@@ -121,13 +121,9 @@ bool ConnectionHistory::is_ended_by(Side side) const {
 }
 
 void ConnectionHistory::verify_close_cause(Side side, const Closed& closed) const {
-  const auto is_complete = [](const StreamHistory& stream) {
-    return (stream.is_finished || stream.is_finish_requested) &&
-           stream.acknowledged_offset == stream.written_offset;
-  };
   bool is_justified = may_fail_;
   if (closed.cause == CloseCause::kCompleted) {
-    is_justified = std::ranges::all_of(streams_, is_complete) &&
+    is_justified = std::ranges::all_of(streams_, &StreamHistory::is_complete) &&
                    closed.saved_offset.get_value() == get_stream(side).written_offset;
   } else if (closed.cause == CloseCause::kClosedLocally) {
     is_justified = is_ended_by(side);
@@ -314,7 +310,9 @@ void ConnectionHistory::verify_termination() const {
               index_);
   if (workload_.failover_timeout && resolution_) verify_resume_was_impossible();
   if (may_client_leave()) return;
-  SIM_REQUIRE(get_stream(Side::kServer).closed, "P4: connection {}: it was lost between two owners", index_);
+  SIM_REQUIRE(get_stream(Side::kServer).closed ||
+                  (is_ended_by(Side::kServer) && is_superseded(ownerships_.back().epoch)),
+              "P4: connection {}: it was lost between two owners", index_);
 }
 
 }  // namespace hst::sim

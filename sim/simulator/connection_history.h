@@ -14,6 +14,10 @@ namespace hst::sim {
 
 // One direction, as its two applications saw it.
 struct StreamHistory {
+  bool is_complete() const {
+    return (is_finished || is_finish_requested) && acknowledged_offset == written_offset;
+  }
+
   std::uint64_t written_offset = 0;
   std::uint64_t released_offset = 0;  // The written bytes before it depend on no uncommitted record.
   std::uint64_t consumed_offset = 0;

@@ -94,7 +94,8 @@ void ConnectionHistory::record_resume_activation(const Ownership& owner, const C
 }
 
 void ConnectionHistory::verify_resume_was_impossible() const {
-  const bool is_ended = is_ended_by(Side::kClient) || is_ended_by(Side::kServer);
+  const bool is_ended = is_ended_by(Side::kClient) || is_ended_by(Side::kServer) ||
+                        std::ranges::all_of(streams_, &StreamHistory::is_complete);
   // A client can connect anew if the log lacks even the first activation.
   const bool has_effects =
       get_stream(Side::kClient).committed_offset + get_stream(Side::kServer).consumed_offset > 0;

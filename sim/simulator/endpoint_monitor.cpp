@@ -62,9 +62,8 @@ void EndpointMonitor::record_batch_end() {
     HandleState* state = find_state(handle);
     if (!state || state->is_superseded()) continue;
     state->is_in_open_batch = false;
-    const auto digest = state->is_state_current ? std::optional(state->state_digest) : std::nullopt;
-    pending_commits_.push_back(
-        {store_.submitted_position, state->history, state->epoch, state->history->record_batch(digest)});
+    pending_commits_.push_back({store_.submitted_position, state->history, state->epoch,
+                                state->history->record_batch(state->get_current_digest())});
   }
   batch_handles_.clear();
   record_commits();
@@ -188,6 +187,7 @@ void EndpointMonitor::record_closed(HandleState& state, const Closed& closed) {
               state.sent_offset.get_value());
   const HandleState::Phase phase = std::exchange(state.phase, HandleState::Phase::kInactive);
   if (phase == HandleState::Phase::kInactive || state.is_superseded()) return;
+  if (state.is_in_open_batch) state.history->record_batch(state.get_current_digest());
   if (phase == HandleState::Phase::kFrozen) {
     return state.history->record_frozen_source_closed(state.attempt_epoch, closed, get_time());
   }

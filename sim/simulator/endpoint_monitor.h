@@ -15,6 +15,10 @@ struct HandleState {
   bool is_writable() const { return phase == Phase::kActive || phase == Phase::kFreezeRequested; }
   bool is_superseded() const { return side == Side::kServer && history && history->is_superseded(epoch); }
 
+  std::optional<std::uint64_t> get_current_digest() const {
+    return is_state_current ? std::optional(state_digest) : std::nullopt;
+  }
+
   ConnectionHandle handle;
   Side side;
   EventContract contract;

@@ -170,6 +170,7 @@ void FaultInjector::damage_disk(Host& host) {
   if (!reserve_disk_loss(host)) return;
   using enum DiskFault;
   const DiskFault fault = random_.draw_choice({kErased, kStaleCopy, kStaleImage, kCorrupted});
+  has_corrupted_disk_ |= fault == kCorrupted;
   const Duration snapshot_age = random_.draw_log_uniform(100us, 2s);
   const Duration downtime = draw_outage();
   recovery_time_ += snapshot_age;
@@ -248,11 +249,11 @@ void FaultInjector::repair_cluster() {
   restart_servers(std::cmp_less(running_count, ReplicatedLogConfig{}.replica_count) ||
                   random_.draw_bool(0.5));
   // The others need this time to notice a failure. A repair may restart further servers.
-  while (!std::exchange(failed_members_, {}).empty()) {
+  do {
+    failed_members_.clear();
     simulation_.run_for(5s);
     wait_for_repair(simulation_);
-  }
-  wait_for_repair(simulation_);
+  } while (!failed_members_.empty());
   has_lost_disk_ = false;
   remaining_fault_count_ = random_.draw_log_uniform(1, 15);
 }

@@ -33,6 +33,8 @@ class FaultInjector {
   void restore_quorums();
   // Restarts those that the repair needs, and waits for it. Another disk may be lost afterwards.
   void repair_cluster();
+  // A node may notice a corrupted sector of an old segment only when it reads that sector.
+  bool may_have_undetected_damage() const { return has_corrupted_disk_; }
 
  private:
   enum class Kind : std::uint8_t {
@@ -80,6 +82,7 @@ class FaultInjector {
   std::size_t stall_count_ = 0;
   TimePoint recovery_time_;
   bool has_server_outage_ = false;
+  bool has_corrupted_disk_ = false;
 
   // Since the last repair.
   bool has_lost_disk_ = false;

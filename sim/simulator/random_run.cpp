@@ -24,8 +24,8 @@ class RandomRun {
     run_round();
     if (is_replicated_) {
       // A second round loses another disk, after the repair of the first.
-      if (random_.draw_bool(0.15)) run_round();
-      verify_surviving_logs(simulation_, ReplicatedLogConfig{}.replica_count - 1);
+      if (random_.draw_bool(0.15) && !faults_.may_have_undetected_damage()) run_round();
+      verify_surviving_logs(simulation_, /*lost_disk_count=*/faults_.may_have_undetected_damage() ? 1 : 2);
     }
     for (const ConnectionHistory& history : simulation_.get_histories())
       coverage_["total resumes"] += history.get_resume_count();

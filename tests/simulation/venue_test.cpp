@@ -5,12 +5,14 @@
 
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
+#include "support/logging.h"
 
 namespace hst::sim {
 namespace {
 
 // The terminal's ledgers reveal a repeated write, and a state that counts it twice.
 TEST(VenueTest, WriteBeforeAnAbortedHandoffIsResumedOnce) {
+  set_log_level(LogLevel::kOff);
   Simulation simulation(/*seed=*/1, std::getenv("HST_SIM_TRACE") != nullptr);
   const FaultInjector faults(simulation, /*is_replicated=*/false);
   Coverage coverage;
