@@ -38,22 +38,19 @@ std::vector<const LogCopy*> select_longest_copies(const History& history, Violat
   for (const LogCopy& copy : history.log_copies) {
     auto& copies = generations[{copy.incarnation, copy.generation}];
     const auto is_conflicting = [&](const LogCopy* other) {
-      return other->begin_index == copy.begin_index && other->end_index == copy.end_index &&
-             other->ranges != copy.ranges;
+      return other->index_digest == copy.index_digest && other->ranges != copy.ranges;
     };
     if (std::ranges::any_of(copies, is_conflicting)) {
-      violations.add_violation(
-          ViolationKind::kReplicaMismatch,
-          fmt::format("two copies of entries {} to {} of log {:016x} of {} differ", copy.begin_index,
-                      copy.end_index, copy.incarnation.get_value(), copy.node_name));
+      violations.add_violation(ViolationKind::kReplicaMismatch,
+                               fmt::format("two copies of generation {} of log {:016x} of {} differ",
+                                           copy.generation, copy.incarnation.get_value(), copy.node_name));
     }
     copies.push_back(&copy);
   }
   std::vector<const LogCopy*> longest_copies;
   longest_copies.reserve(generations.size());
   for (const auto& [key, copies] : generations) {
-    longest_copies.push_back(std::ranges::max(
-        copies, {}, [](const LogCopy* copy) { return copy->end_index - copy->begin_index; }));
+    longest_copies.push_back(std::ranges::max(copies, {}, &LogCopy::entry_count));
   }
   return longest_copies;
 }

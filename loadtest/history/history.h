@@ -55,13 +55,14 @@ struct DeliveredRange {
   bool operator==(const DeliveredRange&) const = default;
 };
 
-// What one disk holds of one generation of a log. A log without replication has one generation.
+// What one disk holds of one generation of a log, which repair may have left with holes. A log without
+// replication has one generation.
 struct LogCopy {
   std::string node_name;  // Of the node that delivered the bytes.
   Incarnation incarnation;
   std::uint64_t generation = 0;
-  std::uint64_t begin_index = 0;  // The entries from the first to the last one with a record.
-  std::uint64_t end_index = 0;
+  std::uint64_t entry_count = 0;       // Of the entries with a record.
+  std::uint64_t index_digest = 0;      // Identifies the set of those entries.
   std::vector<DeliveredRange> ranges;  // Sorted by connection and epoch.
 };
 

@@ -82,7 +82,7 @@ static void from_json(const nlohmann::json& row, DeliveredRange& range) {
 }
 
 static void to_json(nlohmann::json& row, const LogCopy& copy) {
-  row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.begin_index, copy.end_index,
+  row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.entry_count, copy.index_digest,
          copy.ranges};
 }
 

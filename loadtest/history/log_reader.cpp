@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <future>
+#include <set>
+#include <span>
 
 #include "hst/log_file_system.h"
 #include "loadtest/history/history_file.h"
@@ -13,14 +15,33 @@ namespace hst::history {
 namespace {
 
 // A missing or damaged range is not itself a violation: the checker finds the bytes that no disk has.
-History reduce_logs(const LogDisk& disk) {
-  if (!std::filesystem::exists(disk.directory)) return {};
-  LogReducer reducer(disk.node_name);
-  const std::unique_ptr<LogFileSystem> file_system =
-      make_posix_file_system(disk.directory, disk.archive_directory);
-  replay_cluster_logs(std::vector{file_system.get()},
-                      [&](const ReplayedRecord& record) { reducer.add_record(record); });
+History reduce_logs(std::span<const LogDisk> disks) {
+  std::vector<std::unique_ptr<LogFileSystem>> owners;
+  std::vector<LogFileSystem*> file_systems;
+  for (const LogDisk& disk : disks) {
+    if (!std::filesystem::exists(disk.directory)) continue;
+    file_systems.push_back(
+        owners.emplace_back(make_posix_file_system(disk.directory, disk.archive_directory)).get());
+  }
+  LogReducer reducer(disks.front().node_name);
+  replay_cluster_logs(file_systems, [&](const ReplayedRecord& record) { reducer.add_record(record); });
   return reducer.make_history();
+}
+
+// Repair copies only the ranges that lack a holder, so possibly no single disk has a whole generation.
+void add_combined_copies(std::span<const LogDisk> disks, History& history) {
+  std::map<std::pair<Incarnation, std::uint64_t>, std::set<std::pair<std::uint64_t, std::uint64_t>>>
+      entry_sets;
+  for (const LogCopy& copy : history.log_copies)
+    entry_sets[{copy.incarnation, copy.generation}].emplace(copy.entry_count, copy.index_digest);
+  std::erase_if(entry_sets, [](const auto& entry) { return entry.second.size() == 1; });
+  if (entry_sets.empty()) return;
+  History combined = reduce_logs(disks);
+  for (LogCopy& copy : combined.log_copies) {
+    const auto sets = entry_sets.find({copy.incarnation, copy.generation});
+    if (sets != entry_sets.end() && copy.entry_count > sets->second.rbegin()->first)
+      history.log_copies.push_back(std::move(copy));
+  }
 }
 
 }  // namespace
@@ -33,7 +54,7 @@ void summarize_logs(const std::vector<LogDisk>& disks, const std::filesystem::pa
   for (std::future<void>& worker : workers) {
     worker = std::async(std::launch::async, [&] {
       for (std::size_t index = next_index++; index < disks.size(); index = next_index++) {
-        disk_histories[index] = reduce_logs(disks[index]);
+        disk_histories[index] = reduce_logs(std::span(disks).subspan(index, 1));
       }
     });
   }
@@ -41,6 +62,7 @@ void summarize_logs(const std::vector<LogDisk>& disks, const std::filesystem::pa
 
   History history;
   for (History& disk_history : disk_histories) history.merge(std::move(disk_history));
+  add_combined_copies(disks, history);
   write_history(output_directory / fmt::format("logs-{}.history", machine_index), history);
 }
 

@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "hst/log_payload.h"
 
 namespace hst::history {
 namespace {
+
+constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 
 bool is_continuation(const DeliveredRange& previous, const DeliveredRange& next) {
   return previous.end_offset == next.begin_offset && (previous.order_count > 0) == (next.order_count > 0) &&
@@ -52,10 +55,12 @@ LogReducer::Generation& LogReducer::extend_generation(const ReplayedRecord& reco
   if (is_new) {
     copy = {.node_name = record.node_name.empty() ? node_name_ : std::string{record.node_name},
             .incarnation = record.incarnation,
-            .generation = record.generation,
-            .begin_index = record.entry_index};
+            .generation = record.generation};
   }
-  copy.end_index = record.entry_index + 1;
+  if (std::exchange(entry->second.end_index, record.entry_index + 1) != record.entry_index + 1) {
+    ++copy.entry_count;
+    copy.index_digest = std::rotl(copy.index_digest + record.entry_index + 1, 32) * kGoldenRatio;
+  }
   return entry->second;
 }
 

@@ -20,6 +20,7 @@ class LogReducer {
  private:
   struct Generation {
     LogCopy copy;  // Without its ranges.
+    std::uint64_t end_index = 0;
     absl::btree_map<std::pair<ConnectionId, Epoch>, std::vector<DeliveredRange>> ownerships;
   };
 

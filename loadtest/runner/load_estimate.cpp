@@ -15,9 +15,12 @@ constexpr double kDatagramRatePerProcess = 25'000;
 constexpr double kTerminalsPerTerminalProcess = 2'500;  // Logons are limited by the TLS handshakes.
 constexpr double kTerminalsPerProxyProcess = 2'500;     // An unpaced drain is a burst of control packets.
 constexpr double kLogonRatePerProcess = 300;
+constexpr double kResumesPerProcess = 20;  // Each one's handshake delays the later ones by about 1 ms.
 constexpr double kDatagramPayloadSize = 1200;
 // Redundant copies and retransmissions multiply the datagrams by about 4 at 30% loss.
 constexpr double kExtraDatagramsPerLoss = 10;
+constexpr double kMaxCommitRatePerNode = 3000;
+constexpr double kDatagramsPerCommit = 4;  // An entry and an acknowledgement for each of two replicas.
 constexpr double kMinBurstSeconds = 0.1;
 
 bool is_ever_impaired(const Scenario& scenario, std::optional<ClassIndex> class_index) {
@@ -50,7 +53,7 @@ double get_peak_order_rate(const Scenario& scenario, ClassIndex class_index) {
   return order_rate + burst_rate * scenario.classes[class_index].count;
 }
 
-double get_loss_factor(const Scenario& scenario, ClassIndex class_index) {
+double get_loss_factor(const Scenario& scenario, std::optional<ClassIndex> class_index) {
   double loss = 0;
   for (const scenario::LinkPeriod& period : get_link_periods(scenario, class_index))
     loss = std::max(loss, period.link.loss);
@@ -74,6 +77,15 @@ double get_peak_datagram_rate(const Scenario& scenario) {
   return rate;
 }
 
+// An order is a commit of its own until a gateway's commits follow one another without a pause.
+double get_replication_datagram_rate(const Scenario& scenario) {
+  double message_rate = 0;
+  for (ClassIndex index = 0; index < scenario.classes.size(); ++index)
+    message_rate += get_peak_order_rate(scenario, index) + scenario.classes[index].report_rate;
+  const double commit_rate = std::min(message_rate, kMaxCommitRatePerNode * scenario.gateway_count);
+  return commit_rate * kDatagramsPerCommit * get_loss_factor(scenario, std::nullopt);
+}
+
 double get_peak_logon_rate(const Scenario& scenario) {
   double rate = 0;
   for (const scenario::TerminalClass& terminals : scenario.classes) {
@@ -81,6 +93,14 @@ double get_peak_logon_rate(const Scenario& scenario) {
       rate += terminals.count / std::max(to_seconds(range->max - range->min), 1.0);
   }
   return rate;
+}
+
+// The terminals of one gateway resume at the same moment.
+double get_simultaneous_resume_count(const Scenario& scenario) {
+  double count = 0;
+  for (const scenario::TerminalClass& terminals : scenario.classes)
+    count += terminals.failover_timeout ? terminals.count : 0;
+  return count / scenario.gateway_count;
 }
 
 }  // namespace
@@ -100,11 +120,13 @@ bool needs_server_proxy(const Scenario& scenario) {
 double estimate_terminal_process_count(const Scenario& scenario) {
   return std::max({get_peak_datagram_rate(scenario) / kDatagramRatePerProcess,
                    get_peak_logon_rate(scenario) / kLogonRatePerProcess,
+                   get_simultaneous_resume_count(scenario) / kResumesPerProcess,
                    scenario.get_terminal_count() / kTerminalsPerTerminalProcess});
 }
 
 double estimate_proxy_process_count(const Scenario& scenario) {
-  const double datagram_rate = needs_terminal_proxy(scenario) ? get_peak_datagram_rate(scenario) : 0;
+  const double datagram_rate = (needs_terminal_proxy(scenario) ? get_peak_datagram_rate(scenario) : 0) +
+                               (needs_server_proxy(scenario) ? get_replication_datagram_rate(scenario) : 0);
   return std::max(datagram_rate / kDatagramRatePerProcess,
                   scenario.get_terminal_count() / kTerminalsPerProxyProcess);
 }

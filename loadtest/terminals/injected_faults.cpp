@@ -7,7 +7,7 @@
 namespace hst::terminals {
 namespace {
 
-// How late the runner may kill a node that it restarts.
+// How late the runner may kill a node that it restarts, and a cloned node may notice that its log is sealed.
 constexpr Duration kRestartMargin = std::chrono::seconds{1};
 // A link with at least this loss counts as cut.
 constexpr double kOutageLoss = 0.9;
@@ -59,7 +59,7 @@ void InjectedFaults::add_event(const scenario::Event& event) {
   };
   const auto add_kill = [&](const scenario::Kill& kill) { add_crashes(kill.nodes, Duration::max()); };
   const auto add_clone = [&](const scenario::Clone& clone) {
-    add_crashes(clone.nodes, event.at + clone.duration);
+    add_crashes(clone.nodes, event.at + clone.duration + kRestartMargin);
   };
   const auto add_pause = [&](const scenario::Pause& pause) { add_outages(pause.nodes, {}, pause.duration); };
   const auto add_terminal_pause = [&](const scenario::PauseTerminals& pause) {

@@ -18,6 +18,20 @@ class FaultScenarioTest : public runner::RunFixture {
     expect_pass(scenario);
   }
 
+  // A fifth of the terminals. Those that do not resume notice a dead owner only after `liveness_timeout`.
+  void expect_failover_pass(const std::string& name, const std::string& liveness_timeout) const {
+    expect_reduced_pass(
+        name, {{"count = 1000, order_rate = 6000", "count = 200, order_rate = 400"},
+               {"count = 500, order_rate = 2000", "count = 100, order_rate = 200"},
+               {"report_rate = 500", "report_rate = 50"},
+               {" rate = 1000", " rate = 200"},
+               {"established = 1000", "established = 200"},
+               {"min = 100 ", "min = 20 "},
+               {"min = 500 ", "min = 100 "},
+               {"min = 10000 ", "min = 2000 "},
+               {"trace = true", "trace = true\nnode.liveness_timeout = '" + liveness_timeout + "'"}});
+  }
+
   // An eighth of the bytes.
   void expect_chained_pass(const std::string& name) const {
     expect_reduced_pass(name, {{"16KiB", "2KiB"}, {"3_750_000", "468_750"}});
@@ -65,6 +79,19 @@ TEST_F(FaultScenarioTest, PausedSource) {
                                         {"count = 100, order_rate = 500", "count = 10, order_rate = 100"},
                                         {" rate = 500", " rate = 25"},
                                         {"min = 100 ", "min = 10 "}});
+}
+
+TEST_F(FaultScenarioTest, OwnerFailuresDuringLossyHandoffs) {
+  expect_failover_pass("owner_failures_lossy", "20s");
+}
+
+TEST_F(FaultScenarioTest, GroupFailuresDuringLossyHandoffs) {
+  expect_failover_pass("group_failures_lossy", "8s");
+}
+
+TEST_F(FaultScenarioTest, SlowDisk) {
+  expect_reduced_pass("slow_disk", {{"count = 1500, order_rate = 9000", "count = 300, order_rate = 900"},
+                                    {"min = 400", "min = 80"}});
 }
 
 TEST_F(FaultScenarioTest, CrashMatrix) {

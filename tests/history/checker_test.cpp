@@ -263,7 +263,8 @@ TEST(CheckerTest, VerifiesTheFinalOffsetOfEachResume) {
 }
 
 void drop_last_order(LogCopy& copy) {
-  --copy.end_index;
+  --copy.entry_count;
+  copy.index_digest = 1;
   DeliveredRange& range = copy.ranges.back();
   range.end_offset = get_offset(4);
   --range.order_count;

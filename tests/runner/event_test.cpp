@@ -133,13 +133,24 @@ background_latency_ms.max = { min = 400 }
 INSTANTIATE_TEST_SUITE_P(
     Events, StallTest,
     testing::Values(NamedCase{"Pause", "action = 'pause', nodes = 'gateway-0'"},
-                    NamedCase{"PauseTerminals", "action = 'pause', class = 'a'"},
                     NamedCase{"PauseNodeReader", "action = 'pause_reader', nodes = 'gateway-0'"},
                     NamedCase{"PauseTerminalReader", "action = 'pause_reader', class = 'a'"},
                     NamedCase{"Cut", "action = 'cut', from = 'a', to = 'gateway-0'"},
                     NamedCase{"CutOneWay", "action = 'cut', from = 'gateway-0', to = 'a', one_way = true"},
                     NamedCase{"SetLink", "action = 'set_link', class = 'a', link = { loss = 1 }"}),
     [](const auto& test) { return test.param.name; });
+
+TEST_F(EventTest, SuspendedTerminalsDelayTheirHandoffsAndKeepTheirConnections) {
+  expect_pass(R"(duration = "2s"
+terminals = [{ name = "a", count = 10, order_rate = 100, failover_timeout = "500ms" }]
+events = [{ at = "0s", action = "pause", class = "a", fraction = 1, duration = "1s" },
+          { at = "200ms", action = "move", class = "a", fraction = 1 }]
+[expect]
+connections.failed = 0
+handoffs.committed = 10
+handoffs.duration_ms.p50 = { min = 400 }
+)");
+}
 
 TEST_F(EventTest, ServerCutDelaysHandoffs) {
   expect_pass(R"(duration = "3s"
