@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // A restart or a membership change starts a round by itself, so the idle interval only finds damaged files.
 constexpr Duration kIdleRoundInterval = 10s;
 constexpr Duration kRepairRoundInterval = 1s;
-constexpr Duration kMinRoundInterval = 100ms;
+constexpr Duration kMinRoundInterval = 50ms;
 // A link's handshake and a round trip, at 30% loss.
 constexpr Duration kInventoryTimeout = 2s;
 // At about 100 bytes each, far below the size of a message.
@@ -193,7 +193,11 @@ void RangeRepairer::finish_round(TimePoint now) {
   log_states_ = std::move(states);
   round_logs_.reset();
   sender_.replace_tasks(std::move(tasks));
-  deadline_ = now + (is_under_replicated || is_leaving() ? kRepairRoundInterval : kIdleRoundInterval);
+  // A repair needs a few rounds in sequence. They are frequent at first, and add at most a quarter to a long
+  // one.
+  const Duration repair_interval =
+      std::clamp((now - cluster_change_time_) / 4, kMinRoundInterval, kRepairRoundInterval);
+  deadline_ = now + (is_under_replicated || is_leaving() ? repair_interval : kIdleRoundInterval);
   if (needs_next_round_ || !outdated_logs_.empty()) schedule_round(now);
 }
 
