@@ -52,3 +52,8 @@ The unit tests' network hid two faults that the simulator found. Repair split a 
 backlog limit dropped the last ones, so an entry above 1.1 MiB was never copied. The link already fragments, so that code is gone. And a member's
 restart started a round before the owner had closed the generation, so the missing copy went unreported for the 10 s until the next round. Ranges that
 close soon after a change now start a round, and count as under-replicated until it ends.
+
+After a kill with disk deletion, repair took either about 1 s or 6-7 s. Replication dropped repair messages while a link's backlog exceeded 1 MiB, which
+the new member's catch-up causes once the open generation is that large, and the sender then waited for its 5 s timeout. A trace of 8 kills showed 6
+dropped copies and 5 timeouts. The sender has only one part outstanding, so the limit was removed. The 1 s was the fixed interval between rounds, which
+now grows from 50 ms after a change.

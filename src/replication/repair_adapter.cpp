@@ -10,12 +10,8 @@ const LogNode* RepairAdapter::find_node(const std::string& name) const {
 }
 
 void RepairAdapter::send_repair_message(const std::string& node_name, ByteView message) {
-  // Two of the largest repair messages. Appends share the link and must not wait behind more.
-  constexpr std::size_t kMaxRepairBacklogSize = std::size_t{1} << 20;
-  Peer& peer = context_.peers.get_peer(node_name);
-  if (context_.peers.get_backlog_size(peer) < kMaxRepairBacklogSize) {
-    context_.peers.send_message(peer, RepairMessage{message});
-  }
+  // The repairer waits for each answer or its timeout, so appends queue behind little of its traffic.
+  context_.peers.send_message(context_.peers.get_peer(node_name), RepairMessage{message});
 }
 
 storage::Membership RepairAdapter::get_membership(const std::string& node_name) const {
