@@ -6,6 +6,6 @@ add_test(NAME audit_checks_test COMMAND Python3::Interpreter -m unittest tests.a
 foreach(application IN ITEMS echo orders)
   add_test(NAME audit_${application}_test
            COMMAND Python3::Interpreter -m tests.audit run ${application} --program $<TARGET_FILE:hst_program>
-                   --duration 20 --liveness-timeout 10
+                   --duration 20 --liveness-timeout 10 --replica-count 1
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()

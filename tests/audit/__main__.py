@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--liveness-timeout", type=float, default=30, metavar="SECONDS")
     run.add_argument("--clients", type=int, default=8, help="concurrent `hst connect` processes")
     run.add_argument("--survivable", action="store_true", help="inject only faults that end no connection")
+    run.add_argument("--replica-count", type=int, choices=(1, 3), default=3, help="copies of each log")
     run.add_argument(
         "--output-directory",
         type=Path,
@@ -43,6 +44,7 @@ def create_record(arguments: argparse.Namespace, directory: Path) -> Record:
         arguments.liveness_timeout,
         arguments.clients,
         arguments.survivable,
+        arguments.replica_count,
     )
     record = Record(directory, settings)
     (directory / "streams").mkdir(parents=True)

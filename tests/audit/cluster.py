@@ -37,6 +37,7 @@ class Cluster:
             "[node]",
             f'application = "{settings.application}"',
             f'liveness_timeout = "{settings.liveness_timeout_s}s"',
+            f"replica_count = {settings.replica_count}",
             f"log_retention_size = {settings.retention_size}",
         ]
         for index, node in enumerate(NODES):

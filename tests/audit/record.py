@@ -22,6 +22,7 @@ class Settings:
     liveness_timeout_s: float
     client_count: int
     is_survivable: bool = False  # No fault may end a connection, so none can excuse a failure.
+    replica_count: int = 1
     retention_size: int = 16 << 20
 
     def create_generator(self, purpose: str) -> random.Random:
