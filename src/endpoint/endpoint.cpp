@@ -12,13 +12,13 @@ class Endpoint::Implementation : public core::Dispatcher {
   using Dispatcher::Dispatcher;
 
   template <typename Function, typename... Arguments>
-  Status call(ConnectionHandle handle, Function function, Arguments... arguments) {
+  Status call(ConnectionHandle handle, Function function, const Arguments&... arguments) {
     Connection* connection = schedule_connection(handle);
     return connection == nullptr ? Status::kClosed : std::invoke(function, *connection, arguments...);
   }
 
   template <typename Function, typename... Arguments>
-  Status call_server(ConnectionHandle handle, Function function, Arguments... arguments) {
+  Status call_server(ConnectionHandle handle, Function function, const Arguments&... arguments) {
     return call(handle, [&](Connection& connection) {
       ServerConnection* server = as_server(&connection);
       return server == nullptr ? Status::kInvalidState : std::invoke(function, *server, arguments...);

@@ -1,5 +1,6 @@
 #include "replication/log_registry.h"
 
+#include <ranges>
 #include <utility>
 
 namespace hst::replication {
@@ -7,8 +8,8 @@ namespace hst::replication {
 void LogRegistry::recover_logs() {
   std::vector<storage::RecoveredGeneration> generations = context_.storage.take_recovered_generations();
   // The newest generation of each log comes first, and makes the others obsolete.
-  for (auto recovered = generations.rbegin(); recovered != generations.rend(); ++recovered) {
-    if (!recover_generation(*recovered)) context_.storage.release_generation(recovered->id);
+  for (storage::RecoveredGeneration& recovered : std::views::reverse(generations)) {
+    if (!recover_generation(recovered)) context_.storage.release_generation(recovered.id);
   }
 }
 
