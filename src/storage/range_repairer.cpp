@@ -197,7 +197,8 @@ void RangeRepairer::finish_round(TimePoint now) {
   // one.
   const Duration repair_interval =
       std::clamp((now - cluster_change_time_) / 4, kMinRoundInterval, kRepairRoundInterval);
-  deadline_ = now + (is_under_replicated || is_leaving() ? repair_interval : kIdleRoundInterval);
+  const bool is_active = is_under_replicated || is_leaving() || has_cluster_changed_recently();
+  deadline_ = now + (is_active ? repair_interval : kIdleRoundInterval);
   if (needs_next_round_ || !outdated_logs_.empty()) schedule_round(now);
 }
 
