@@ -2,8 +2,9 @@
 
 **Problem.** The inline sync of [log-sync.md](log-sync.md) stopped the event loop for as long as the disk took. With 100 ms syncs, a rotation
 waited for a spare that was written in 256 KiB steps with a sync each: 64 syncs for 16 MiB. Replication adds two more logs per node, and a sync for
-each would triple the largest cost of an order. The choices below were made by reasoning and checked by tests; none was timed on an idle machine.
-log-sync.md measured a thread at 89-106 us per order against 81-86 inline, so that is the expected price.
+each would triple the largest cost of an order. The choices below were made by reasoning and checked by tests; they were not timed one by one.
+log-sync.md measured a thread at 89-106 us per order against 81-86 inline, so that was the expected price. It was too low: `order_cpu`
+with one copy rose from 99 to 137 us, and the median `handoff_delay` by 0.3 ms, with two more wake-ups for each commit.
 
 ## The hand-over
 
@@ -57,3 +58,4 @@ After a kill with disk deletion, repair took either about 1 s or 6-7 s. Replicat
 the new member's catch-up causes once the open generation is that large, and the sender then waited for its 5 s timeout. A trace of 8 kills showed 6
 dropped copies and 5 timeouts. The sender has only one part outstanding, so the limit was removed. The 1 s was the fixed interval between rounds, which
 now grows from 50 ms after a change.
+Frequent rounds then made a kill usually hit one, which waited 2 s for the dead process, so a change now restarts the round.

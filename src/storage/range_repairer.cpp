@@ -64,6 +64,8 @@ TimePoint RangeRepairer::get_next_deadline() const {
 
 void RangeRepairer::handle_cluster_change(TimePoint now) {
   cluster_change_time_ = now;
+  // A restarted node never answers the current round. Its replacement runs to its end, whatever changes.
+  if (round_logs_ && !std::exchange(is_round_restarted_, true)) round_logs_.reset();
   schedule_round(now);
 }
 
@@ -191,6 +193,7 @@ void RangeRepairer::finish_round(TimePoint now) {
     is_under_replicated = (states[log.log] = log_states_[log.log]).is_under_replicated || is_under_replicated;
   }
   log_states_ = std::move(states);
+  is_round_restarted_ = false;
   round_logs_.reset();
   sender_.replace_tasks(std::move(tasks));
   // A repair needs a few rounds in sequence. They are frequent at first, and add at most a quarter to a long

@@ -69,6 +69,7 @@ class RangeRepairer {
   std::uint64_t round_;
   std::optional<std::vector<LogDescription>> round_logs_;  // Set during a round: as they were at its start.
   std::size_t pending_reply_count_ = 0;
+  bool is_round_restarted_ = false;
   bool needs_next_round_ = false;        // Something has changed since the start of the round.
   std::set<Incarnation> outdated_logs_;  // Have a holder that the round has not asked.
   std::uint64_t closing_count_ = 0;
