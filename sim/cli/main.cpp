@@ -13,11 +13,11 @@
 namespace hst::sim {
 namespace {
 
-bool report_sweep(const SweepConfig& config, bool is_coverage_required) {
+bool report_sweep(const SweepConfig& config, bool is_coverage_required, bool are_all_transitions_expected) {
   const SweepResult result = run_sweep(config);
   std::vector<std::string> missing_transitions;
   if (is_coverage_required) {
-    missing_transitions = find_missing_transitions(result.coverage);
+    if (are_all_transitions_expected) missing_transitions = find_missing_transitions(result.coverage);
     for (const auto& [name, count] : result.coverage) fmt::print("{:>12} {}\n", count, name);
     for (const std::string& name : missing_transitions) fmt::print("{:>12} {}\n", "MISSING", name);
   }
@@ -27,7 +27,7 @@ bool report_sweep(const SweepConfig& config, bool is_coverage_required) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  CLI::App app("Runs the HST core and delivery log under seeded faults in virtual time.", "hst_sim");
+  CLI::App app("Runs the HST transport, logs and server under seeded faults in virtual time.", "hst_sim");
   std::uint64_t seed = 0;
   std::pair<std::uint32_t, std::uint32_t> seeds{1, 1000};
   SweepConfig sweep{.job_count = std::max(1U, std::thread::hardware_concurrency())};
@@ -56,7 +56,7 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   app.add_flag("--coverage", is_coverage_required,
-               "Print what the seeds reached, and fail if a handoff transition is missing")
+               "Print what the seeds reached, and fail if the transport suite misses a handoff transition")
       ->excludes(seed_option);
   ScaleConfig scale;
   CLI::App* scale_command = app.add_subcommand("scale", "Measure a venue of a given size on a clean network");
@@ -85,7 +85,7 @@ int run_program(int argument_count, char** arguments) {
     return EXIT_SUCCESS;
   }
   std::tie(sweep.first_seed, sweep.last_seed) = seeds;
-  return report_sweep(sweep, is_coverage_required) ? EXIT_SUCCESS : EXIT_FAILURE;
+  return report_sweep(sweep, is_coverage_required, suite_name == "transport") ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace

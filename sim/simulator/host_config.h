@@ -17,6 +17,7 @@ struct HostConfig {
   StoreKind store = StoreKind::kNone;
   ProgramFactory program_factory;  // By default the model Application.
   bool uses_tls = false;
+  bool queues_datagrams = true;            // Like UdpDriver. Otherwise the driver calls handle_datagram().
   bool has_torn_writes = false;            // A power loss keeps some unsynced sectors, instead of none.
   Duration max_wakeup_delay{};             // Datagrams that arrive meanwhile are handled as one batch.
   Duration min_sync_delay{};               // Added to each delay of the next line.

@@ -116,8 +116,7 @@ void Process::run_step() {
   // An application's timer may call an Endpoint whose time is stale and whose datagrams are still unread.
   if (environment_.scheduler.get_random().draw_bool(0.5)) run_due_tasks();
   endpoint.advance_time(now);
-  for (const Datagram& datagram : socket_buffer_) endpoint.handle_datagram(datagram.source, datagram.bytes);
-  socket_buffer_.clear();
+  read_socket();
   program_->handle_input();
   const std::size_t event_count = dispatch_events();
   program_->run_due_work();
@@ -138,6 +137,18 @@ void Process::run_step() {
   step_time_ = kNever;
   if (deadline != kNever) schedule_step(std::max(deadline, now) - clock_offset_);
   schedule_disk_work();
+}
+
+void Process::read_socket() {
+  Endpoint& endpoint = program_->get_endpoint();
+  if (host_.get_config().queues_datagrams) {
+    for (const Datagram& datagram : socket_buffer_)
+      endpoint.queue_datagram(datagram.source, datagram.bytes, get_local_time());
+    endpoint.handle_queued_datagrams();
+  } else {
+    for (const Datagram& datagram : socket_buffer_) endpoint.handle_datagram(datagram.source, datagram.bytes);
+  }
+  socket_buffer_.clear();
 }
 
 void Process::run_due_tasks() {

@@ -40,6 +40,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void run_disk_work();
   void run_step_if_due();
   void run_step();
+  void read_socket();
   void run_due_tasks();
   // Each returns the number of events or datagrams.
   std::size_t dispatch_events();

@@ -59,6 +59,7 @@ HostConfig draw_host_config(Random& random, Side side) {
   if (random.draw_bool(0.1)) endpoint.max_buffered_bytes = random.draw_log_uniform(64 << 10, 256 << 10);
   if (random.draw_bool(0.2)) endpoint.max_mtu = random.draw_choice({1280, 9000});
   if (random.draw_bool(0.3)) config.max_wakeup_delay = random.draw_log_uniform(10us, 10ms);
+  config.queues_datagrams = random.draw_bool(0.7);
   config.max_acknowledge_delay = random.draw_log_uniform(10us, random.draw_bool(0.1) ? 500ms : 10ms);
   if (side == Side::kClient) return config;
 
