@@ -1,6 +1,7 @@
 #include "server/control_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "support/logging.h"
 #include "support/units.h"
@@ -29,6 +30,19 @@ std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, Tim
   return accounts;
 }
 
+// Another request may have moved a connection since its move failed, or it may have ended.
+MoveProgress remove_departed_connections(MoveProgress progress, const SessionTable& sessions) {
+  if (progress.unmoved_count == 0) return progress;
+  std::set<ConnectionId> owned_ids;
+  for (const SessionHost& host : sessions.get_hosts()) {
+    if (host.is_owned()) owned_ids.insert(host.connection_id);
+  }
+  progress.unmoved_count -= std::erase_if(
+      progress.unmoved, [&](const UnmovedConnection& entry) { return !owned_ids.contains(entry.id); });
+  progress.unmoved_count = std::min<std::uint64_t>(progress.unmoved_count, owned_ids.size());
+  return progress;
+}
+
 }  // namespace
 
 void ControlService::add_connection(ConnectionHandle handle) {
@@ -48,6 +62,10 @@ void ControlService::handle_event(const Event& event) {
 
 void ControlService::run_due_work() {
   if (feed_) feed_->serve_consumers(context_.get_time());
+  report_drain_result();
+}
+
+void ControlService::report_drain_result() {
   if (drain_requesters_.empty()) return;
   if (const std::optional<ControlReply::Body> result = poll_drain_result()) {
     for (const Requester& requester : std::exchange(drain_requesters_, {})) send_reply(requester, *result);
@@ -125,8 +143,8 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (get_node_state() == NodeState::kDrained) return drainer_.take_result();
   const MoveOperation& operation = drainer_.get_operation();
   if (!operation.is_finished()) return std::nullopt;
-  if (MoveProgress progress = operation.get_progress();
-      progress.unmoved_count > 0 && !context_.sessions.is_empty()) {
+  if (MoveProgress progress = remove_departed_connections(operation.get_progress(), context_.sessions);
+      progress.unmoved_count > 0) {
     MoveProgress result = drainer_.take_result();
     result.unmoved_count = progress.unmoved_count;
     result.unmoved = std::move(progress.unmoved);
@@ -187,6 +205,7 @@ ControlReply::Body ControlService::handle_request(const Requester& requester, co
 ControlReply::Body ControlService::handle_request(const Requester& requester, const UndrainRequest&) {
   if (drainer_.is_shutting_down()) return RequestFailed{"the node is shutting down"};
   drainer_.end_drain();
+  report_drain_result();
   return poll_undrain(requester, context_.get_time());
 }
 

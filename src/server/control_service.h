@@ -43,6 +43,7 @@ class ControlService {
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
+  void report_drain_result();
   // The result may be called at any time, also after this object's destruction. Only its first call counts.
   ReplySender make_reply_sender(const Requester& requester);
   ControlReply::Body start_operation(const Requester& requester, const std::vector<SessionHost*>& hosts,

@@ -80,7 +80,8 @@ void Drainer::start_operation() {
 }
 
 void Drainer::retry_drain() {
-  if (!is_draining() || context_.sessions.is_empty()) return;
+  // On an admission node a new operation would select nothing, and only postpone the drain's timeout.
+  if (!is_draining() || context_.sessions.is_empty() || context_.self.role != NodeRole::kGateway) return;
   retry_timer_.set_timeout(kDrainRetryInterval);
   if (operation_->is_finished() && targets_.find_available({}, operation_->get_plan()) != nullptr)
     start_operation();
