@@ -79,6 +79,7 @@ class HeldLog {
   ReplicaWriter writer_;
   OwnershipTable table_;
   std::uint64_t applied_index_;
+  Duration::rep terms_since_commit_ = 0;
   std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
   ProposalQueue proposals_;
