@@ -1,5 +1,7 @@
 #include "connection/client_handshake.h"
 
+#include <utility>
+
 namespace hst::core {
 
 ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
@@ -24,8 +26,8 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
-  if (profile_.max_handshake_silence)
-    timeout_.start(std::min(*profile_.max_handshake_silence, context_.config.liveness_timeout));
+  if (profile_.answered_handshake_timeout && !std::exchange(has_answer_, true))
+    timeout_.start(std::min(*profile_.answered_handshake_timeout, context_.config.liveness_timeout));
   if (!is_complete() || was_complete) return;
   timer_.start();
   // The server of a resume is now a possible owner, whose silence the connection detects.
@@ -63,8 +65,9 @@ std::optional<Reason> ClientHandshake::get_failure() const {
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
   if (is_deferred_)
     return Reason(ReasonCode::kOverloaded, fmt::format("{} is overloaded", to_string(address_)));
-  return fmt::format("{} did not complete the handshake {}", to_string(address_),
-                     resume_point_ || profile_.max_handshake_silence ? "in time" : "within liveness_timeout");
+  return fmt::format(
+      "{} did not complete the handshake {}", to_string(address_),
+      resume_point_ || profile_.answered_handshake_timeout ? "in time" : "within liveness_timeout");
 }
 
 ServerParameters ClientHandshake::get_server_parameters() const {

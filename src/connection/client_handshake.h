@@ -37,6 +37,7 @@ class ClientHandshake {
   MacField cookie_{};
   RepeatTimer timer_;
   Timeout timeout_;
+  bool has_answer_ = false;
   bool is_deferred_ = false;  // The server's last answer was BUSY.
 };
 

@@ -17,7 +17,7 @@ constexpr ConnectionProfile kPeerLinkProfile{
     .initial_rtt = 20ms,
     // Handoffs wait for the link, so its handshake must outlast a loss burst within prepare_timeout.
     .max_handshake_interval = 60ms,
-    .max_handshake_silence = 3s,  // 50 repetitions.
+    .answered_handshake_timeout = 3s,  // 50 repetitions.
     .handshake_link_flag = true,
     .defers_acknowledgement = false,
     .repeats_keepalives_early = true,
