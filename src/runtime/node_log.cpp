@@ -6,6 +6,9 @@
 namespace hst::runtime {
 namespace {
 
+// Until it is committed, a record is also queued for each member and for the disk, so a backlog that is
+// delivered at once takes several times its size. A peer link has no more than this in flight anyway.
+constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{4} << 20;
 // A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
@@ -50,6 +53,7 @@ NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const Di
 
 void NodeLog::configure_server(ServerConfig& config) {
   config.replicated_log = std::get_if<ReplicatedLog>(&log_);
+  if (config.replicated_log != nullptr) config.endpoint.max_uncommitted_bytes = kMaxUncommittedReplicatedSize;
   std::visit(
       [&](auto& log) {
         config.endpoint.delivery_store = &log;

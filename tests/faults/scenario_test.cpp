@@ -81,6 +81,14 @@ TEST_F(FaultScenarioTest, PausedSource) {
                                         {"min = 100 ", "min = 10 "}});
 }
 
+TEST_F(FaultScenarioTest, PausedSourceWithReplication) {
+  expect_reduced_pass("paused_source_replicated",
+                      {{"count = 4000, order_rate = 10000", "count = 200, order_rate = 500"},
+                       {"count = 100, order_rate = 4000", "count = 10, order_rate = 400"},
+                       {" rate = 500", " rate = 25"},
+                       {"min = 100 ", "min = 10 "}});
+}
+
 TEST_F(FaultScenarioTest, OwnerFailuresDuringLossyHandoffs) {
   expect_failover_pass("owner_failures_lossy", "20s");
 }
