@@ -23,3 +23,5 @@ The seeded test runs both kinds of log with clocks up to 1,000 s apart, paused a
   made the consumer repeat the whole log. They stay, at 17 bytes each.
 - A skipped log was first remembered only in memory, so the next run blocked on it again. Marking it complete was worse: after an outage of 2 s, a consumer
   with `skip_missing_records` would have ignored a live log for good. The cursor now says only that nothing waits for it.
+- A consumer counted as caught up once a majority of nodes had answered. The audit then got 500 of 1,000 bytes with exit status 0: the majority was a
+  lagging member and one that had restarted with an empty disk. Without the writer or a seal, the feed now needs the same quorum as replication.

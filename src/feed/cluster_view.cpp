@@ -111,18 +111,28 @@ std::vector<std::string> ClusterView::list_unreachable_nodes() const {
   return names;
 }
 
-// A majority of its group has each committed entry. With more nodes missing than that tolerates, some member
-// of each group is still reachable, and that suffices for the logs whose end is known.
-bool ClusterView::covers_all_logs(std::size_t replica_count) const {
-  const std::size_t copy_count = std::min(replica_count, nodes_.size());
-  const std::size_t unreachable_count = list_unreachable_nodes().size();
-  if (unreachable_count <= copy_count / 2) return true;
-  return unreachable_count < copy_count && std::ranges::all_of(
-                                               logs_,
-                                               [&](const auto& entry) {
-                                                 return entry.second.get_end_index() > 0 ||
-                                                        find_writer(entry.first) != nullptr;
-                                               });
+// Without the writer or a seal, it takes replication's quorum: a restarted member may have an old or empty
+// disk.
+bool ClusterView::covers_log(Incarnation log) const {
+  const LogView& view = get_log(log);
+  if (view.get_end_index() > 0 || find_writer(log)) return true;
+  const std::uint64_t generation = view.get_generation();
+  std::uint64_t original_count = 0;
+  bool has_all_holders = true;
+  for (const auto& [name, description] : view.holders) {
+    const storage::MemberStatus& member = description.member;
+    if (member.generation == generation && member.is_original && 2 * ++original_count > member.member_count)
+      return true;
+    for (const std::string& holder_name : description.holder_names) {
+      const auto node = nodes_.find(holder_name);
+      if (node != nodes_.end() && is_unreachable(node->second)) has_all_holders = false;
+    }
+  }
+  return has_all_holders;
+}
+
+bool ClusterView::knows_all_logs(std::size_t replica_count) const {
+  return list_unreachable_nodes().size() < std::min(replica_count, nodes_.size());
 }
 
 bool ClusterView::is_unreachable(const Node& node) const {

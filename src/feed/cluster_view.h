@@ -21,6 +21,9 @@ struct LogView {
   }
   std::uint64_t get_end_index() const { return find_maximum(&storage::LogDescription::end_index); }
   std::uint64_t get_expired_index() const { return find_maximum(&storage::LogDescription::expired_index); }
+  std::uint64_t get_generation() const {
+    return find_maximum([](const auto& log) { return log.member.generation; });
+  }
   // The entries before it are known to be committed, whether or not they are held.
   std::uint64_t get_committed_index() const;
   std::vector<std::string> list_holders(std::uint64_t index) const;
@@ -55,8 +58,10 @@ class ClusterView {
   // Whether every node has sent an inventory or is unreachable.
   bool is_settled() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
   std::vector<std::string> list_unreachable_nodes() const;
-  // Whether the reachable nodes know of every committed entry.
-  bool covers_all_logs(std::size_t replica_count) const;
+  // Whether the reachable nodes know of every committed entry of `log`.
+  bool covers_log(Incarnation log) const;
+  // Whether the reachable nodes know of every log.
+  bool knows_all_logs(std::size_t replica_count) const;
 
  private:
   struct Node {

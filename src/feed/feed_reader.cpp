@@ -230,7 +230,7 @@ bool FeedReader::may_skip(bool is_expired) const {
 }
 
 void FeedReader::update_catch_up() {
-  if (!cluster_.is_settled() || !cluster_.covers_all_logs(replica_count_)) return;
+  if (!cluster_.is_settled() || !cluster_.knows_all_logs(replica_count_)) return;
   status_.is_caught_up = true;
   for (auto& [id, log] : logs_) {
     const LogView& view = cluster_.get_log(id);
@@ -238,6 +238,14 @@ void FeedReader::update_catch_up() {
       status_.is_caught_up = status_.is_caught_up && is_abandoned(id);
       continue;
     }
+    if (!cluster_.covers_log(id) && !skips_missing_records_) {
+      status_.is_caught_up = false;
+      continue;
+    }
+    // A generation that a lost writer had started may have entries behind those reported first.
+    if (std::exchange(log.generation, view.get_generation()) < view.get_generation() &&
+        !cluster_.find_writer(id))
+      log.catch_up_index = UINT64_MAX;
     // A lost writer may have acknowledged entries that the other members do not know to be committed.
     std::uint64_t saved_index = view.get_committed_index();
     if (view.get_end_index() == 0 && !cluster_.find_writer(id))
@@ -251,7 +259,7 @@ FeedStatus FeedReader::get_status() const {
   FeedStatus status = status_;
   status.unreachable_nodes = cluster_.list_unreachable_nodes();
   if (!cluster_.is_settled()) return status;
-  if (!cluster_.covers_all_logs(replica_count_)) {
+  if (!cluster_.knows_all_logs(replica_count_)) {
     status.blockers.push_back(fmt::format("records may exist only on the unreachable nodes {}",
                                           fmt::join(status.unreachable_nodes, ", ")));
   }
@@ -279,6 +287,7 @@ std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const Ac
                        index < view.get_expired_index() ? "retention has removed" : "no reachable node holds",
                        index, end_index);
   }
+  if (!cluster_.covers_log(id)) return "no quorum of its group is reachable, so its end is unknown";
   if (!cluster_.find_writer(id) && index < view.find_maximum(&storage::LogDescription::appended_index))
     return fmt::format("its group has not decided whether entry {} is committed", index);
   return std::nullopt;

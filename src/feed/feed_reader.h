@@ -36,6 +36,7 @@ class FeedReader {
     bool is_replicated = true;
     // What it must have fetched before `resolution_round_` resolves an unknown predecessor.
     std::uint64_t resolution_index = 0;
+    std::uint64_t generation = 0;               // The newest when `catch_up_index` was set.
     std::uint64_t catch_up_index = UINT64_MAX;  // The entries saved before the start are before it.
   };
   using Continuity = StreamTracker::Continuity;

@@ -140,6 +140,14 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     repairer->handle_cluster_change(context.schedule.get_time());
   }
 
+  storage::MemberStatus get_member_status(Incarnation id) const override {
+    const HeldLog* log = registry.find_log(id);
+    if (!log) return {};
+    const Generation& generation = log->get_generation();
+    return {generation.number, generation.members.size(),
+            std::ranges::count(generation.members, context.incarnation, &Member::original) > 0};
+  }
+
   storage::IndexRange get_committed_range(Incarnation id) const override {
     const HeldLog* log = registry.find_log(id);
     if (!log || !log->get_replica().is_established()) return {};

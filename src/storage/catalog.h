@@ -10,6 +10,16 @@
 
 namespace hst::storage {
 
+// A process's part in the newest generation that it has in memory. All zero if it has none.
+struct MemberStatus {
+  std::uint64_t generation = 0;
+  std::uint64_t member_count = 0;
+  bool is_original = false;  // It has run since the generation began, so it has lost no entry.
+
+  bool operator==(const MemberStatus&) const = default;
+  HST_WIRE_FIELDS(generation, member_count, is_original)
+};
+
 // What one node holds of one log.
 struct LogDescription {
   Incarnation log;
@@ -20,11 +30,13 @@ struct LogDescription {
   std::uint64_t expired_index = 0;
   std::uint64_t end_index = 0;
   bool is_own = false;
+  MemberStatus member;  // Only LogSource sets it.
 
   std::uint64_t get_committed_index() const { return ranges.empty() ? 0 : ranges.back().end; }
   bool is_replicated() const { return !holder_names.empty(); }
   bool operator==(const LogDescription&) const = default;
-  HST_WIRE_FIELDS(log, holder_names, ranges, closed_ranges, appended_index, expired_index, end_index, is_own)
+  HST_WIRE_FIELDS(log, holder_names, ranges, closed_ranges, appended_index, expired_index, end_index, is_own,
+                  member)
 };
 
 // Thread-safe. An incarnation without replication is a log whose entries are its batches.

@@ -17,6 +17,7 @@ std::vector<storage::LogDescription> LogSource::list_logs() const {
   std::vector<storage::LogDescription> logs = catalog_.list_logs();
   if (!cache_) return logs;
   for (storage::LogDescription& log : logs) {
+    log.member = cache_->get_member_status(log.log);
     log.ranges.push_back(cache_->get_committed_range(log.log));
     log.ranges = storage::list_ranges(storage::make_index_set(log.ranges));
   }

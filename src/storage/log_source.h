@@ -17,6 +17,7 @@ class EntryCache {
   virtual IndexRange get_committed_range(Incarnation log) const = 0;
   // Requires that get_committed_range(log) contains `index`.
   virtual EntryView get_entry(Incarnation log, std::uint64_t index) const = 0;
+  virtual MemberStatus get_member_status(Incarnation /*log*/) const { return {}; }
 
  protected:
   ~EntryCache() = default;

@@ -179,6 +179,21 @@ TEST(ReplicatedFeedTest, UndecidedEntryOfLostOwnerDelaysCatchUp) {
   EXPECT_TRUE(harness.reader->get_status().is_caught_up);
 }
 
+TEST(ReplicatedFeedTest, RestartedMemberIsNoPartOfMajority) {
+  FeedHarness harness(/*has_replication=*/true);
+  harness.commit_orders("a", "alice", "a");
+  harness.nodes.at("a").is_paused = true;
+  harness.nodes.at("b").is_original = false;
+  harness.start_consumer();
+  harness.run_for(5s);
+  EXPECT_EQ(harness.received["alice"], "a");
+  EXPECT_FALSE(harness.reader->get_status().is_caught_up);
+  EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("no quorum")));
+  harness.nodes.at("a").is_paused = false;
+  harness.run_for(1s);
+  EXPECT_TRUE(harness.reader->get_status().is_caught_up);
+}
+
 TEST(FeedSessionTest, RejectsInvalidRequests) {
   const std::pair<const char*, std::function<void(feed::FrameChannel&)>> test_cases[] = {
       {"no share", [](auto& channel) { channel.write_message(feed::Subscription{0, 0}); }},

@@ -77,7 +77,10 @@ struct GroupHarness : LogHarness, storage::EntryCache {
     return view_entry(cached_entries.at(index));
   }
 
+  storage::MemberStatus get_member_status(Incarnation) const override { return {1, 3, is_original}; }
+
   const std::string name;
+  bool is_original = true;
   std::vector<storage::Entry> cached_entries;  // Of kLog.
   std::optional<storage::GroupStorage> group;
 };
