@@ -106,13 +106,6 @@ def time_out_during_pause(record):
     set_fields("deliveries", 4, time=33.1)(record)
 
 
-def pause_during_commit(record):
-    """bob's gateway is paused for 40 s after it has read his order, and logs it when it resumes."""
-    set_fields("faults", 0, kind="pause", end_time=44)(record)
-    set_fields("deliveries", 4, time=44.1)(record)
-    set_fields("sessions", 1, writes=[(0, 100), (3.9, 100), (5, 100)])(record)
-
-
 def combine_edits(*edits):
     return lambda record: [edit(record) for edit in edits]
 
@@ -175,19 +168,6 @@ PLANTED_VIOLATIONS = {
         "queued input logged after the owner's deadline": combine_edits(
             set_fields("faults", 0, kind="pause", end_time=44), set_fields("deliveries", 4, time=44.1)
         ),
-        "input written during the pause": combine_edits(
-            pause_during_commit, set_fields("sessions", 1, writes=[(0, 199), (4.1, 101)])
-        ),
-        "two commits after the pause": combine_edits(
-            pause_during_commit, set_fields("deliveries", 3, node="gateway-1", epoch=3, time=44.05)
-        ),
-        "late commit after the pause": combine_edits(
-            pause_during_commit, set_fields("deliveries", 4, time=44.6)
-        ),
-        "commit after another node's pause": combine_edits(
-            pause_during_commit, set_fields("faults", 0, node="gateway-2")
-        ),
-        "commit after a cut": combine_edits(pause_during_commit, set_fields("faults", 0, kind="cut_all")),
     },
     "check_progress": {
         "stall during another node's pause": combine_edits(
@@ -235,9 +215,6 @@ class ChecksTest(unittest.TestCase):
 
     def test_timeout_during_long_pause_passes(self):
         self.assertEqual(list_failed_checks("orders", time_out_during_pause), [])
-
-    def test_pause_during_commit_passes(self):
-        self.assertEqual(list_failed_checks("orders", pause_during_commit), [])
 
     def test_every_check_has_a_planted_violation(self):
         names = {check.__name__ for check in SESSION_CHECKS + RUN_CHECKS}

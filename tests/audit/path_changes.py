@@ -27,7 +27,7 @@ class ContinuousTraffic(Traffic):
             while time.time() < end_time and not writer.is_closing():
                 message = application.generate_message(self.generator, body_size)
                 file.write(message)
-                self.write_chunk(writer, message)
+                writer.write(message)
                 body_size = self.generator.randint(0, 4000 if self.generator.random() < 0.02 else 300)
                 await asyncio.sleep(WRITE_INTERVAL_S)
         self.half_close(writer)

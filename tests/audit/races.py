@@ -72,12 +72,12 @@ class ClosingTraffic(Traffic):
             content = content[: -generator.randint(1, body_sizes[-1])]
         self.record.get_stream_path(self.session.name, "stdin").write_bytes(content)
         early_size = len(content) - generator.choice([0, generator.randint(1, TAG_SIZE)])
-        self.write_chunk(writer, content[:early_size])
+        writer.write(content[:early_size])
         with suppress(TimeoutError):  # The orders may ask for no reply.
             async with asyncio.timeout(2):
                 await self.has_output.wait()
         await self.mover.wait_for_cutover(generator)
-        self.write_chunk(writer, content[early_size:])
+        writer.write(content[early_size:])
         self.half_close(writer)
 
 

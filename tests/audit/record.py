@@ -42,7 +42,6 @@ class Session:
     exit_status: int | None = None  # None: it hung. For TCP, 0 is an EOF and 1 a reset.
     stderr: str = ""
     half_close_time: float | None = None
-    writes: list[tuple[float, int]] = field(default_factory=list)  # The time and size of each input write.
     last_output_time: float = 0
     output_end_time: float = 0  # The EOF, the reset or, after a hang, the recorder's timeout.
 

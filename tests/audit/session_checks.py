@@ -110,17 +110,6 @@ def check_single_owner(history: History) -> Iterator[str]:
             return
 
 
-def is_interrupted_commit(fault: Fault, history: History) -> bool:
-    """Returns whether all that was logged after `fault` can be the commit that this pause interrupted."""
-    commits = {(d.node, d.time) for d in history.deliveries if d.time > fault.end_time}
-    if fault.kind != "pause" or len(commits) != 1:
-        return False
-    node, commit_time = commits.pop()
-    earlier_size = sum(size for write_time, size in history.session.writes if write_time <= fault.start_time)
-    is_immediate = commit_time <= fault.end_time + QUEUED_INPUT_DELAY_S
-    return node == fault.node and is_immediate and history.logged_size <= earlier_size
-
-
 def can_end_connection(fault: Fault, history: History) -> bool:
     """Returns whether `fault` is a crash or a long outage that the connection did not outlive."""
     last_delivery_time = history.deliveries[-1].time if history.deliveries else 0
@@ -134,8 +123,7 @@ def can_end_connection(fault: Fault, history: History) -> bool:
     session = history.session
     has_later_output = session.last_output_time > fault.end_time and session.behavior != "blocked_stdout"
     deadline = fault.start_time + liveness_s + QUEUED_INPUT_DELAY_S
-    has_late_input = last_delivery_time > deadline and not is_interrupted_commit(fault, history)
-    return is_long_outage and not has_later_output and not has_late_input
+    return is_long_outage and not has_later_output and last_delivery_time <= deadline
 
 
 def check_survival(history: History) -> Iterator[str]:

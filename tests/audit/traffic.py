@@ -44,7 +44,7 @@ class Traffic:
                 size = generator.randint(0, len(chunk)) if is_split else len(chunk)
                 chunk, remainder = chunk[:size], chunk[size:]
                 file.write(chunk)
-                self.write_chunk(writer, chunk)
+                writer.write(chunk)
                 try:
                     await writer.drain()
                 except ConnectionError:
@@ -53,10 +53,6 @@ class Traffic:
                 if self.session.behavior == "idle" and index == write_count // 2:
                     await asyncio.sleep(1.1 * self.liveness_s)
         self.half_close(writer)
-
-    def write_chunk(self, writer: asyncio.StreamWriter, chunk: bytes) -> None:
-        self.session.writes.append((time.time(), len(chunk)))
-        writer.write(chunk)
 
     def half_close(self, writer: asyncio.StreamWriter) -> None:
         self.session.half_close_time = time.time()
