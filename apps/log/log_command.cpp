@@ -13,6 +13,7 @@ namespace {
 struct LogArguments : FeedArguments {
   std::string name;
   bool is_raw = false;
+  bool is_hex = false;
 };
 
 int print_node_log(const std::filesystem::path& directory, std::string_view account, RecordPrinter& printer) {
@@ -32,9 +33,15 @@ int print_node_log(const std::filesystem::path& directory, std::string_view acco
   return summary.damage.empty() && summary.uncertain_ends.empty() ? kExitSuccess : kExitFailure;
 }
 
+RecordFormat select_format(const LogArguments& arguments) {
+  if (arguments.is_raw && arguments.is_hex) throw_invalid_input("--raw and --hex exclude each other");
+  if (arguments.is_raw) return RecordFormat::kData;
+  return arguments.is_hex ? RecordFormat::kLineWithData : RecordFormat::kLine;
+}
+
 int print_log(const LogArguments& arguments) {
   const ClusterConfig cluster = load_cluster_file(arguments.cluster_file);
-  RecordPrinter printer(cluster.settings.application, arguments.is_raw);
+  RecordPrinter printer(cluster.settings.application, select_format(arguments));
   if (arguments.name.empty()) return print_feed(arguments, printer);
   if (arguments.is_following || !arguments.cursor_file.empty() || arguments.skips_missing_records)
     throw_invalid_input("--follow, --cursor-file and --skip-missing read the cluster's feed; omit --name");
@@ -60,6 +67,7 @@ Command make_log_command() {
            {"--name", &arguments->name, "Read this node's log instead of the feed"},
            {"--account", &arguments->account, "Only the records of this account"},
            {"--raw", &arguments->is_raw, "Write only the payload bytes"},
+           {"--hex", &arguments->is_hex, "End each line with the payload bytes in hexadecimal"},
            {"--follow", &arguments->is_following, "Keep printing new records until a signal"},
            {"--cursor-file", &arguments->cursor_file, "Continue from this file's cursor, and update it"},
            {"--skip-missing", &arguments->skips_missing_records, "Skip records that no reachable node holds"},

@@ -19,7 +19,7 @@ void write_output(std::string_view text) {
 }  // namespace
 
 void RecordPrinter::print_record(const FeedRecord& record) {
-  if (is_raw_) return write_output(to_text(record.data));
+  if (format_ == RecordFormat::kData) return write_output(to_text(record.data));
   const Duration time = record.commit_time.time_since_epoch();
   // Formatting a date costs more than the rest of the line.
   if (const std::time_t second = time / std::chrono::seconds{1}; std::exchange(second_, second) != second)
@@ -33,6 +33,8 @@ void RecordPrinter::print_record(const FeedRecord& record) {
   } else {
     fmt::format_to(fmt::appender(line_), " account={:?}", record.account);
     if (application_ == ApplicationKind::kOrders) append_orders(record.data);
+    if (format_ == RecordFormat::kLineWithData)
+      fmt::format_to(fmt::appender(line_), " data={:02x}", fmt::join(record.data, ""));
   }
   line_.push_back('\n');
   write_output({line_.data(), line_.size()});

@@ -10,10 +10,13 @@
 
 namespace hst {
 
-// Writes records to stdout: one line each, or only their data. A failed write throws Error.
+enum class RecordFormat : std::uint8_t { kLine, kLineWithData, kData };
+
+// Writes records to stdout. A failed write throws Error.
 class RecordPrinter {
  public:
-  RecordPrinter(ApplicationKind application, bool is_raw) : application_(application), is_raw_(is_raw) {}
+  RecordPrinter(ApplicationKind application, RecordFormat format)
+      : application_(application), format_(format) {}
 
   void print_record(const FeedRecord& record);
   static void flush_output();
@@ -25,7 +28,7 @@ class RecordPrinter {
   void append_orders(ByteView stream_bytes);
 
   ApplicationKind application_;
-  bool is_raw_;
+  RecordFormat format_;
   std::optional<std::time_t> second_;
   std::string second_text_;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges_;  // Inclusive.
