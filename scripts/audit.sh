@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: audit.sh [--soak] [--seed N] [--duration SECONDS] [--liveness-timeout SECONDS] [--clients N] [--survivable]
-# Audits the echo and the orders application under random faults; see docs/audit.md.
+# Usage: audit.sh [--soak] [OPTION...]
+# Audits the echo and the orders application under random faults. docs/audit.md lists the options.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,4 +9,5 @@ if [[ ${1:-} == --soak ]]; then
 fi
 scripts/install-packages.sh test
 scripts/build.sh
+export PYTHONPATH=$PWD/python LD_LIBRARY_PATH=$PWD/build/release/src
 printf '%s\n' echo orders | xargs -P 2 -I {} python3 -m tests.audit run {} "$@"

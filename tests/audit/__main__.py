@@ -26,6 +26,11 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--clients", type=int, default=8, help="concurrent `hst connect` processes")
     run.add_argument("--survivable", action="store_true", help="inject only faults that end no connection")
     run.add_argument("--replica-count", type=int, choices=(1, 3), default=3, help="copies of each log")
+    run.add_argument("--sequential", action="store_true", help="start each fault after the previous repair")
+    run.add_argument(
+        "--block-devices", action="store_true", help="put each log on a loop device (needs root)"
+    )
+    run.add_argument("--released-program", help="an earlier release's hst, for some of the clients")
     run.add_argument(
         "--output-directory",
         type=Path,
@@ -33,7 +38,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     check = commands.add_parser("check", help="check an earlier record again")
     check.add_argument("output_directory", type=Path)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "run" and arguments.sequential:
+        if arguments.survivable or arguments.replica_count == 1:
+            parser.error("--sequential excludes --survivable and --replica-count 1")
+    return arguments
 
 
 def create_record(arguments: argparse.Namespace, directory: Path) -> Record:
@@ -45,6 +54,10 @@ def create_record(arguments: argparse.Namespace, directory: Path) -> Record:
         arguments.clients,
         arguments.survivable,
         arguments.replica_count,
+        arguments.sequential,
+        arguments.block_devices,
+        arguments.released_program,
+        retention_size=arguments.replica_count * Settings.retention_size,
     )
     record = Record(directory, settings)
     (directory / "streams").mkdir(parents=True)

@@ -4,6 +4,7 @@
 import tempfile
 import unittest
 import zlib
+from dataclasses import replace
 from pathlib import Path
 
 from .applications import APPLICATIONS
@@ -106,6 +107,20 @@ def time_out_during_pause(record):
     set_fields("deliveries", 4, time=33.1)(record)
 
 
+def replicate_logs(record):
+    """All three views agree. alice resumes after her first message."""
+    record.settings = replace(record.settings, replica_count=3, retention_size=48 << 20)
+    for delivery in record.deliveries:
+        delivery.connection = delivery.account
+    record.own_deliveries = list(map(replace, record.deliveries))
+    record.surviving_deliveries = list(map(replace, record.deliveries))
+    set_fields("sessions", 0, can_resume=True, stderr="resumed: final_offset=100\n")(record)
+
+
+def edit_replicated(*edits):
+    return combine_edits(replicate_logs, *edits)
+
+
 def combine_edits(*edits):
     return lambda record: [edit(record) for edit in edits]
 
@@ -148,6 +163,38 @@ PLANTED_VIOLATIONS = {
     },
     "check_final_offset_known": {
         "intact log": set_fields("sessions", 1, stderr=format_offsets(final="unknown")),
+        "replicated log with an empty disk": edit_replicated(
+            set_fields("faults", 0, variant="empty"),
+            set_fields("sessions", 1, stderr=format_offsets(final="unknown")),
+        ),
+    },
+    "check_resume": {"failure after a crash": edit_replicated(set_fields("sessions", 1, can_resume=True))},
+    "check_resume_offsets": {
+        "not requested": edit_replicated(set_fields("sessions", 0, can_resume=False)),
+        "the fenced owner continued": edit_replicated(set_fields("deliveries", 1, node="gateway-0", epoch=2)),
+    },
+    "check_feed_order": {
+        "successor first": edit_replicated(lambda record: record.deliveries.reverse()),
+        "repetition": edit_replicated(lambda record: record.deliveries.append(record.deliveries[-1])),
+        "gap in the last read": edit_replicated(lambda record: record.surviving_deliveries.pop(1)),
+    },
+    "check_own_logs": {
+        "uncommitted record": edit_replicated(set_fields("own_deliveries", 4, end=999)),
+        "two owners": edit_replicated(
+            lambda record: record.own_deliveries.append(replace(record.deliveries[0], node="gateway-4"))
+        ),
+    },
+    "check_durability": {
+        "lost record": edit_replicated(lambda record: record.surviving_deliveries.pop()),
+        "recent record lost at the retention size": edit_replicated(
+            set_fields("samples", 0, log_size=48 << 20), lambda record: record.surviving_deliveries.pop()
+        ),
+        "changed payload": edit_replicated(set_fields("surviving_deliveries", 0, payload_crc=1)),
+        "record after the final offset": edit_replicated(
+            lambda record: record.surviving_deliveries.append(
+                replace(record.deliveries[4], begin=316, end=416)
+            )
+        ),
     },
     "check_single_owner": {
         "two owners": set_fields("deliveries", 1, epoch=2),
@@ -173,6 +220,12 @@ PLANTED_VIOLATIONS = {
         "stall during another node's pause": combine_edits(
             set_fields("sessions", 0, behavior="continuous"),
             set_fields("deliveries", 2, node="gateway-1", epoch=3, time=13),
+            set_fields("faults", 1, kind="pause", start_time=2, end_time=13),
+        ),
+        "stall during one member's pause": edit_replicated(
+            set_fields("sessions", 0, behavior="continuous"),
+            set_fields("deliveries", 2, node="gateway-1", epoch=3, time=13),
+            set_fields("faults", 0, start_time=20, end_time=21),
             set_fields("faults", 1, kind="pause", start_time=2, end_time=13),
         ),
     },
@@ -209,6 +262,7 @@ class ChecksTest(unittest.TestCase):
     def test_correct_record_passes(self):
         for application in APPLICATIONS:
             self.assertEqual(list_failed_checks(application, lambda record: None), [])
+            self.assertEqual(list_failed_checks(application, replicate_logs), [])
 
     def test_rejected_order_passes(self):
         self.assertEqual(list_failed_checks("orders", truncate_last_order), [])

@@ -1,52 +1,86 @@
 """The nodes under test, on a loopback address of their own, and the operator's commands."""
 
+import asyncio
 import json
 import os
 import signal
 import time
 from asyncio.subprocess import Process
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from .block_device import BlockDevice
 from .plan import NODES
 from .program import Program, Result, read_line, stop_process
 from .record import Command, Incident, Record
 
-FIRST_PORT = 21000  # Below the ephemeral ports, so no client takes a stopped node's port.
+FIRST_PORT = 10000  # Below the ephemeral ports, so no client takes a stopped node's port.
+ADDRESS_KEYS = ("address", "public_address", "peer_address")
+REPAIR_TIMEOUT_S = 60
 
 
 class Cluster:
-    def __init__(self, program: Program, record: Record) -> None:
+    def __init__(
+        self, program: Program, record: Record, nodes: Sequence[str] = NODES, first_port: int = FIRST_PORT
+    ) -> None:
+        self.first_port = first_port
+        self.nodes = nodes
         self.program = program
         self.record = record
         self.directory = record.directory / "cluster"
         self.option = f"--cluster={self.directory / 'cluster.toml'}"
         self.processes: dict[str, Process] = {}
+        self.block_devices: dict[str, BlockDevice] = {}
+        # A process ID has 22 bits, so the address is unique and below the proxy's aliases.
+        self.host = "127." + ".".join(map(str, os.getpid().to_bytes(3, "big")))
+        self.released_cluster_file = self.directory / "released.toml"  # Without the newer settings.
+        self.has_unrepaired_disk = False
 
     def get_log_directory(self, node: str) -> Path:
-        return self.directory / "logs" / node
+        return self.directory / "disks" / node / "log"
+
+    def get_address(self, node: str, key: str) -> tuple[str, int]:
+        return self.host, self.first_port + len(ADDRESS_KEYS) * self.nodes.index(node) + ADDRESS_KEYS.index(
+            key
+        )
 
     def report_incident(self, description: str) -> None:
         self.record.incidents.append(Incident(time.time(), description))
 
-    async def create_files(self) -> None:
-        # A process ID has 22 bits, so the address is unique and below the proxy's aliases.
-        host = "127." + ".".join(map(str, os.getpid().to_bytes(3, "big")))
+    def format_cluster_file(self, replication_settings: list[str]) -> str:
         settings = self.record.settings
         lines = [
             "[node]",
             f'application = "{settings.application}"',
             f'liveness_timeout = "{settings.liveness_timeout_s}s"',
-            f"replica_count = {settings.replica_count}",
             f"log_retention_size = {settings.retention_size}",
+            *replication_settings,
         ]
-        for index, node in enumerate(NODES):
+        for node in self.nodes:
             lines += ["[[nodes]]", f'name = "{node}"', f'role = "{node.partition("-")[0]}"']
-            keys = enumerate(["address", "public_address", "peer_address"], FIRST_PORT + 3 * index)
-            lines += [f'{key} = "{host}:{port}"' for port, key in keys]
+            lines += ['{} = "{}:{}"'.format(key, *self.get_address(node, key)) for key in ADDRESS_KEYS]
+            lines.append(f'log_directory = "{self.get_log_directory(node).relative_to(self.directory)}"')
+        return "\n".join(lines) + "\n"
+
+    async def create_files(self) -> None:
+        settings = self.record.settings
+        replication_settings = [f"replica_count = {settings.replica_count}"]
+        if settings.is_sequential:
+            replication_settings.append(f'repair_delay = "{settings.liveness_timeout_s}s"')
         self.directory.mkdir()
-        (self.directory / "cluster.toml").write_text("\n".join(lines) + "\n")
+        (self.directory / "cluster.toml").write_text(self.format_cluster_file(replication_settings))
+        self.released_cluster_file.write_text(self.format_cluster_file([]))
+        for node in self.nodes if settings.has_block_devices else []:
+            self.block_devices[node] = BlockDevice(self.get_log_directory(node).parent)
         await self.run_init()
+
+    async def stop_servers(self) -> None:
+        await asyncio.gather(*map(self.stop_server, list(self.processes)))
+
+    def unmount_block_devices(self) -> None:
+        for device in self.block_devices.values():
+            device.unmount_image()
 
     async def run_init(self, *options: str) -> None:
         result = await self.program.run("init", "--directory", self.directory, *options)
@@ -81,6 +115,22 @@ class Cluster:
 
     async def get_status(self) -> list[dict[str, Any]]:
         return list(json.loads((await self.run_control("status")).stdout)["nodes"])
+
+    async def wait_for_repair(self) -> dict[str, Any] | None:
+        """Returns None once all running nodes answer and no log lacks a copy, or else the last status."""
+        deadline = time.time() + REPAIR_TIMEOUT_S + self.record.settings.liveness_timeout_s
+        while True:
+            status = dict(json.loads((await self.run_control("status")).stdout))
+            silent_nodes = {node["name"] for node in status["nodes"] if node["state"] == "unreachable"}
+            if status["under_replicated_count"] == 0 and silent_nodes.isdisjoint(self.processes):
+                return None
+            if time.time() > deadline:
+                return status
+            await asyncio.sleep(0.2)
+
+    async def expect_repair(self) -> None:
+        if status := await self.wait_for_repair():
+            self.report_incident(f"logs stayed under-replicated: {status}")
 
     async def move_connections(self, *arguments: str) -> bool:
         """Runs and records drain, undrain, move or rebalance. Returns whether it succeeded."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from .record import Command, Delivery, Fault, Record, Session, Settings, get_tag
 
 OFFSETS_PATTERN = re.compile(r"saved_offset=(\d+) sent_offset=(\d+) final_offset=(\d+|unknown)$")
+RESUME_PATTERN = re.compile(r"^(?!.*saved_offset=).*resumed.*final_offset=(\d+)", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,10 @@ def parse_offsets(stderr: str) -> Offsets | None:
     if not match:
         return None
     return Offsets(int(match[1]), int(match[2]), None if match[3] == "unknown" else int(match[3]))
+
+
+def parse_resume_offsets(stderr: str) -> list[int]:
+    return list(map(int, RESUME_PATTERN.findall(stderr)))
 
 
 def find_faults(record: Record, start_time: float, end_time: float) -> list[Fault]:

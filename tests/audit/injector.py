@@ -6,13 +6,16 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 
 from .cluster import Cluster
 from .disk_faults import DISK_FAULTS, Disk, back_up_log
 from .log_reader import LogReader
 from .plan import PlannedFault
-from .program import pause_process, stop_process
+from .program import pause_process, send_signal, stop_process
 from .record import Fault
+
+INTACT_VARIANTS = ("keep", "torn")  # These lose nothing that a sync has confirmed.
 
 
 class FaultInjector:
@@ -27,6 +30,8 @@ class FaultInjector:
             cluster.directory / "backups" / self.node,
             cluster.record.settings.create_generator(self.node),
         )
+        self.device = cluster.block_devices.get(self.node)
+        self.repair_task: asyncio.Task[None] | None = None
 
     @contextmanager
     def record_fault(self, kind: str, variant: str = "") -> Iterator[Fault]:
@@ -39,18 +44,62 @@ class FaultInjector:
         await asyncio.sleep(delay_s)
         await self.cluster.start_node(self.node)
 
-    async def crash_node(self, planned: PlannedFault) -> None:
-        if planned.variant.startswith("stale"):
-            await asyncio.to_thread(back_up_log, self.disk)
+    def suspend_node(self) -> None:
+        send_signal(self.cluster.processes[self.node], signal.SIGSTOP)
+
+    async def back_up_disk(self) -> None:
+        await asyncio.to_thread(back_up_log, self.disk)
+        if not self.device:
+            return
+        with self.record_fault("pause", "snapshot"):
+            self.suspend_node()
+            await asyncio.to_thread(self.device.take_snapshot)
+            send_signal(self.cluster.processes[self.node], signal.SIGCONT)
+
+    def damage_disk(self, variant: str) -> None:
+        """A block device also loses what was not synced, and its stale variants restore a snapshot."""
+        is_snapshot = self.device and variant.startswith("stale")
+        if self.device:
+            if not is_snapshot:
+                self.device.take_snapshot()
+            self.device.restore_snapshot()
+        if not is_snapshot:
+            DISK_FAULTS[variant](self.disk)
+
+    async def prepare_crash(self, variant: str) -> None:
+        if variant.startswith("stale"):
+            await self.back_up_disk()
             await asyncio.sleep(self.disk.generator.uniform(0, 1))
+
+    async def kill_node(self, variant: str) -> None:
+        await self.cluster.stop_server(self.node)
+        if variant not in INTACT_VARIANTS:
+            await self.log_reader.collect_deliveries()
+            self.log_reader.is_damaged = True
+        async with self.log_reader.lock:
+            await asyncio.to_thread(self.damage_disk, variant)
+
+    async def crash_node(self, planned: PlannedFault) -> None:
+        await self.prepare_crash(planned.variant)
         with self.record_fault("kill", planned.variant):
-            await self.cluster.stop_server(self.node)
-            if planned.variant not in ("keep", "torn"):
-                await self.log_reader.collect_deliveries()
-                self.log_reader.is_damaged = True
-            async with self.log_reader.lock:
-                await asyncio.to_thread(DISK_FAULTS[planned.variant], self.disk)
+            await self.kill_node(planned.variant)
             await self.restart_node(planned.duration_s)
+
+    async def crash_within_budget(self, planned: PlannedFault) -> None:
+        """P6 covers one bad disk, so the disk stays intact while another awaits its repair."""
+        cluster = self.cluster
+        if planned.variant in INTACT_VARIANTS or not cluster.record.settings.is_replicated:
+            return await self.crash_node(planned)
+        if cluster.has_unrepaired_disk:
+            return await self.crash_node(replace(planned, variant="keep"))
+        cluster.has_unrepaired_disk = True
+        await self.crash_node(planned)
+        self.repair_task = asyncio.create_task(self.restore_budget())
+
+    async def restore_budget(self) -> None:
+        while await self.cluster.wait_for_repair():
+            pass
+        self.cluster.has_unrepaired_disk = False
 
     async def fail_writes(self, planned: PlannedFault) -> None:
         """The node must not acknowledge what it cannot log. It is killed unless it exits within 3 s."""
@@ -88,7 +137,7 @@ class FaultInjector:
 
     async def apply_faults(self, faults: list[PlannedFault], start_time: float) -> None:
         handlers = {
-            "kill": self.crash_node,
+            "kill": self.crash_within_budget,
             "write_error": self.fail_writes,
             "pause": self.pause_node,
             "drain": self.drain_node,

@@ -3,14 +3,32 @@
 import asyncio
 import re
 import zlib
+from collections.abc import Sequence
 from datetime import datetime
 
 from .cluster import Cluster
 from .record import Delivery, get_tag
 
 LINE_PATTERN = re.compile(
-    r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"', re.MULTILINE
+    r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
+    re.MULTILINE,
 )
+
+
+def create_delivery(node: str, fields: Sequence[str], payload: bytes) -> Delivery:
+    """`fields` are the groups of LINE_PATTERN."""
+    timestamp, connection, epoch, begin, end, account, _ = fields
+    return Delivery(
+        node=node,
+        time=datetime.fromisoformat(timestamp).timestamp(),
+        account=account,
+        connection=connection,
+        epoch=int(epoch),
+        begin=int(begin),
+        end=int(end),
+        payload_crc=zlib.crc32(payload),
+        payload_tag=get_tag(payload),
+    )
 
 
 class LogReader:
@@ -21,9 +39,12 @@ class LogReader:
         self.is_damaged = False
         self.last_timestamp = ""
 
+    def may_be_incomplete(self) -> bool:
+        return self.is_damaged
+
     async def read_log(self, *options: str) -> bytes:
         result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
-        if result.exit_status not in ((0, 1) if self.is_damaged else (0,)):
+        if result.exit_status not in ((0, 1) if self.may_be_incomplete() else (0,)):
             self.cluster.report_incident(
                 f"hst log of {self.node}: status {result.exit_status}: {result.stderr}"
             )
@@ -44,21 +65,30 @@ class LogReader:
             lines, payloads = await self.read_consistent_log()
         previous_timestamp = self.last_timestamp
         payload_end = 0
-        for timestamp, connection, epoch, begin, end, account in LINE_PATTERN.findall(lines):
+        for fields in LINE_PATTERN.findall(lines):
+            timestamp, _, _, begin, end, *_ = fields
             payload_begin, payload_end = payload_end, payload_end + int(end) - int(begin)
             if timestamp > previous_timestamp:
                 self.last_timestamp = timestamp
-                payload = payloads[payload_begin:payload_end]
-                self.cluster.record.deliveries.append(
-                    Delivery(
-                        node=self.node,
-                        time=datetime.fromisoformat(timestamp).timestamp(),
-                        account=account,
-                        connection=connection,
-                        epoch=int(epoch),
-                        begin=int(begin),
-                        end=int(end),
-                        payload_crc=zlib.crc32(payload),
-                        payload_tag=get_tag(payload),
-                    )
-                )
+                delivery = create_delivery(self.node, fields, payloads[payload_begin:payload_end])
+                self.cluster.record.deliveries.append(delivery)
+
+
+class ReplicatedLogReader(LogReader):
+    """One disk may lack committed records, so it only shows which node owned an epoch."""
+
+    def __init__(self, cluster: Cluster, node: str) -> None:
+        super().__init__(cluster, node)
+        self.keys: set[str] = set()
+
+    async def collect_deliveries(self) -> None:
+        async with self.lock:
+            lines = await self.read_log()
+        for fields in LINE_PATTERN.findall(lines.decode()):
+            if (key := " ".join(fields[1:5])) not in self.keys:
+                self.keys.add(key)
+                self.cluster.record.own_deliveries.append(create_delivery(self.node, fields, b""))
+
+    def may_be_incomplete(self) -> bool:
+        faults = self.cluster.record.faults
+        return any(fault.node == self.node and fault.kind.startswith("kill") for fault in faults)

@@ -90,7 +90,7 @@ async def race_half_closes(cluster: Cluster, account: str, end_time: float) -> N
         while time.time() < end_time:
             await bridge.run_session(ClosingTraffic(mover, next(names), "closing"))
 
-    async with open_bridge(cluster, mover.account) as bridge:
+    async with open_bridge(cluster, account, CLOSING_ACCOUNTS.index(account)) as bridge:
         await mover.repeat_moves(*map(repeat_sessions, range(bridge.connection_count)))
         await bridge.stop_process(signal.SIGTERM)
 
@@ -126,7 +126,7 @@ async def race_signals(cluster: Cluster, end_time: float) -> None:
     for bridge_index, behavior in enumerate(behaviors):
         if time.time() >= end_time:
             return
-        async with open_bridge(cluster, mover.account) as bridge:
+        async with open_bridge(cluster, mover.account, bridge_index) as bridge:
             names = (f"signalled-{bridge_index}.{index}" for index in range(settings.client_count))
             sessions = [Session(name, mover.account, behavior, time.time()) for name in names]
             workloads = [bridge.run_session(Traffic(cluster.record, session)) for session in sessions]

@@ -23,7 +23,14 @@ class Settings:
     client_count: int
     is_survivable: bool = False  # No fault may end a connection, so none can excuse a failure.
     replica_count: int = 1
+    is_sequential: bool = False  # Each fault follows the repair of the previous one.
+    has_block_devices: bool = False
+    released_program: str | None = None
     retention_size: int = 16 << 20
+
+    @property
+    def is_replicated(self) -> bool:
+        return self.replica_count > 1
 
     def create_generator(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed}/{self.application}/{purpose}")
@@ -44,13 +51,15 @@ class Session:
     half_close_time: float | None = None
     last_output_time: float = 0
     output_end_time: float = 0  # The EOF, the reset or, after a hang, the recorder's timeout.
+    client: str = "connect"  # Or "python", "released" or "bridge".
+    can_resume: bool = False
 
 
 @dataclass
 class Delivery:
     """One record of a gateway's log."""
 
-    node: str
+    node: str  # Empty for a record of the feed whose epoch no node's own log showed.
     time: float
     account: str
     connection: str
@@ -60,6 +69,10 @@ class Delivery:
     payload_crc: int
     payload_tag: str
 
+    @property
+    def key(self) -> tuple[str, int, int, int]:
+        return self.connection, self.epoch, self.begin, self.end
+
 
 @dataclass
 class Fault:
@@ -68,6 +81,7 @@ class Fault:
     node: str
     start_time: float
     end_time: float
+    repair_s: float | None = None  # From end_time until no log was under-replicated, if that was measured.
 
 
 @dataclass
@@ -107,6 +121,9 @@ class Record:
     settings: Settings
     sessions: list[Session] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
+    # With replication, `deliveries` is the followed feed in its order, and these two are checked against it.
+    own_deliveries: list[Delivery] = field(default_factory=list)  # From `hst log --name`, without payloads.
+    surviving_deliveries: list[Delivery] = field(default_factory=list)  # The feed after the last lost disk.
     faults: list[Fault] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     samples: list[ResourceSample] = field(default_factory=list)

@@ -4,11 +4,12 @@ import asyncio
 import itertools
 import time
 
-from .bridge import BRIDGE_ACCOUNT, run_bridge
+from .bridge import BRIDGE_ACCOUNTS, run_bridge
 from .clients import THIN_BEHAVIORS, run_session
 from .cluster import Cluster
+from .feed_reader import FeedReader, assign_owners
 from .injector import FaultInjector
-from .log_reader import LogReader
+from .log_reader import LogReader, ReplicatedLogReader
 from .network import format_scenario
 from .path_changes import write_through_path_changes
 from .plan import GATEWAYS, NODES, PlannedFault, cycle_shuffled, plan_faults
@@ -17,6 +18,7 @@ from .races import CLOSING_ACCOUNTS, race_half_closes, race_signals, race_trunca
 from .record import Record, Session
 from .resources import sample_resources
 from .rotation import rotate_credentials
+from .sequence import FaultSequence
 from .traffic import BULK_BEHAVIORS, Traffic
 
 SAMPLE_INTERVAL_S = 2
@@ -26,7 +28,8 @@ class Recorder:
     def __init__(self, program: Program, record: Record) -> None:
         self.settings = record.settings
         self.cluster = Cluster(program, record)
-        self.log_readers = {node: LogReader(self.cluster, node) for node in NODES}
+        reader_type = ReplicatedLogReader if self.settings.is_replicated else LogReader
+        self.log_readers = {node: reader_type(self.cluster, node) for node in NODES}
         self.accounts: list[str] = []
         self.end_time = 0.0
 
@@ -66,13 +69,18 @@ class Recorder:
         return start_time_ns / 1e9
 
     async def run_workload(self) -> None:
-        faults = plan_faults(self.settings)
+        faults = [] if self.settings.is_sequential else plan_faults(self.settings)
         start_time = await self.start_proxy(faults)
         self.end_time = start_time + self.settings.duration_s
         injectors = [FaultInjector(self.cluster, reader) for reader in self.log_readers.values()]
-        account_lists = [[BRIDGE_ACCOUNT]] + [self.accounts] * max(1, self.settings.client_count // 4)
+        bridge_accounts = BRIDGE_ACCOUNTS if self.settings.is_replicated else BRIDGE_ACCOUNTS[:1]
+        account_lists = [bridge_accounts] + [self.accounts] * max(1, self.settings.client_count // 4)
+        if self.settings.is_sequential:
+            injections = [FaultSequence(self.cluster, injectors).apply_faults(self.end_time)]
+        else:
+            injections = [injector.apply_faults(faults, start_time) for injector in injectors]
         await asyncio.gather(
-            run_bridge(self.cluster, self.end_time),
+            *(run_bridge(self.cluster, account, self.end_time) for account in bridge_accounts),
             *(race_half_closes(self.cluster, account, self.end_time) for account in CLOSING_ACCOUNTS),
             race_signals(self.cluster, self.end_time),
             race_truncated_orders(self.cluster, self.end_time),
@@ -80,17 +88,18 @@ class Recorder:
             rotate_credentials(self.cluster, self.end_time),
             *map(self.repeat_sessions, range(self.settings.client_count)),
             *map(self.repeat_moves, itertools.count(), account_lists),
-            *(injector.apply_faults(faults, start_time) for injector in injectors),
+            *injections,
         )
 
     async def monitor_nodes(self, workload: asyncio.Task[None]) -> None:
-        gateways = itertools.cycle(GATEWAYS)
+        # An admission node owns a connection after a resume.
+        owners = itertools.cycle(NODES if self.settings.is_replicated else GATEWAYS)
         while not workload.done():
             await asyncio.wait([workload], timeout=SAMPLE_INTERVAL_S)
             if time.time() < self.end_time:
                 for node in NODES:
                     sample_resources(self.cluster, node)
-            await self.log_readers[next(gateways)].collect_deliveries()
+            await self.log_readers[next(owners)].collect_deliveries()
         await workload
 
     async def wait_until_idle(self) -> None:
@@ -106,12 +115,33 @@ class Recorder:
                 return
             await asyncio.sleep(0.5)
 
-    async def record_run(self) -> None:
-        await self.cluster.create_files()
-        try:
-            await asyncio.gather(*map(self.cluster.start_node, NODES))
-            await self.monitor_nodes(asyncio.create_task(self.run_workload()))
-            await self.wait_until_idle()
-        finally:
-            await asyncio.gather(*map(self.cluster.stop_server, list(self.cluster.processes)))
+    async def run_until_idle(self) -> None:
+        await self.monitor_nodes(asyncio.create_task(self.run_workload()))
+        await self.wait_until_idle()
+
+    async def collect_deliveries(self) -> None:
         await asyncio.gather(*(reader.collect_deliveries() for reader in self.log_readers.values()))
+
+    async def record_replicated_run(self) -> None:
+        """Follows the feed during the run, and reads it again after the loss of one more machine."""
+        cluster, record = self.cluster, self.cluster.record
+        await FeedReader(cluster, record.deliveries).follow_feed(asyncio.create_task(self.run_until_idle()))
+        await cluster.expect_repair()
+        await self.collect_deliveries()
+        assign_owners(record)
+        await cluster.stop_server(self.settings.create_generator("last loss").choice(GATEWAYS))
+        await FeedReader(cluster, record.surviving_deliveries).read_feed()
+
+    async def record_run(self) -> None:
+        try:
+            await self.cluster.create_files()
+            await asyncio.gather(*map(self.cluster.start_node, NODES))
+            if self.settings.is_replicated:
+                await self.record_replicated_run()
+            else:
+                await self.run_until_idle()
+                await self.cluster.stop_servers()
+                await self.collect_deliveries()
+        finally:
+            await self.cluster.stop_servers()
+            self.cluster.unmount_block_devices()

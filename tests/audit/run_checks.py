@@ -4,6 +4,7 @@ import math
 import statistics
 from collections.abc import Callable, Iterator
 
+from .feed_checks import check_durability, check_feed_order, check_own_logs
 from .history import find_faults, get_group_key, group_deliveries
 from .plan import LONG_LIVED_NODES
 from .record import Command, Fault, Record
@@ -48,7 +49,7 @@ def check_move_target(record: Record) -> Iterator[str]:
             later_times = (e.start_time for e in events if e is not move and e.end_time > move.start_time)
             end_time = min(later_times, default=math.inf)
             for delivery in deliveries:
-                if move.end_time < delivery.time < end_time and delivery.node != move.arguments[2]:
+                if move.end_time < delivery.time < end_time and delivery.node not in (move.arguments[2], ""):
                     yield f"{delivery} after {move}"
                     break
 
@@ -87,7 +88,7 @@ def compare_medians(record: Record, node: str, quantity: str) -> tuple[int, int]
 
 
 def check_resource_growth(record: Record) -> Iterator[str]:
-    if record.settings.duration_s < MIN_SOAK_DURATION_S:
+    if record.settings.duration_s < MIN_SOAK_DURATION_S or record.settings.is_sequential:
         return
     for node in LONG_LIVED_NODES:
         for quantity, limit in (("memory_size", MAX_MEMORY_GROWTH), ("descriptor_count", 0)):
@@ -118,6 +119,9 @@ RUN_CHECKS: list[Callable[[Record], Iterator[str]]] = [
     check_drained_nodes,
     check_log_size,
     check_resource_growth,
+    check_feed_order,
+    check_own_logs,
+    check_durability,
     check_incidents,
     check_coverage,
 ]

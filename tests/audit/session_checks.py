@@ -7,9 +7,9 @@ import zlib
 from collections.abc import Callable, Iterator
 
 from .applications import APPLICATIONS, parse_orders
-from .history import History
+from .history import History, parse_resume_offsets
 from .plan import SURVIVABLE_FRACTION
-from .record import Fault
+from .record import Fault, Session
 
 EOF_GRACE_PERIOD_S = 5
 MAX_HANDOFFS_BEFORE_EOF = 5
@@ -94,9 +94,11 @@ def check_end_of_stream(history: History) -> Iterator[str]:
 
 
 def check_final_offset_known(history: History) -> Iterator[str]:
-    """P2: every node returns within the final-offset timeout, so only a lost log gives unknown."""
+    """P2, P6: nodes return within the final-offset timeout, so only a lost single copy gives unknown."""
     if history.offsets and history.offsets.final is None:
-        if not any(fault.kind == "kill" and fault.variant != "keep" for fault in history.faults):
+        if history.settings.is_replicated:
+            yield f"a replicated log gave no final offset: {history.session.stderr!r}"
+        elif not any(fault.kind == "kill" and fault.variant != "keep" for fault in history.faults):
             yield f"no log was damaged: {history.session.stderr!r}"
 
 
@@ -126,13 +128,55 @@ def can_end_connection(fault: Fault, history: History) -> bool:
     return is_long_outage and not has_later_output and last_delivery_time <= deadline
 
 
+def has_failed_unintentionally(session: Session) -> bool:
+    was_stopped = session.signal_time is not None and session.behavior != "pause"
+    return session.exit_status == 1 and not was_stopped and session.behavior != "truncated"
+
+
 def check_survival(history: History) -> Iterator[str]:
     """P4: loss, moves, drains, a drained node's exit and short outages end no connection."""
     session = history.session
-    was_stopped = session.signal_time is not None and session.behavior != "pause"
-    if session.exit_status == 1 and not was_stopped and session.behavior != "truncated":
+    if has_failed_unintentionally(session):
         if not any(can_end_connection(fault, history) for fault in history.faults):
             yield f"failed without a crash or a long outage: {session.stderr!r}"
+
+
+def check_resume(history: History) -> Iterator[str]:
+    """A client that may resume outlives every fault of the servers once it has sent input."""
+    session = history.session
+    if (
+        session.can_resume
+        and has_failed_unintentionally(session)
+        and history.offsets
+        and history.offsets.sent
+    ):
+        yield f"was not resumed: {session.stderr!r}"
+
+
+def check_resume_offsets(history: History) -> Iterator[str]:
+    """P2: only a client that asked for it is resumed, and an ownership ends at each reported offset."""
+    epochs = itertools.groupby(history.deliveries, lambda delivery: delivery.epoch)
+    sizes = (sum(delivery.end - delivery.begin for delivery in deliveries) for _, deliveries in epochs)
+    end_offsets = list(itertools.accumulate(sizes, initial=0))
+    for offset in parse_resume_offsets(history.session.stderr):
+        if not history.session.can_resume:
+            yield f"resumed at {offset} without asking for it"
+        elif offset not in end_offsets:
+            yield f"resumed with final_offset={offset}, but its ownerships end at {end_offsets}"
+
+
+def list_stall_intervals(history: History, owner: str) -> list[tuple[float, float]]:
+    """The times at which `owner` cannot log: its outages and, with replication, those of two other nodes."""
+    if not history.settings.is_replicated:
+        return [
+            (f.start_time, f.end_time) for f in history.faults if f.node == owner and f.kind in OUTAGE_KINDS
+        ]
+    outages = [fault for fault in history.faults if fault.kind in (*OUTAGE_KINDS, "cut_peers", "kill")]
+    return [(fault.start_time, fault.end_time) for fault in outages if fault.node == owner] + [
+        (max(first.start_time, second.start_time), min(first.end_time, second.end_time))
+        for first, second in itertools.combinations(outages, 2)
+        if len({first.node, second.node, owner}) == 3 and "cut_clients" not in (first.kind, second.kind)
+    ]
 
 
 def check_progress(history: History) -> Iterator[str]:
@@ -141,9 +185,8 @@ def check_progress(history: History) -> Iterator[str]:
         return
     for previous, current in itertools.pairwise(history.deliveries):
         outage_s = sum(
-            max(0, min(fault.end_time, current.time) - max(fault.start_time, previous.time))
-            for fault in history.faults
-            if fault.node == current.node and fault.kind in OUTAGE_KINDS
+            max(0, min(end_time, current.time) - max(start_time, previous.time))
+            for start_time, end_time in list_stall_intervals(history, current.node)
         )
         if current.epoch == previous.epoch and current.time - previous.time - outage_s > MAX_STALL_S:
             yield f"nothing was logged for {current.time - previous.time:.1f} s before {current}"
@@ -173,6 +216,8 @@ SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [
     check_final_offset_known,
     check_single_owner,
     check_survival,
+    check_resume,
+    check_resume_offsets,
     check_progress,
     check_truncated_order,
 ]

@@ -1,0 +1,35 @@
+"""An ext4 file system on a loop device. A copy of its image lacks whatever is only in the page cache."""
+
+import subprocess
+from pathlib import Path
+
+IMAGE_SIZE = "1G"
+
+
+def run_command(*arguments: str | Path) -> None:
+    subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
+
+
+class BlockDevice:
+    def __init__(self, mount_point: Path) -> None:
+        self.mount_point = mount_point
+        self.image_path = mount_point.with_suffix(".image")
+        self.snapshot_path = mount_point.with_suffix(".snapshot")
+        mount_point.mkdir(parents=True)
+        run_command("mkfs.ext4", "-q", self.image_path, IMAGE_SIZE)
+        self.mount_image()
+
+    def mount_image(self) -> None:
+        run_command("mount", "-o", "loop,noinit_itable", self.image_path, self.mount_point)
+
+    def unmount_image(self) -> None:
+        run_command("umount", "--lazy", self.mount_point)
+
+    def take_snapshot(self) -> None:
+        """The copy is consistent only while the node is paused or stopped."""
+        run_command("cp", "--sparse=always", self.image_path, self.snapshot_path)
+
+    def restore_snapshot(self) -> None:
+        self.unmount_image()
+        self.snapshot_path.replace(self.image_path)
+        self.mount_image()

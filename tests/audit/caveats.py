@@ -1,0 +1,215 @@
+"""Scripted attempts to turn each documented limit of replication into a wrong final offset or feed."""
+
+import asyncio
+import resource
+import signal
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+from .disk_faults import back_up_log, erase_log, restore_as_new_files
+from .lagging_group import ELECTION_DELAY_S, LaggingGroup
+from .program import send_signal, stop_process
+from .relay import CLIENTS
+
+BAD_DISKS = ("stale", "stale_in_place", "empty", "truncated", "corrupt")
+ANSWER_RETENTION_S = 300
+
+
+@dataclass(frozen=True)
+class Case:
+    apply_faults: Callable[[LaggingGroup], Awaitable[None]]
+    is_within_budget: bool = True  # Of P6. Beyond it, a final offset may be unknown but never too low.
+    node_count: int = 3
+    is_slow: bool = False  # It runs only if it is named.
+
+
+async def restart_with_bad_disk(group: LaggingGroup, role: str, variant: str, is_power_loss: bool) -> None:
+    """The bad disk and the laggard are a majority, and the only complete copy returns last."""
+    bad_node, intact_node = (group.owner, group.holder) if role == "owner" else (group.holder, group.owner)
+    group.signal_node(intact_node, signal.SIGSTOP)
+    if is_power_loss:
+        await group.kill_nodes({bad_node: variant, intact_node: "keep", group.laggard: "keep"})
+        await group.start_nodes(group.laggard)
+    else:
+        await group.kill_nodes({bad_node: variant})
+    await group.start_nodes(bad_node)
+    await asyncio.gather(asyncio.sleep(ELECTION_DELAY_S), group.check_feed("plain", "--timeout=3s"))
+    if is_power_loss:
+        await group.start_nodes(intact_node)
+    group.signal_node(intact_node, signal.SIGCONT)
+
+
+async def destroy_owner(group: LaggingGroup) -> None:
+    await group.kill_nodes({group.owner: "empty"})
+
+
+async def clone_member(group: LaggingGroup, role: str, keeps_clone: bool) -> None:
+    """A clone with an old disk and the laggard run alone, and then the two complete copies continue."""
+    node, other_node = (group.owner, group.holder) if role == "owner" else (group.holder, group.owner)
+    for paused_node in (node, other_node):
+        group.signal_node(paused_node, signal.SIGSTOP)
+    original = await group.start_clone(node)
+    group.relay.cut_links.clear()
+    await asyncio.sleep(ELECTION_DELAY_S)
+    group.signal_node(other_node, signal.SIGCONT)
+    if keeps_clone:
+        send_signal(original, signal.SIGCONT)
+    await asyncio.sleep(ELECTION_DELAY_S)
+    await stop_process(group.cluster.processes[node])
+    group.cluster.processes[node] = original
+    group.relay.redirect_node(node, group.cluster.get_address(node, "address"))
+    send_signal(original, signal.SIGCONT)
+
+
+async def damage_running_holder(group: LaggingGroup, fault: str) -> None:
+    """The holder's disk fails under its process, and the owner crashes with an intact disk."""
+    disk = group.injectors[group.holder].disk
+    if fault == "write_error":
+        resource.prlimit(group.cluster.processes[group.holder].pid, resource.RLIMIT_FSIZE, (0, 0))
+    elif fault == "deleted":
+        erase_log(disk)
+    else:
+        back_up_log(disk)
+        restore_as_new_files(disk)
+    await group.kill_nodes({group.owner: "keep"})
+    await group.start_nodes(group.owner)
+    await asyncio.sleep(ELECTION_DELAY_S)
+    await group.kill_nodes({group.holder: "keep"})
+    await group.start_nodes(group.holder)
+
+
+async def recover_owner(group: LaggingGroup) -> None:
+    await asyncio.sleep(ELECTION_DELAY_S)
+    await group.cluster.run_control("recover", group.owner)
+
+
+async def recover_after_loss(group: LaggingGroup, destroyed: str, **restarted: str) -> None:
+    """The roles in `destroyed` never return. `restarted` has the disk of each role that does."""
+    variants = {getattr(group, role): variant for role, variant in restarted.items()}
+    await group.kill_nodes({getattr(group, role): "empty" for role in destroyed.split()} | variants)
+    await group.start_nodes(*variants)
+    await recover_owner(group)
+    for node in (group.holder, group.laggard):  # Their logs had the same members.
+        await group.cluster.run_control("recover", node)
+
+
+async def recover_during_partition(group: LaggingGroup) -> None:
+    """All three members answer the operator, but the laggard reaches neither of the others."""
+    group.relay.cut_links.discard((group.laggard, CLIENTS))
+    await recover_owner(group)
+    await asyncio.sleep(1)
+    group.relay.cut_links.clear()
+
+
+async def restart_with_two_empty_disks(group: LaggingGroup) -> None:
+    await group.kill_nodes({group.owner: "empty", group.holder: "empty"})
+    await group.start_nodes(group.owner, group.holder)
+
+
+async def read_feed_without_members(group: LaggingGroup, includes_laggard: bool) -> None:
+    nodes = [group.owner, group.holder, group.laggard][: 2 + includes_laggard]
+    await group.kill_nodes(dict.fromkeys(nodes, "keep"))
+    await group.check_feed("plain", "--timeout=4s")
+    await group.start_nodes(*nodes)
+
+
+async def read_feed_from_empty_owner(group: LaggingGroup) -> None:
+    """Only two nodes are unreachable, yet no running node holds the log."""
+    await group.kill_nodes({group.owner: "empty", group.holder: "keep", group.laggard: "keep"})
+    await group.start_nodes(group.owner)
+    await group.check_feed("plain", "--timeout=4s")
+    await group.start_nodes(group.holder, group.laggard)
+
+
+async def remove_members_from_directory(group: LaggingGroup) -> None:
+    """An operator removes two crashed nodes from the cluster file, and later adds them again."""
+    nodes = [group.owner, group.holder]
+    path = group.cluster.directory / "cluster.toml"
+    text = path.read_text()
+    await group.kill_nodes(dict.fromkeys(nodes, "keep"))
+    tables = text.split("[[nodes]]")
+    path.write_text("[[nodes]]".join(table for table in tables if not any(node in table for node in nodes)))
+    await asyncio.sleep(2 * ELECTION_DELAY_S)
+    path.write_text(text)
+    await group.start_nodes(*nodes)
+
+
+async def replace_group_during_suspension(group: LaggingGroup, delay_s: float, returns_empty: bool) -> None:
+    """While the clients are suspended, each node that they know loses its disk, one repair after another."""
+    for client in group.clients.values():
+        send_signal(client, signal.SIGSTOP)
+    for node in (group.owner, group.holder, group.laggard):
+        await group.kill_nodes({node: "empty" if returns_empty else "keep"})
+        await group.start_nodes(node)
+        await group.cluster.expect_repair()
+    await asyncio.sleep(delay_s)
+    await group.check_feed("plain")
+    for client in group.clients.values():
+        send_signal(client, signal.SIGCONT)
+
+
+async def destroy_drained_members(group: LaggingGroup) -> None:
+    """After a successful drain the nodes can exit without harm, so one more machine may be lost."""
+    group.relay.cut_links.clear()
+    members = await group.get_members()
+    drained_nodes = [node for node in members if node.startswith("gateway")][:2]
+    if not await group.cluster.move_connections("drain", *drained_nodes):
+        group.cluster.report_incident(f"the drain failed: {group.cluster.record.commands[-1]}")
+    await group.kill_nodes(dict.fromkeys(members, "empty"))
+    await group.start_nodes(*members)
+
+
+CASES = {
+    **{
+        f"{'power_loss' if is_power_loss else 'restart'}_{role}_{variant}": Case(
+            partial(restart_with_bad_disk, role=role, variant=variant, is_power_loss=is_power_loss)
+        )
+        for is_power_loss in (False, True)
+        for role in ("owner", "holder")
+        for variant in BAD_DISKS
+    },
+    **{
+        f"clone_{role}_{'beside' if keeps_clone else 'before'}_original": Case(
+            partial(clone_member, role=role, keeps_clone=keeps_clone)
+        )
+        for role in ("owner", "holder")
+        for keeps_clone in (False, True)
+    },
+    **{
+        f"running_holder_{fault}": Case(partial(damage_running_holder, fault=fault))
+        for fault in ("write_error", "deleted", "replaced")
+    },
+    "destroy_owner": Case(destroy_owner),
+    "destroy_drained_members": Case(destroy_drained_members, node_count=6),
+    "recover_without_owner": Case(partial(recover_after_loss, destroyed="owner", holder="keep")),
+    "recover_without_holder": Case(partial(recover_after_loss, destroyed="holder", owner="keep")),
+    "recover_during_partition": Case(recover_during_partition),
+    "recover_from_laggard": Case(
+        partial(recover_after_loss, destroyed="owner holder"), is_within_budget=False
+    ),
+    "recover_with_empty_holder": Case(
+        partial(recover_after_loss, destroyed="owner", holder="empty"), is_within_budget=False
+    ),
+    "recover_with_empty_owner": Case(
+        partial(recover_after_loss, destroyed="holder", owner="empty"), is_within_budget=False
+    ),
+    "recover_with_corrupt_holder": Case(
+        partial(recover_after_loss, destroyed="owner", holder="corrupt"), is_within_budget=False
+    ),
+    "two_empty_disks": Case(restart_with_two_empty_disks, is_within_budget=False),
+    "feed_from_laggard": Case(partial(read_feed_without_members, includes_laggard=False), node_count=6),
+    "feed_without_members": Case(partial(read_feed_without_members, includes_laggard=True), node_count=6),
+    "feed_from_empty_owner": Case(read_feed_from_empty_owner, node_count=6),
+    "remove_members_from_directory": Case(remove_members_from_directory, node_count=6),
+    "restart_each_member": Case(partial(replace_group_during_suspension, delay_s=0, returns_empty=False)),
+    "replace_each_disk": Case(partial(replace_group_during_suspension, delay_s=0, returns_empty=True)),
+    "replace_each_disk_among_six": Case(
+        partial(replace_group_during_suspension, delay_s=0, returns_empty=True), node_count=6
+    ),
+    "query_after_answer_retention": Case(
+        partial(replace_group_during_suspension, delay_s=ANSWER_RETENTION_S + 30, returns_empty=True),
+        is_within_budget=False,
+        is_slow=True,
+    ),
+}

@@ -1,0 +1,141 @@
+"""The state from which a wrong final offset is easiest to get.
+
+The *owner* and the *holder* have committed bytes that the third member, the *laggard*, lacks. The clients
+have no acknowledgement of them, so they would accept a final offset that is too low.
+"""
+
+import asyncio
+import json
+import random
+import shutil
+import signal
+from asyncio.subprocess import Process
+
+from .cluster import Cluster
+from .history import parse_offsets, parse_resume_offsets
+from .injector import FaultInjector
+from .log_reader import LogReader
+from .program import Result, read_line, send_signal, stop_process
+from .relay import CLIENTS, Relay
+
+BLOCK_SIZE = 500
+COMMITTED_SIZE = 2 * BLOCK_SIZE
+INPUT = random.Random(1).randbytes(3 * BLOCK_SIZE)
+CLIENT_OPTIONS: dict[str, list[str]] = {"plain": [], "resuming": ["--resume"]}  # By account.
+ELECTION_DELAY_S = 3  # Longer than member_timeout, so that the running nodes can reach a wrong decision.
+CLONE_PORT_OFFSET = 20
+
+
+class LaggingGroup:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.relay = Relay(cluster)
+        self.injectors = {node: FaultInjector(cluster, LogReader(cluster, node)) for node in cluster.nodes}
+        self.clients: dict[str, Process] = {}
+        self.replaced_processes: list[Process] = []
+        self.owner = "gateway-0"
+        self.holder = self.laggard = ""
+
+    async def get_members(self) -> list[str]:
+        groups = json.loads((await self.cluster.run_control("status")).stdout)["log_groups"]
+        return [each["name"] for group in groups if group["owner"] == self.owner for each in group["members"]]
+
+    async def read_feed(self, account: str, *options: str) -> Result:
+        return await self.cluster.program.run(
+            "log", self.cluster.option, "--account", account, "--raw", *options
+        )
+
+    def write_block(self, index: int) -> None:
+        for client in self.clients.values():
+            assert client.stdin
+            client.stdin.write(INPUT[index * BLOCK_SIZE :][:BLOCK_SIZE])
+
+    async def start_clients(self) -> None:
+        for account, options in CLIENT_OPTIONS.items():
+            await self.cluster.run_control("move", account, self.owner)
+            self.clients[account] = await self.cluster.program.start(
+                "connect", self.cluster.option, "--account", account, "--final-offset-timeout=20s", *options
+            )
+        self.write_block(0)
+        for client in self.clients.values():
+            assert client.stdout and await client.stdout.readexactly(BLOCK_SIZE) == INPUT[:BLOCK_SIZE]
+        for account in self.clients:  # A logon can fall back to another gateway.
+            await self.cluster.run_control("move", account, self.owner)
+
+    async def commit_without_laggard(self) -> None:
+        await self.start_nodes(*self.cluster.nodes)
+        await self.cluster.expect_repair()
+        await self.start_clients()
+        _, self.holder, self.laggard = await self.get_members()
+        await asyncio.gather(*(self.injectors[node].back_up_disk() for node in (self.owner, self.holder)))
+        self.relay.cut_peers(self.laggard)
+        self.relay.cut_links |= {(node, CLIENTS) for node in self.cluster.nodes}
+        self.write_block(1)
+        block = INPUT[BLOCK_SIZE:COMMITTED_SIZE]
+        for account in self.clients:
+            while block not in (await self.read_feed(account, "--name", self.owner)).stdout:
+                await asyncio.sleep(0.01)
+
+    async def kill_nodes(self, variants: dict[str, str]) -> None:
+        """`variants` has each node's disk fault. Afterwards all links work."""
+        await asyncio.gather(*map(self.cluster.stop_server, variants))
+        for node, variant in variants.items():
+            await asyncio.to_thread(self.injectors[node].damage_disk, variant)
+        self.relay.cut_links.clear()
+
+    async def start_nodes(self, *nodes: str) -> None:
+        await asyncio.gather(*map(self.cluster.start_node, nodes))
+
+    def signal_node(self, node: str, number: signal.Signals) -> None:
+        send_signal(self.cluster.processes[node], number)
+
+    async def start_clone(self, node: str) -> Process:
+        """A process with the backup of the paused `node` takes its addresses. Returns the original."""
+        cluster = self.cluster
+        host, port = cluster.get_address(node, "address")
+        shutil.copytree(self.injectors[node].disk.backup_directory, cluster.get_log_directory("clone"))
+        text = cluster.format_cluster_file([]).replace(
+            f'disks/{node}/log"', f'disks/clone/log"\nlisten_address = "{host}:{port + CLONE_PORT_OFFSET}"'
+        )
+        path = cluster.directory / "clone.toml"
+        path.write_text(text)
+        self.relay.redirect_node(node, (host, port + CLONE_PORT_OFFSET))
+        self.replaced_processes.append(cluster.processes[node])
+        with (cluster.directory / "clone.stderr").open("ab") as stderr:
+            clone = await cluster.program.start("node", "--cluster", path, "--name", node, stderr=stderr)
+        cluster.processes[node] = clone
+        assert await read_line(clone) == "ready"
+        return self.replaced_processes[-1]
+
+    async def check_feed(self, account: str, *options: str) -> Result:
+        """Exit status 0 promises every record that was saved before the start."""
+        feed = await self.read_feed(account, *options)
+        if not INPUT.startswith(feed.stdout) or feed.exit_status == 0 and len(feed.stdout) < COMMITTED_SIZE:
+            self.cluster.report_incident(
+                f"{account}: the feed exited with status {feed.exit_status} after {len(feed.stdout)} of "
+                f"{COMMITTED_SIZE} committed bytes: {feed.stderr!r}"
+            )
+        return feed
+
+    async def check_client(self, account: str, is_within_budget: bool) -> str:
+        """Sends the last block, reports a wrong result as an incident, and returns the outcome."""
+        client = self.clients[account]
+        stdout, stderr = await client.communicate(INPUT[COMMITTED_SIZE:])
+        offsets = parse_offsets(stderr.decode())
+        final_offset = len(INPUT) if client.returncode == 0 else offsets.final if offsets else -1
+        reported_offsets = [*parse_resume_offsets(stderr.decode()), final_offset]
+        is_correct = all(offset is None or offset >= COMMITTED_SIZE for offset in reported_offsets)
+        is_correct &= stdout == INPUT[BLOCK_SIZE:][: len(stdout) if client.returncode else None]
+        if is_within_budget:
+            feed = await self.check_feed(account, "--timeout=30s")
+            is_correct &= feed.exit_status == 0 and final_offset == len(feed.stdout)
+            is_correct &= account == "plain" or client.returncode == 0
+            stderr += f"feed: size={len(feed.stdout)} status={feed.exit_status} {feed.stderr}".encode()
+        if not is_correct:
+            self.cluster.report_incident(f"{account}: {COMMITTED_SIZE} bytes were committed: {stderr!r}")
+        return f"{account}={reported_offsets}"
+
+    async def stop_processes(self) -> None:
+        await self.cluster.stop_servers()
+        await asyncio.gather(*map(stop_process, [*self.clients.values(), *self.replaced_processes]))
+        self.relay.close_sockets()
