@@ -86,6 +86,10 @@ struct EndpointConfig {
   // Whether a new client's connection uses `delivery_store`. By default all do. One that does not, such as
   // an operator's, never waits for the store, cannot be handed off, and has no final offset after a crash.
   std::function<bool(const PeerIdentity&)> recording_filter;
+  // Server: starts `task`, the TLS work of a handshake, on another thread, and afterwards runs `completion`
+  // on the Endpoint's thread. If it is empty or returns false, the Endpoint does the work itself.
+  std::function<bool(const std::function<void()>& task, const std::function<void()>& completion)>
+      handshake_runner;
   std::function<void(const TraceRecord&)> trace_callback;
   std::function<void(const KeyLogRecord&)> key_log_callback;
 };

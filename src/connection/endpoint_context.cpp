@@ -99,13 +99,17 @@ EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start
                   {.limit = config.max_buffered_bytes}},
       links{kPeerLinkProfile, statistics.peer_link_count} {}
 
-OwnerTicket EndpointContext::make_ticket(const ConnectionEpoch& ownership, bool is_recorded) const {
+OwnerTicket TicketIssuer::make_ticket(const ConnectionEpoch& ownership) const {
+  return {incarnation, derive_status_key(secret, {ownership.connection, ownership.epoch, incarnation}),
+          store_position};
+}
+
+TicketIssuer EndpointContext::get_ticket_issuer(bool is_recorded) const {
   const Incarnation incarnation = get_incarnation(is_recorded);
   const Secret secret = is_recorded && recorder.get_replicated_store() != nullptr
                             ? derive_log_secret(*status_secret, incarnation)
                             : *status_secret;
-  return {incarnation, derive_status_key(secret, {ownership.connection, ownership.epoch, incarnation}),
-          recorder.get_committed_position()};
+  return {incarnation, secret, recorder.get_committed_position()};
 }
 
 const LogGroup* EndpointContext::find_local_group() const {

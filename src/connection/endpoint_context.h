@@ -17,6 +17,14 @@ namespace hst::core {
 // Throws Error unless `timeout`, the setting `name`, is in the supported range.
 void require_timeout(std::string_view name, Duration timeout);
 
+struct TicketIssuer {
+  Incarnation incarnation;
+  Secret secret;
+  std::uint64_t store_position = 0;
+
+  OwnerTicket make_ticket(const ConnectionEpoch& ownership) const;
+};
+
 // The services that an Endpoint provides to all of its parts.
 struct EndpointContext {
   struct CleartextDatagram {
@@ -48,7 +56,7 @@ struct EndpointContext {
   Incarnation get_incarnation(bool is_recorded) const {
     return is_recorded ? config.delivery_store->get_incarnation() : unrecorded_incarnation;
   }
-  OwnerTicket make_ticket(const ConnectionEpoch& ownership, bool is_recorded) const;
+  TicketIssuer get_ticket_issuer(bool is_recorded) const;
   // Null unless the store is replicated.
   const LogGroup* find_local_group() const;
   // A ticket must name the members that can answer for it.

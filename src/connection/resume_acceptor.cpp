@@ -10,14 +10,19 @@ constexpr std::uint64_t kMinEpochGap = std::uint64_t{1} << 32;
 
 }  // namespace
 
-ResumeOffer ResumeAcceptor::make_offer(EndpointContext& context, const ResumePoint& point) {
-  // The client has proved nothing yet. The random part keeps it from obtaining another ownership's ticket.
-  const auto random_gap =
-      std::bit_cast<std::uint32_t>(context.generate_random<std::array<std::uint8_t, 4>>());
-  const Epoch epoch{point.last_epoch.get_value() + kMinEpochGap + random_gap};
-  return {epoch, context.make_ticket({point.connection, epoch}, /*is_recorded=*/true),
-          *context.find_local_group(),
-          point.final_offset + std::min(context.config.receive_buffer_size, BufferBudget::kGuaranteedSize)};
+// The client has proved nothing yet. The random gap keeps it from obtaining another ownership's ticket.
+ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context)
+    : epoch_gap_(kMinEpochGap +
+                 std::bit_cast<std::uint32_t>(context.generate_random<std::array<std::uint8_t, 4>>())),
+      ticket_issuer_(context.get_ticket_issuer(/*is_recorded=*/true)),
+      group_(*context.find_local_group()),
+      window_size_(std::min(context.config.receive_buffer_size, BufferBudget::kGuaranteedSize)) {}
+
+std::optional<ResumeOffer> ResumeOfferMaker::make_offer(const ResumePoint& point) const {
+  if (point.last_epoch.get_value() > kMaxStreamOffset) return std::nullopt;
+  const Epoch epoch{point.last_epoch.get_value() + epoch_gap_};
+  return ResumeOffer{epoch, ticket_issuer_.make_ticket({point.connection, epoch}), group_,
+                     point.final_offset + window_size_};
 }
 
 ResumeAcceptor::ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point,

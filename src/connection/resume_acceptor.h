@@ -6,6 +6,20 @@
 
 namespace hst::core {
 
+// Chooses the ownership that one resume would create. It holds copies, so any thread can use it.
+class ResumeOfferMaker {
+ public:
+  // Requires a replicated store.
+  explicit ResumeOfferMaker(const EndpointContext& context);
+  std::optional<ResumeOffer> make_offer(const ResumePoint& point) const;
+
+ private:
+  std::uint64_t epoch_gap_;
+  TicketIssuer ticket_issuer_;
+  LogGroup group_;
+  std::size_t window_size_;
+};
+
 // The server's side of a resume, from the end of the handshake to the activation (protocol.md, "Resume").
 class ResumeAcceptor {
  public:
@@ -19,9 +33,6 @@ class ResumeAcceptor {
   };
   struct AwaitingProof {};
   using State = std::variant<AwaitingProof, ResumeRequest, ResumeGranted, Activation, Refusal>;
-
-  // Chooses the ownership that a resume at `point` would create. Requires a replicated store.
-  static ResumeOffer make_offer(EndpointContext& context, const ResumePoint& point);
 
   ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point, Epoch epoch);
   ~ResumeAcceptor();

@@ -234,7 +234,7 @@ void ServerConnection::attach_frames(Writer& frames) {
 }
 
 OwnerTicket ServerConnection::make_ticket() const {
-  OwnerTicket ticket = context_.make_ticket(get_ownership(), is_recorded());
+  OwnerTicket ticket = context_.get_ticket_issuer(is_recorded()).make_ticket(get_ownership());
   ticket.store_position = log_reporter_.get_first_position();
   return ticket;
 }

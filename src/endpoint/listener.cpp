@@ -26,16 +26,43 @@ void Listener::handle_packet(const SocketAddress& source, const HandshakePacket&
   const auto entry = handshakes_by_token_.find(packet.id.token);
   const auto pending =
       entry != handshakes_by_token_.end() ? entry->second : start_handshake(source, packet, datagram_size);
-  if (pending == handshakes_.end()) return;
-  HandshakeStream& stream = pending->stream;
+  if (pending == handshakes_.end() || pending->is_running) return;
+  HandshakeStream& stream = pending->exchange->stream;
   // The connection will send to the address that completes the handshake.
   const bool may_complete = stream.is_complete() || (stream.has_output() && stream.has_new_data(packet));
   if (may_complete && !require_cookie(source, packet)) return;
 
+  if (!stream.has_output() && try_offload(*pending, source, packet, datagram_size)) return;
   stream.handle_packet(context_.now, packet);
   if (stream.is_complete()) return accept_connection(pending, source);
-  stream.send_output(context_, source, make_cookie(source, packet.id, context_.now),
-                     kAmplificationLimit * datagram_size);
+  send_flight(stream, source, datagram_size);
+}
+
+bool Listener::try_offload(PendingHandshake& pending, const SocketAddress& source,
+                           const HandshakePacket& packet, std::size_t datagram_size) {
+  if (!context_.config.handshake_runner) return false;
+  const auto task = [exchange = pending.exchange, now = context_.now, packet,
+                     data = Bytes(packet.data.begin(), packet.data.end())] {
+    HandshakePacket copy = packet;
+    copy.data = data;
+    exchange->stream.handle_packet(now, copy);
+  };
+  const auto completion = [listener = std::weak_ptr(self_), exchange = pending.exchange, source,
+                           datagram_size] {
+    const std::shared_ptr<Listener*> self = listener.lock();
+    if (!self) return;
+    const auto entry = (*self)->handshakes_by_token_.find(exchange->stream.get_identity().id.token);
+    if (entry == (*self)->handshakes_by_token_.end() || entry->second->exchange != exchange) return;
+    entry->second->is_running = false;
+    (*self)->send_flight(exchange->stream, source, datagram_size);
+  };
+  return pending.is_running = context_.config.handshake_runner(task, completion);
+}
+
+void Listener::send_flight(HandshakeStream& stream, const SocketAddress& destination,
+                           std::size_t received_size) {
+  stream.send_output(context_, destination, make_cookie(destination, stream.get_identity().id, context_.now),
+                     kAmplificationLimit * received_size);
 }
 
 void Listener::defer_handshake(const SocketAddress& source, const HandshakePacket& packet) {
@@ -68,26 +95,27 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
-  handshakes_.push_back({{context_.config.credentials->create_server_handshake(), identity,
-                          std::bind_front(&Listener::answer_parameters, this, packet.id.token)},
-                         handle,
-                         context_.now + context_.config.liveness_timeout,
-                         host});
+  handshakes_.push_back({std::make_shared<Exchange>(context_, identity), handle,
+                         context_.now + context_.config.liveness_timeout, host});
   return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
 }
 
-Bytes Listener::answer_parameters(const Token& token, ByteView client_parameters) {
-  PendingHandshake& pending = *handshakes_by_token_.at(token);
+Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePacket& identity)
+    : stream(context.config.credentials->create_server_handshake(), identity,
+             std::bind_front(&Exchange::answer_parameters, this)) {
+  if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets())
+    offer_maker.emplace(context);
+}
+
+Bytes Listener::Exchange::answer_parameters(ByteView client_parameters) {
   const std::optional<ResumePoint> point = decode_parameters<ClientParameters>(client_parameters).resume;
-  if (point && !pending.stream.get_identity().is_peer_link && context_.find_local_group() != nullptr &&
-      context_.can_issue_tickets() && point->last_epoch.get_value() <= kMaxStreamOffset) {
-    pending.resume_offer = ResumeAcceptor::make_offer(context_, *point);
-  }
-  return encode_parameters(ServerParameters{kLocalCapabilities, pending.resume_offer});
+  if (point && offer_maker) resume_offer = offer_maker->make_offer(*point);
+  return encode_parameters(ServerParameters{kLocalCapabilities, resume_offer});
 }
 
 void Listener::accept_connection(HandshakeList::iterator pending, const SocketAddress& source) {
-  const HandshakeStream& stream = pending->stream;
+  const HandshakeStream& stream = pending->exchange->stream;
+  const std::optional<ResumeOffer>& resume_offer = pending->exchange->resume_offer;
   const PeerIdentity& peer = stream.get_result().peer;
   const bool is_peer_link = stream.get_identity().is_peer_link;
   if (is_peer_link && peer.role != PeerRole::kServer)
@@ -95,16 +123,16 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
   // The client repeats its last flight, which is accepted once the endpoint is below its limit.
   if (!is_peer_link && context_.is_at_connection_limit())
     return context_.count_drop(DropReason::kConnectionLimit);
-  const bool is_recorded = !is_peer_link && (pending->resume_offer || context_.is_recorded_client(peer));
+  const bool is_recorded = !is_peer_link && (resume_offer || context_.is_recorded_client(peer));
   if (is_recorded && !context_.can_issue_tickets()) return context_.count_drop(DropReason::kHandshakeLimit);
   const auto parameters = decode_parameters<ClientParameters>(stream.get_result().peer_parameters);
   std::optional<ConnectionEpoch> resumed;
-  if (pending->resume_offer) resumed = {parameters.resume->connection, pending->resume_offer->epoch};
+  if (resume_offer) resumed = {parameters.resume->connection, resume_offer->epoch};
   if (resumed && table_.find(*resumed) != nullptr) return context_.count_drop(DropReason::kDuplicate);
-  table_.add_server(pending->handle,
-                    AcceptedHandshake{is_peer_link ? context_.links : context_.application,
-                                      stream.derive_keys(resumed), source, stream.get_rtt().value_or(1s),
-                                      peer, is_recorded, parameters, pending->resume_offer});
+  table_.add_server(
+      pending->handle,
+      AcceptedHandshake{is_peer_link ? context_.links : context_.application, stream.derive_keys(resumed),
+                        source, stream.get_rtt().value_or(1s), peer, is_recorded, parameters, resume_offer});
   ++context_.statistics.handshakes_completed;
   remove_handshake(pending);
 }
@@ -120,7 +148,7 @@ void Listener::expire_handshakes() {
 void Listener::remove_handshake(HandshakeList::iterator pending) {
   if (pending->host && --handshake_counts_by_host_[*pending->host] == 0)
     handshake_counts_by_host_.erase(*pending->host);
-  handshakes_by_token_.erase(pending->stream.get_identity().id.token);
+  handshakes_by_token_.erase(pending->exchange->stream.get_identity().id.token);
   handshakes_.erase(pending);
 }
 

@@ -21,19 +21,31 @@ class Listener {
   TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }
 
  private:
-  struct PendingHandshake {
+  // The part of a handshake that EndpointConfig::handshake_runner may use on another thread.
+  struct Exchange {
+    Exchange(const EndpointContext& context, const HandshakePacket& identity);
+    Bytes answer_parameters(ByteView client_parameters);
+
+    std::optional<ResumeOfferMaker> offer_maker;
+    std::optional<ResumeOffer> resume_offer;
     HandshakeStream stream;
+  };
+  struct PendingHandshake {
+    std::shared_ptr<Exchange> exchange;
     ConnectionHandle handle;
     TimePoint expiry_time;
     std::optional<SocketAddress> host;  // Only if a cookie proved it: anyone can forge a source address.
-    std::optional<ResumeOffer> resume_offer;
+    bool is_running = false;            // Another thread has `exchange`.
   };
   using HandshakeList = std::list<PendingHandshake>;
 
   // Returns the end of the list if the packet starts no handshake.
   HandshakeList::iterator start_handshake(const SocketAddress& source, const HandshakePacket& packet,
                                           std::size_t datagram_size);
-  Bytes answer_parameters(const Token& token, ByteView client_parameters);
+  // Returns whether another thread handles `packet`.
+  bool try_offload(PendingHandshake& pending, const SocketAddress& source, const HandshakePacket& packet,
+                   std::size_t datagram_size);
+  void send_flight(HandshakeStream& stream, const SocketAddress& destination, std::size_t received_size);
   void accept_connection(HandshakeList::iterator pending, const SocketAddress& source);
   void remove_handshake(HandshakeList::iterator pending);
   MacField make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const;
@@ -42,6 +54,7 @@ class Listener {
 
   EndpointContext& context_;
   ConnectionTable& table_;
+  const std::shared_ptr<Listener*> self_ = std::make_shared<Listener*>(this);  // For late completions.
   const Secret cookie_secret_;
   HandshakeList handshakes_;  // Oldest first.
   absl::flat_hash_map<Token, HandshakeList::iterator> handshakes_by_token_;

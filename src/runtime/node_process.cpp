@@ -112,6 +112,7 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
       .process_id = static_cast<std::uint64_t>(getpid())};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
+  endpoint.handshake_runner = std::bind_front(&HandshakeWorkers::try_run, &handshake_workers_);
   endpoint.status_secret = load_status_secret(cluster_, self_.name);
   if (!options.trace_file.empty()) endpoint.trace_callback = open_trace_file(options.trace_file, self_.name);
   if (!options.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options.key_log_file);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/directory_watcher.h"
+#include "runtime/handshake_workers.h"
 #include "runtime/metrics_server.h"
 #include "runtime/node_credentials.h"
 #include "runtime/node_log.h"
@@ -52,6 +53,7 @@ class NodeProcess final : private Runtime {
   std::unique_ptr<Authenticator> authenticator_;
   std::vector<FileSystemWrapper> file_system_wrappers_;
   std::optional<NodeLog> log_;
+  HandshakeWorkers handshake_workers_{loop_};
   std::optional<Server> server_;
   std::optional<UdpDriver> driver_;
   std::optional<MetricsServer> metrics_server_;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+
+#include "hst/event_loop.h"
+#include "support/background_worker.h"
+
+namespace hst::runtime {
+
+// An EndpointConfig::handshake_runner. All clients of a lost gateway resume at two nodes at once, whose loops
+// also have to serve their orders (journal/resume-handshake.md).
+class HandshakeWorkers {
+ public:
+  // `loop` must outlive this object, and must not run afterwards.
+  explicit HandshakeWorkers(EventLoop& loop) : loop_(loop) {}
+
+  bool try_run(const std::function<void()>& task, const std::function<void()>& completion) {
+    for (Worker& worker : workers_) {
+      if (worker.task_count == kMaxTaskCount) continue;
+      ++worker.task_count;
+      worker.thread.post_task([this, &worker, task, completion] {
+        task();
+        loop_.post([&worker, completion] {
+          --worker.task_count;
+          completion();
+        });
+      });
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  // Enough to stay busy during one loop iteration. A longer queue belongs in the endpoint, which can shed it.
+  static constexpr std::size_t kMaxTaskCount = 4;
+
+  struct Worker {
+    std::size_t task_count = 0;
+    BackgroundWorker thread;
+  };
+
+  EventLoop& loop_;
+  std::array<Worker, 3> workers_;
+};
+
+}  // namespace hst::runtime
