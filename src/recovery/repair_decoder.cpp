@@ -89,17 +89,17 @@ OffsetRangeSet RepairDecoder::decode() {
       boundaries.set(gap.begin.get_value() % kSymbolSize).set(gap.end.get_value() % kSymbolSize);
     }
   }
-  OffsetRangeSet recovered;
+  // Part of a gap could not be delivered, and would only fragment the known ranges.
+  OffsetRangeSet whole_gaps;
   if (missing.empty() || boundaries.count() > 2 * kMaxGapCount ||
       symbols_.size() * kSymbolSize < missing.front().get_size()) {
-    return recovered;
+    return whole_gaps;
   }
+  OffsetRangeSet recovered;
   for (std::size_t begin = 0, end = 1; end <= kSymbolSize; ++end) {
     if (end == kSymbolSize || boundaries[end])
       solve_columns({std::exchange(begin, end), end}, missing, recovered);
   }
-  // Part of a gap could not be delivered, and would only fragment the known ranges.
-  OffsetRangeSet whole_gaps;
   for (const OffsetRange& gap : missing) {
     recovered.visit_intersection(gap, [&](OffsetRange part) {
       if (part.get_size() == gap.get_size()) whole_gaps.insert(gap);
