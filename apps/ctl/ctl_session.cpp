@@ -137,7 +137,22 @@ int CtlSession::call_application() {
 }
 
 int CtlSession::recover_logs() {
-  const OperationResult result = query_nodes(controller_.get_node_names(), RecoverRequest{options_.node});
+  // A node that is cut off regards running members as lost, and would seal its own copy without them.
+  RecoverRequest request{options_.node};
+  std::set<Incarnation> orphaned_logs;
+  Incarnation running_log;
+  for (const auto& [name, reply] : query_nodes(controller_.get_node_names(), StatusRequest{}).replies) {
+    const ReplicationStatus& status = std::get<NodeStatus>(reply).replication;
+    if (!status.disk_failure) request.running_nodes.push_back(name);
+    if (name == options_.node) running_log = status.log;
+    for (const OrphanedLogStatus& orphan : status.orphaned_logs) orphaned_logs.insert(orphan.log);
+  }
+  if (orphaned_logs.contains(running_log)) {
+    return finish_command(fmt::format(
+        "{} is running, but a member of its log group does not reach it; repair the network or stop the node",
+        options_.node));
+  }
+  const OperationResult result = query_nodes(controller_.get_node_names(), request);
   if (result.replies.empty())
     return finish_command(result.failures.begin()->first + ": " + result.failures.begin()->second);
   std::set<Incarnation> logs;

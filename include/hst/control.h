@@ -68,6 +68,7 @@ struct LocateRequest {
 // Calls ReplicatedLog::force_recovery(). Answered with RecoveredLogs.
 struct RecoverRequest {
   std::string owner_name;
+  std::vector<std::string> running_nodes;  // Those that the operator reaches, and that have a working disk.
 };
 
 struct ControlRequest {

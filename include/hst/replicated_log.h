@@ -115,10 +115,12 @@ class ReplicatedLog final : public ReplicatedStore {
   // a quorum for seal_timeout while other nodes could form one. poll_committed_position() then throws. A new
   // ReplicatedLog and Endpoint on the same directory can serve at once.
   bool needs_restart() const;
-  // Starts to seal each orphaned log of `owner_name` with the members that this node reaches, and returns
-  // those logs. The caller asserts that the other members are lost for good, and that no reachable one runs
-  // on an old disk. If fewer than half of the members still have the log, its final offsets become unknown.
-  std::vector<Incarnation> force_recovery(const std::string& owner_name);
+  // Starts to seal each orphaned log of `owner_name` with the members that this node reaches and those in
+  // `running_nodes`, and returns those logs. The caller asserts that the other members are lost for good, and
+  // that no reachable one runs on an old disk. If fewer than half of the members still have the log, its
+  // final offsets become unknown.
+  std::vector<Incarnation> force_recovery(const std::string& owner_name,
+                                          const std::vector<std::string>& running_nodes = {});
 
   ReplicationStatus get_status() const;
   // As in DeliveryLog.

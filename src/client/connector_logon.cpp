@@ -108,8 +108,11 @@ void Connector::handle_attempt_close(ConnectionHandle handle, Closed& closed) {
     if (logon_) end_logon(closed);
     return handle_close(closed);
   }
+  // A server that has restarted, or was fenced during a short silence, has not refused the logon.
+  const Duration retry_delay =
+      closed.cause == CloseCause::kOwnerLost ? logon_->attempts.get_interval() : closed.retry_delay;
   server_index_ =
-      static_cast<std::uint32_t>(logon_->attempts.fail_attempt(client_.now_, handle, closed.retry_delay));
+      static_cast<std::uint32_t>(logon_->attempts.fail_attempt(client_.now_, handle, retry_delay));
   // A rejection without a code gives no reason to expect another answer.
   const bool is_plain_rejection =
       !logon_->rejection_reason.empty() && closed.reason_code == ReasonCode::kUnspecified;

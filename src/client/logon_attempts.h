@@ -29,6 +29,7 @@ class LogonAttempts {
   std::size_t fail_attempt(TimePoint now, ConnectionHandle handle, Duration retry_delay);
   // Abandons all attempts except `kept_handle`.
   void abandon_attempts(ConnectionHandle kept_handle = {});
+  Duration get_interval() const { return attempt_interval_; }
   bool is_exhausted() const { return attempts_.empty() && get_deadline() == kNever; }
 
  private:

@@ -138,7 +138,7 @@ void Consensus::update_role(const SyncedState& synced) {
 
   auto* candidate = std::get_if<Candidate>(&role_);
   if (!candidate || !candidate->poll_victory(synced)) return;
-  may_lack_entries_ = group_.is_quorum_forced() && !candidate->has_every_commit();
+  may_lack_entries_ = !candidate->has_every_commit();
   role_.emplace<Leader>(context_, group_, VoterProgress(candidate->get_voter_progress()));
   ++context_.election_count;
   context_.report_event(

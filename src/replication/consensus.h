@@ -22,7 +22,7 @@ class Consensus {
   Leader* find_leader() { return std::get_if<Leader>(&role_); }
   const Leader* find_leader() const { return std::get_if<Leader>(&role_); }
   Follower* find_follower() { return std::get_if<Follower>(&role_); }
-  // Whether a forced quorum has elected this node, and no voter may have had some committed entry.
+  // Whether so many voters had lost their copies that none may have had some committed entry.
   bool may_lack_entries() const { return may_lack_entries_; }
 
   // Only for the owner's process, when it creates the generation.

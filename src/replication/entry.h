@@ -58,7 +58,7 @@ struct ResumeCommand {
 // Fences every ownership. Only ResumeCommands follow it.
 struct SealCommand {
   static constexpr std::uint8_t kType = 3;
-  bool may_lack_entries = false;  // An operator has forced it without a majority of the copies.
+  bool may_lack_entries = false;  // Fewer than half of the members still had their copies.
   HST_WIRE_FIELDS(may_lack_entries)
 };
 

@@ -32,10 +32,19 @@ bool Group::is_quorum(const Supporters& supporters) const {
   return is_quorum_forced();
 }
 
-void Group::force_quorum() {
+void Group::force_quorum(const std::vector<std::string>& running_nodes) {
   for (std::size_t slot = 0; slot < members_.size(); ++slot) {
-    forced_slots_[slot] = peers_->is_usable(*members_[slot]);
+    forced_slots_[slot] = peers_->is_usable(*members_[slot]) ||
+                          std::ranges::count(running_nodes, get_generation().members[slot].name) > 0;
   }
+}
+
+std::vector<std::string> Group::list_forced_members() const {
+  std::vector<std::string> names;
+  for (std::size_t slot = 0; slot < members_.size(); ++slot) {
+    if (forced_slots_[slot]) names.push_back(get_generation().members[slot].name);
+  }
+  return names;
 }
 
 }  // namespace hst::replication

@@ -38,8 +38,10 @@ class Group {
   bool has_usable_quorum() const {
     return has_usable_quorum([](const Peer&) { return true; });
   }
-  // From now on the members that are usable at this moment also count as a quorum, on this node.
-  void force_quorum();
+  // From now on the members that are usable at this moment, together with those in `running_nodes`, also
+  // count as a quorum on this node.
+  void force_quorum(const std::vector<std::string>& running_nodes);
+  std::vector<std::string> list_forced_members() const;
   bool is_quorum_forced() const { return forced_slots_.any(); }
 
   void send_to_other_members(const core::WireMessage auto& message) const {

@@ -23,8 +23,8 @@ void HeldLog::mark_recovered() {
 
 void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
 
-void HeldLog::force_seal() {
-  consensus_->get_group().force_quorum();
+void HeldLog::force_seal(const std::vector<std::string>& running_nodes) {
+  consensus_->get_group().force_quorum(running_nodes);
   context_.schedule.request_update();
 }
 
@@ -207,13 +207,13 @@ void HeldLog::install_generation(Replica replica, OwnershipTable table) {
 }
 
 void HeldLog::start_generation(Replica replica) {
-  const bool is_forced = get_group().is_quorum_forced();
+  const std::vector<std::string> forced_members = get_group().list_forced_members();
   const bool has_new_members = replica.get_generation().members != get_generation().members;
   consensus_ = std::make_unique<Consensus>(context_, std::move(replica));
   applied_index_ = get_replica().get_begin_index() + 1;
   writer_.forget_synced_state();
   departure_timer_ = {};
-  if (is_forced) force_seal();
+  if (!forced_members.empty()) force_seal(forced_members);
   context_.schedule.request_tick();
   if (!is_own() || !has_new_members) return;
   ++context_.member_change_count;

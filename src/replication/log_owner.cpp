@@ -79,9 +79,20 @@ void LogOwner::run_tick() {
 
   // A new log would have a quorum, but this one needs its old members to change them.
   const TimePoint now = context_.schedule.get_time();
-  const bool is_restart_useful = !has_quorum_ && next_members_ && !is_seal_requested_;
+  const bool is_restart_useful =
+      !has_quorum_ && next_members_ && !is_seal_requested_ && !is_needed_by_another_owner();
   restart_time_ = is_restart_useful ? std::min(restart_time_, now + context_.config.seal_timeout) : kNever;
   if (now >= restart_time_) failure_ = "this process's log has been without a quorum for seal_timeout";
+}
+
+// A restart would take that owner's quorum, and it would restart in turn.
+bool LogOwner::is_needed_by_another_owner() const {
+  const auto is_remote = [&](const Peer& peer) { return &peer != &context_.peers.get_local_peer(); };
+  return std::ranges::any_of(registry_.get_logs(), [&](const auto& entry) {
+    const HeldLog& log = entry.second;
+    return !log.get_table().is_sealed() && log.get_group().has_usable_quorum() &&
+           !log.get_group().has_usable_quorum(is_remote);
+  });
 }
 
 void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {

@@ -43,6 +43,7 @@ class LogOwner {
   };
 
   void run_tick();
+  bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
   bool is_generation_complete(const Replica& replica) const;
   void close_generation(Leader& leader, std::vector<Member> next_members);

@@ -211,14 +211,15 @@ void ReplicatedLog::flush_changes() { implementation_->context.storage.flush_cha
 
 bool ReplicatedLog::needs_restart() const { return implementation_->owner.get_failure().has_value(); }
 
-std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_name) {
+std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_name,
+                                                       const std::vector<std::string>& running_nodes) {
   std::vector<Incarnation> forced_logs;
   for (auto& [id, log] : implementation_->registry.get_logs()) {
     if (log.get_generation().get_owner_name() != owner_name || !log.is_orphaned() ||
         !log.get_group().get_local_slot()) {
       continue;
     }
-    log.force_seal();
+    log.force_seal(running_nodes);
     forced_logs.push_back(id);
   }
   return forced_logs;

@@ -258,7 +258,7 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
 
 ControlReply::Body ControlService::handle_request(const Requester&, const RecoverRequest& request) {
   if (context_.replicated_log == nullptr) return RequestFailed{"the node's log is not replicated"};
-  return RecoveredLogs{context_.replicated_log->force_recovery(request.owner_name)};
+  return RecoveredLogs{context_.replicated_log->force_recovery(request.owner_name, request.running_nodes)};
 }
 
 }  // namespace hst::server

@@ -192,6 +192,29 @@ TEST(FenceTest, ForcedRecoveryFromOneCopyGivesNoOffset) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
 }
 
+TEST(FenceTest, TwoEmptyDisksGiveNoOffset) {
+  GroupFixture group;
+  group.cluster.set_link_cut(0, 2, true);
+  ASSERT_TRUE(group.commit_order());
+  for (const std::size_t node_index : {0, 1}) {
+    group.cluster.kill_node(node_index);
+    group.cluster.get_disk(node_index).erase_files();
+    group.cluster.restart_node(node_index);
+  }
+  group.cluster.set_link_cut(0, 2, false);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+}
+
+TEST(FenceTest, ForcedRecoveryOfAnIsolatedMemberWaitsForTheRunningOnes) {
+  GroupFixture group;
+  group.cluster.set_node_isolated(2, true);
+  ASSERT_TRUE(group.commit_order());
+  group.cluster.run_for(5s);
+  ASSERT_FALSE(group.cluster.get_log(2).force_recovery("0", {"0", "1", "2"}).empty());
+  group.cluster.run_for(5s);
+  EXPECT_EQ(group.cluster.get_log(2).answer_query(group.ownership, {}, QueryKind::kProbe, {}), kPending);
+}
+
 TEST(FenceTest, EntryThatALeaderDiscardedStaysDiscardedAfterARestart) {
   GroupFixture group({.node_count = 5, .replica_count = 5});
   for (const std::size_t member : {2, 3, 4}) group.cluster.set_link_cut(0, member, true);
