@@ -13,7 +13,8 @@ target_link_libraries(hst_support PRIVATE CLI11::CLI11 spdlog::spdlog tomlpluspl
 target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
 hst_add_layer(server hst_support absl::btree absl::flat_hash_map)
 hst_add_layer(cluster hst_server)
-target_link_libraries(hst_cluster PRIVATE OpenSSL::Crypto PkgConfig::httplib)
+# The layout of the classes in httplib.h depends on definitions that come with its target.
+target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::Crypto)
 hst_add_layer(runtime hst_cluster)
 target_link_libraries(hst_runtime PRIVATE PkgConfig::httplib PkgConfig::prometheus)
 add_library(hst::server ALIAS hst_runtime)
