@@ -209,6 +209,7 @@ void HeldLog::install_generation(Replica replica, OwnershipTable table) {
 void HeldLog::start_generation(Replica replica) {
   const std::vector<std::string> forced_members = get_group().list_forced_members();
   const bool has_new_members = replica.get_generation().members != get_generation().members;
+  replica.retire_entries(get_mutable_replica());
   consensus_ = std::make_unique<Consensus>(context_, std::move(replica));
   applied_index_ = get_replica().get_begin_index() + 1;
   writer_.forget_synced_state();

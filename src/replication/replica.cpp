@@ -105,6 +105,8 @@ void Replica::append_entry(Entry entry) {
   const std::uint64_t previous_size = entries_.empty() ? 0 : entries_.back().cumulative_size;
   const std::uint64_t size = kEntryOverhead + entry.data->size();
   entries_.push_back({std::move(entry), previous_size + size});
+  while (!retired_entries_.empty() && retired_entries_.front().cumulative_size <= previous_size + size)
+    retired_entries_.pop_front();
 }
 
 void Replica::advance_commit_index(std::uint64_t index) {

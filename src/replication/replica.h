@@ -73,6 +73,9 @@ class Replica {
   // Makes the current entries those of the leader of `term`.
   void accept_term(Term term);
   void append_entry(Entry entry);
+  // Takes the entries of `predecessor`, which can then only be destroyed, and frees them as this replica
+  // grows. Freeing a whole generation at once would stop every member for milliseconds.
+  void retire_entries(Replica& predecessor) { retired_entries_ = std::move(predecessor.entries_); }
   // Ignores the part of `index` that exceeds the end.
   void advance_commit_index(std::uint64_t index);
   void advance_commit_index(const CommitHistory& history);
@@ -90,6 +93,7 @@ class Replica {
 
   ReplicaState state_;
   std::deque<SizedEntry> entries_;
+  std::deque<SizedEntry> retired_entries_;
   std::uint64_t commit_index_;
   UnsavedChanges unsaved_;
 };
