@@ -15,31 +15,13 @@ constexpr double kLoadFraction = 0.8;
 
 struct FailoverResult {
   LatencyHistogram delays;
+  double order_rate = 0;
   double owner_cpu_percent = 0;
   bool is_generator_on_time = true;
 };
 
 // Sends `signal` to gateway 0, which owns every connection, after a quarter of the load.
-FailoverResult run_failover(Testbed& testbed, const Load& load, int signal) {
-  const Duration initial_cpu_time = testbed.read_node_cpu_time("gateway-0");
-  testbed.run_until(testbed.start_load(load) + load.duration / 4);
-  const Duration cpu_time = testbed.read_node_cpu_time("gateway-0") - initial_cpu_time;
-  const TimePoint failure_time = read_clock();
-  testbed.send_signal("gateway-0", signal);
-  const LoadResult load_result = testbed.finish_load();
-
-  FailoverResult result{.owner_cpu_percent = 100.0 * cpu_time / (load.duration / 4),
-                        .is_generator_on_time = is_generator_on_time(load_result)};
-  for (const auto& [terminal, trace] : load_result.traces) {
-    if (const std::optional<Duration> latency = find_outage_latency(trace.orders, failure_time))
-      result.delays.record(*latency - kClientRtt);
-  }
-  return result;
-}
-
-}  // namespace
-
-Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options) {
+FailoverResult run_failover(int signal, std::optional<double> order_rate, const RunOptions& options) {
   Testbed testbed({.gateway_count = 3,
                    .admission_count = 1,
                    .is_log_enabled = true,
@@ -51,28 +33,47 @@ Measurement measure_failover_delay(std::optional<double> order_rate, const RunOp
   testbed.connect_terminals(options.connection_count);
   testbed.gather_terminals();
   if (!order_rate) {
-    order_rate =
-        kLoadFraction * RateSearch(testbed, options.connection_count, compute_skewed_rates, kClientRtt)
-                            .find_rate(options.duration / 4);
+    RateSearch search(testbed, options.connection_count, compute_skewed_rates, kClientRtt);
+    order_rate = kLoadFraction * search.find_rate(options.duration / 4);
   }
   const Load load{.duration = options.duration,
                   .order_rates = compute_skewed_rates(options.connection_count, *order_rate),
                   .traced_terminal_count = options.connection_count};
 
-  const FailoverResult paused = run_failover(testbed, load, SIGSTOP);
-  testbed.send_signal("gateway-0", SIGCONT);
-  testbed.wait_for_replication();
-  testbed.gather_terminals();
-  const FailoverResult killed = run_failover(testbed, load, SIGKILL);
+  const Duration initial_cpu_time = testbed.read_node_cpu_time("gateway-0");
+  testbed.run_until(testbed.start_load(load) + load.duration / 4);
+  const Duration cpu_time = testbed.read_node_cpu_time("gateway-0") - initial_cpu_time;
+  const TimePoint failure_time = read_clock();
+  testbed.send_signal("gateway-0", signal);
+  const LoadResult load_result = testbed.finish_load();
+  if (signal == SIGSTOP) {
+    testbed.send_signal("gateway-0", SIGCONT);
+    testbed.wait_for_replication();
+  }
   testbed.verify_logs();
 
+  FailoverResult result{.order_rate = *order_rate,
+                        .owner_cpu_percent = 100.0 * cpu_time / (load.duration / 4),
+                        .is_generator_on_time = is_generator_on_time(load_result)};
+  for (const auto& [terminal, trace] : load_result.traces) {
+    if (const std::optional<Duration> latency = find_outage_latency(trace.orders, failure_time))
+      result.delays.record(*latency - kClientRtt);
+  }
+  return result;
+}
+
+}  // namespace
+
+Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options) {
+  const FailoverResult killed = run_failover(SIGKILL, order_rate, options);
+  const FailoverResult paused = run_failover(SIGSTOP, killed.order_rate, options);
   return {{{"p99_delay", std::max(get_p99_ms(killed.delays), get_p99_ms(paused.delays)), "ms"},
            {"killed_p99", get_p99_ms(killed.delays), "ms"},
            {"killed_p50", get_percentile_ms(killed.delays, 0.5), "ms"},
            {"paused_p99", get_p99_ms(paused.delays), "ms"},
            {"paused_p50", get_percentile_ms(paused.delays, 0.5), "ms"},
            {"sample_count", static_cast<double>(killed.delays.get_count()), "connections"},
-           {"order_rate", *order_rate, "orders/s"},
+           {"order_rate", killed.order_rate, "orders/s"},
            {"owner_cpu", killed.owner_cpu_percent, "%"}},
           killed.is_generator_on_time && paused.is_generator_on_time};
 }

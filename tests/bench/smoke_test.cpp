@@ -1,4 +1,4 @@
-// Runs each transport once. It asserts only the lower bounds that the emulated RTT imposes.
+// Runs each transport once. It asserts only the lower bounds that the emulated RTT and the timeouts impose.
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -11,11 +11,11 @@
 namespace hst::bench {
 namespace {
 
-nlohmann::json run_case(const std::string& name) {
+nlohmann::json run_case(const std::string& name, const std::string& option = "--seed=1") {
   const TemporaryDirectory directory;
   const std::filesystem::path output_path = directory.get_path() / "stdout";
   ChildProcess process({.arguments = {HST_BENCH_PATH, name, "--json", "--repetitions=1", "--duration=600ms",
-                                      "--connections=20"},
+                                      "--connections=20", option},
                         .output_path = output_path});
   EXPECT_EQ(process.wait_for_exit(kTestTimeout), 0);
   return nlohmann::json::parse(read_file(output_path));
@@ -23,7 +23,7 @@ nlohmann::json run_case(const std::string& name) {
 
 TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
   const nlohmann::json results = run_case("order_cpu");
-  for (const char* name : {"hst", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet"}) {
+  for (const char* name : {"hst", "hst_one_copy", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet"}) {
     EXPECT_GT(results.at(name).at("median"), 0) << name;
     EXPECT_EQ(results.at(name).at("unit"), "us") << name;
   }
@@ -35,6 +35,12 @@ TEST(BenchSmokeTest, EveryHandoffMethodMovesConnections) {
   EXPECT_EQ(results.at("/tcp_pipelined/details/sample_count/min"_json_pointer), 16);
   EXPECT_GT(results.at("tcp_tls_make_before_break").at("min"), 20);
   EXPECT_GT(results.at("tcp_tls_reconnect").at("min"), 80);
+}
+
+TEST(BenchSmokeTest, TerminalsResumeAfterAKillAndAPause) {
+  const nlohmann::json results = run_case("failover_delay", "--implementation=hst_venue_load");
+  for (const char* metric : {"killed_p50", "paused_p50"})
+    EXPECT_GT(results.at("hst_venue_load").at("details").at(metric).at("min"), 100) << metric;
 }
 
 }  // namespace
