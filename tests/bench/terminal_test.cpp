@@ -76,6 +76,7 @@ TEST(PipelinedTerminalTest, SendsAtOnceAndReadsTheSourceFirst) {
                                      /*is_logon_skipped=*/true},
                           .transport = &source};
   Terminal terminal{context, 0};
+  terminal.handle_connect(source);
   const auto submit_order = [&](const RecordingStream& expected_stream) {
     terminal.submit_order(read_clock());
     const auto order = std::get<venue::Order>(venue::parse_message(expected_stream.last_data).message);
