@@ -93,7 +93,7 @@ bool FeedReader::deliver_ready_entries() {
         if (skip_unknown_log(dependency->log, *entry)) continue;
         break;
       }
-      if (get_continuity(log) != Continuity::kContiguous) break;
+      if (get_continuity(log) != Continuity::kContiguous || may_follow_unlinked_entry(*entry)) break;
       deliver_entry(id, log);
     }
     if (!log.fetcher.get_first_entry()) skip_missing_range(id, log);
@@ -204,6 +204,23 @@ const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) c
     return !next_entry || next_entry->position <= required.position;
   });
   return dependency == entry.dependencies.end() ? nullptr : &*dependency;
+}
+
+// A skipped range can hold the link between two ownerships of a stream. Only their times order them then.
+bool FeedReader::may_follow_unlinked_entry(const FetchedEntry& entry) const {
+  if (status_.is_caught_up) return false;
+  if (!cluster_.is_settled()) return may_skip(/*is_expired=*/true);
+  if (!may_skip(cluster_.has_expired_entries())) return false;
+  return std::ranges::any_of(logs_, [&](const auto& other) {
+    const auto& [id, log] = other;
+    if (!log.is_replicated) return false;
+    if (const FetchedEntry* first_entry = log.fetcher.get_first_entry())
+      return first_entry->time < entry.time && !find_unmet_dependency(*first_entry);
+    const LogView& view = cluster_.get_log(id);
+    const std::uint64_t index = log.fetcher.get_end_index();
+    return index < view.get_committed_index() &&
+           (index < view.get_expired_index() || view.find_gap_end(index) == index);
+  });
 }
 
 // Of the first entry of `log`: the worst of its records.

@@ -60,6 +60,7 @@ class FeedReader {
 
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
   Continuity get_continuity(const ActiveLog& log) const;
+  bool may_follow_unlinked_entry(const FetchedEntry& entry) const;
   bool is_selected(const SelectedRecord& record) const;
   bool may_skip(bool is_expired) const;
   bool has_fetched_round(std::uint64_t round);

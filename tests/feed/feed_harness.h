@@ -51,12 +51,14 @@ struct FeedHarness {
   }
 
   // The node takes over the account's connection, and commits one record for each byte in one batch.
-  void commit_orders(const std::string& name, const std::string& account, std::string_view text) {
+  void commit_orders(const std::string& name, const std::string& account, std::string_view text,
+                     bool is_copied = true) {
     Node& node = nodes.at(name);
     Stream& stream = streams[account];
     const Incarnation log = node.get_source().get_incarnation();
     const ConnectionId connection{storage::compute_checksum(to_bytes(account))};
     storage::Entry entry{.position = ++end_indexes[log]};
+    entry.time = SystemTime{now.time_since_epoch()};
     if (stream.position.incarnation != log) {
       stream.epoch = Epoch{stream.epoch.get_value() + 1};
       storage::encode_record({connection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
@@ -75,6 +77,7 @@ struct FeedHarness {
     // Each entry is a generation, so that retention can remove it.
     const storage::GenerationId id{log, entry.position};
     for (auto& [member_name, member] : nodes) {
+      if (!is_copied && member_name != name) continue;
       member.group->open_generation(id, entry.position - 1, {name});
       member.group->append_entry(id, entry.position - 1, view_entry(entry));
       member.group->mark_committed(id, entry.position);

@@ -107,6 +107,16 @@ TEST_P(FeedTest, NewConsumerStartsBehindExpiredRecords) {
   EXPECT_TRUE(reader->get_status().has_skipped_records);
 }
 
+TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseLinkHasExpired) {
+  limit_retention();
+  commit_orders("b", "alice", "w", /*is_copied=*/false);
+  now += 1ms;
+  for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
+  start_consumer();
+  run_for(1s);
+  EXPECT_THAT(received["alice"], testing::MatchesRegex("wx{5,40}"));
+}
+
 TEST_P(FeedTest, ExpiredRangeBehindCursorBlocksUnlessSkipped) {
   limit_retention();
   commit_orders("a", "alice", "w");
