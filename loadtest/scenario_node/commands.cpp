@@ -9,6 +9,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kMaxCommandDuration = Duration::max() / 2;  // Adding the current time cannot overflow.
+
 json describe_action(std::string_view action, Duration duration, json fields = json::object()) {
   fields.update({{"action", action}, {"duration_ns", duration.count()}});
   return fields;
@@ -19,6 +21,14 @@ json describe_move(std::string_view action, const MoveSelection& selection, json
                  {"targets", selection.targets},
                  {"hop_count", selection.hop_count}});
   return describe_action(action, selection.duration, std::move(fields));
+}
+
+template <typename Value>
+Value decode_number(const json& fields, const char* key, Value maximum) {
+  const double value = fields.at(key);
+  if (value < 0 || value > static_cast<double>(maximum))
+    throw_invalid_input("{}={} is outside [0, {}]", key, value, maximum);
+  return fields.at(key);
 }
 
 }  // namespace
@@ -44,15 +54,16 @@ std::string encode_command(const NodeCommand& command) {
 NodeCommand decode_command(std::string_view text) {
   const json fields = json::parse(text);
   const std::string action = fields.at("action");
-  const Duration duration{fields.at("duration_ns").get<std::int64_t>()};
+  const Duration duration{decode_number(fields, "duration_ns", kMaxCommandDuration.count())};
   const auto decode_selection = [&] {
-    return MoveSelection{fields.at("account_prefix"), fields.at("targets"), fields.at("hop_count"), duration};
+    return MoveSelection{fields.at("account_prefix"), fields.at("targets"),
+                         decode_number(fields, "hop_count", UINT32_MAX), duration};
   };
   if (action == "refuse_handoffs") return RefuseHandoffs{duration};
   if (action == "pause_reader") return PauseReader{duration};
   if (action == "delay_syncs")
     return DelaySyncs{Duration{fields.at("sync_delay_ns").get<std::int64_t>()}, duration};
-  if (action == "move_once") return MoveOnce{decode_selection(), fields.at("fraction")};
+  if (action == "move_once") return MoveOnce{decode_selection(), decode_number(fields, "fraction", 1.0)};
   if (action == "move_continuously")
     return MoveContinuously{decode_selection(), fields.at("rate_per_session"),
                             fields.at("follows_session_count")};

@@ -75,6 +75,22 @@ TEST_F(FileStoreTest, MarksThatTheStoreOverruledDoNotReturnAfterARestart) {
   EXPECT_TRUE(wait_until([&] { return !has_mark_after_restart("gateway-1"); }));
 }
 
+TEST_F(FileStoreTest, RestoredViewAppliesUntilAnInvalidDirectoryFileIsRepaired) {
+  bool is_saved = false;
+  view.apply_change({.drain_marks = {{"gateway-1", true}}},
+                    [&](const std::string& error) { is_saved = error.empty(); });
+  ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
+  directory.write_file("directory.toml", "draind = []");
+  const auto path = directory.get_path() / "restored.toml";
+  copy_file(view_file, path);
+  const DirectoryWatcher restored{loop, cluster, path, {}};
+  ASSERT_TRUE(restored.get_directory().has_drain_mark("gateway-1"));
+  directory.write_file("directory.toml", "drained = ['gateway-0', 'gateway-1']");
+  ASSERT_TRUE(run_until(loop, [&] { return restored.get_directory().has_drain_mark("gateway-0"); }));
+  directory.write_file("directory.toml", "drained = []");
+  EXPECT_TRUE(run_until(loop, [&] { return !restored.get_directory().has_drain_mark("gateway-1"); }));
+}
+
 TEST_F(FileStoreTest, LocalOverrideLastsUntilTheStoreChangesTheSameAccount) {
   const auto get_overrides = [&] { return view.get_directory().get_state().overrides; };
   view.apply_change({.overrides = {{"alice", "gateway-1"}}});

@@ -37,6 +37,14 @@ TEST_F(MonitoringTest, MetricsAndReadinessFollowADrain) {
   }
 }
 
+TEST_F(MonitoringTest, OneOrderCostsOneSyncWithOneCopy) {
+  start_cluster(2, "replica_count = 1");
+  const double startup_count = read_metric("gateway-0", "hst_log_sync_duration_seconds_count");
+  exchange_order(log_on(choose_account("gateway-0")));
+  run_move("gateway-0", DrainRequest{});
+  EXPECT_EQ(read_metric("gateway-0", "hst_log_sync_duration_seconds_count"), startup_count + 1);
+}
+
 TEST_F(MonitoringTest, MetricsPassPromtool) {
   start_cluster(1);
   exchange_order(log_on("alice"));

@@ -63,10 +63,10 @@ TEST(SessionStateTest, MutatedStateIsRejectedOrCanMoveAgain) {
   state.timers.set_timer(1, kStateTime, 1s);
   const Bytes original = encode_session_state(state, to_bytes("application"), kStateTime);
   int rejected_count = 0;
-  constexpr int kIterationCount = 20'000;
+  constexpr int kIterationCount = 100'000;
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     HandoffActivated activated{original};
-    for (int index = 0; index < 2; ++index)
+    for (int index = 0; index < 3; ++index)
       activated.application_state[random_generator() % original.size()] = random_generator() % 256;
     try {
       const DecodedState decoded = decode_session_state(activated, kStateTime);

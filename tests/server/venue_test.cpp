@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "apps/venue/application.h"
+#include "apps/venue/orders_session.h"
 #include "tests/server/server_fixture.h"
 
 namespace hst::server {
@@ -64,6 +65,38 @@ TEST_F(VenueTest, OutputIsExactWhileTheSessionMovesWithAFullSendBuffer) {
   std::uint64_t report_count = 0;
   EXPECT_TRUE(remove_reports(to_bytes(terminal.output), report_count) == expected_replies);
   EXPECT_GT(report_count, 100);
+}
+
+TEST(OrdersStateTest, TruncatedStateIsRejected) {
+  venue::OrdersContext context;
+  Bytes request;
+  append_message(request, venue::LogonRequest{});
+  const auto parameters = std::get<LogonRequest>(parse_logon_request(request).message).parameters;
+  const Logon logon{"alice", Bytes(parameters.begin(), parameters.end())};
+  const Bytes state = venue::OrdersSession(context, logon).save_state();
+  const auto restore_prefix = [&](std::size_t size) {
+    return venue::OrdersSession(context, SavedSession{"alice", 1, ByteView{state}.first(size)}).save_state();
+  };
+  for (std::size_t size = 0; size < state.size(); ++size) EXPECT_THROW(restore_prefix(size), Error) << size;
+  EXPECT_EQ(restore_prefix(state.size()), state);
+}
+
+TEST(OrdersStateTest, MutatedPendingOutputIsInvalidOrUsable) {
+  std::mt19937 random_generator{1};
+  const venue::PendingOutput original{.reply_count = 2, .report_count = 2};
+  int valid_count = 0;
+  for (int iteration = 0; iteration < 100'000; ++iteration) {
+    venue::PendingOutput pending = original;
+    const auto bytes = std::as_writable_bytes(std::span{&pending, 1});
+    for (int index = 0; index < 3; ++index)
+      bytes[random_generator() % bytes.size()] = static_cast<std::byte>(random_generator());
+    if (!pending.is_valid()) continue;
+    ++valid_count;
+    Bytes output;
+    pending.generate_bytes({}, output, 100);
+    ASSERT_LE(output.size(), 100);
+  }
+  EXPECT_GT(valid_count, 1000);
 }
 
 TEST_F(VenueTest, ChangedOrderBodyIsMalformedOnlyIfBodiesAreVerified) {

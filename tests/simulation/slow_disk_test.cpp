@@ -89,6 +89,24 @@ TEST(SlowDiskTest, OutputWaitsForTheRecordOfAnotherConnection) {
   EXPECT_EQ(peek_text(testbed.client, seller.client), "fill");
 }
 
+TEST(SlowDiskTest, StateWaitsForASyncOnlyIfARecordIsUncommitted) {
+  for (const bool has_uncommitted_record : {false, true}) {
+    SCOPED_TRACE(has_uncommitted_record);
+    ScriptedTestbed testbed;
+    Endpoint& source = testbed.source.get_endpoint();
+    const HandlePair handles = testbed.connect_client();
+    testbed.send_order(handles, "order");
+    testbed.source.get_storage()->stall_syncs(5s);
+    if (has_uncommitted_record) {
+      ASSERT_EQ(source.consume(handles.source, 5), Status::kOk);
+    }
+    const PreparedHandoff handoff = testbed.prepare_handoff(handles.source);
+    ASSERT_EQ(source.freeze(handles.source, handoff.epoch, {}), Status::kOk);
+    testbed.run_for(5 * kRtt);
+    EXPECT_EQ(testbed.take_event<HandoffActivated>(testbed.target).has_value(), !has_uncommitted_record);
+  }
+}
+
 TEST(SlowDiskTest, UnrecordedConnectionIsAnsweredDuringAStall) {
   TestbedConfig config;
   bool is_recorded = true;
