@@ -107,6 +107,21 @@ async def restart_with_two_empty_disks(group: LaggingGroup) -> None:
     await group.start_nodes(group.owner, group.holder)
 
 
+async def recover_after_refill(group: LaggingGroup) -> None:
+    """The emptied holder may get the laggard's copy, and restarts again before the recovery."""
+    await group.kill_nodes({group.owner: "empty", group.holder: "empty"})
+    await group.start_nodes(group.holder)
+    await asyncio.sleep(ELECTION_DELAY_S)
+    await recover_after_loss(group, destroyed="", holder="keep")
+
+
+async def recover_before_owner_returns(group: LaggingGroup) -> None:
+    """The operator was wrong: the owner was only paused."""
+    group.signal_node(group.owner, signal.SIGSTOP)
+    await recover_after_loss(group, destroyed="", holder="keep")
+    group.signal_node(group.owner, signal.SIGCONT)
+
+
 async def read_feed_without_members(group: LaggingGroup, includes_laggard: bool) -> None:
     nodes = [group.owner, group.holder, group.laggard][: 2 + includes_laggard]
     await group.kill_nodes(dict.fromkeys(nodes, "keep"))
@@ -197,6 +212,8 @@ CASES = {
     "recover_with_corrupt_holder": Case(
         partial(recover_after_loss, destroyed="owner", holder="corrupt"), is_within_budget=False
     ),
+    "recover_after_refill": Case(recover_after_refill, is_within_budget=False),
+    "recover_before_owner_returns": Case(recover_before_owner_returns),
     "two_empty_disks": Case(restart_with_two_empty_disks, is_within_budget=False),
     "feed_from_laggard": Case(partial(read_feed_without_members, includes_laggard=False), node_count=6),
     "feed_without_members": Case(partial(read_feed_without_members, includes_laggard=True), node_count=6),

@@ -235,6 +235,7 @@ PLANTED_VIOLATIONS = {
     "check_drained_nodes": {"delivery": set_fields("faults", 1, start_time=0)},
     "check_log_size": {
         "too large": set_fields("samples", 3, log_size=21 << 20),
+        "replicated": edit_replicated(set_fields("samples", 3, log_size=73 << 20)),
         "directory view": set_fields("samples", 3, directory_view_size=65 << 10),
     },
     "check_resource_growth": {
