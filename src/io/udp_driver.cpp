@@ -13,6 +13,9 @@ constexpr std::size_t kSendLimit = 1024;
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
 constexpr Duration kBlockedPollInterval = std::chrono::milliseconds{1};
+// A link of 1 Gbit/s empties Debian's largest send buffer in this time. One that stays full for longer holds
+// datagrams that wait for ARP, and the kernel keeps those for seconds.
+constexpr Duration kMaxBlockedTime = std::chrono::milliseconds{4};
 
 }  // namespace
 
@@ -27,7 +30,7 @@ class UdpDriver::Implementation final : public io::Task {
         socket_(config.bind_address, buffer_size_),
         sender_(socket_.supports_segmentation_offload(), config.warning_callback) {
     if (config.warning_callback) {
-      if (const auto warning = socket_.check_buffer_sizes(buffer_size_)) config.warning_callback(*warning);
+      if (const auto warning = socket_.check_buffer_sizes()) config.warning_callback(*warning);
     }
     // A client, which binds no fixed port, rarely uses more than a few pages.
     if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
@@ -74,7 +77,7 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void send_datagrams() override {
-    sender_.send_backlog(socket_.get_descriptor());
+    if (sender_.is_blocked()) send_backlog();
     for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       endpoint_.advance_time(read_clock());
@@ -82,22 +85,40 @@ class UdpDriver::Implementation final : public io::Task {
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
       count += batch_size;
     }
-    if (sender_.is_blocked() != is_watching_writable_) watch_socket(socket_);
+    if (should_watch_writable(socket_) != is_watching_writable_) watch_socket(socket_);
     // If events or datagrams remain, the deadline is due and the next iteration does not wait.
     set_deadline(sender_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
   }
 
  private:
+  void send_backlog() {
+    sender_.send_backlog(socket_.get_send_descriptor());
+    if (!sender_.is_blocked() || read_clock() < block_time_ + kMaxBlockedTime) return;
+    block_time_ = read_clock();
+    try {
+      socket_.replace_send_buffer();
+    } catch (const Error&) {
+      return;  // For example at the descriptor limit. The backlog waits for the next attempt.
+    }
+    sender_.send_backlog(socket_.get_send_descriptor());
+  }
+
   // Returns the number of datagrams.
   std::size_t send_batch() {
     const io::DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
         [&](MutableByteView buffer) { return endpoint_.poll_transmit(buffer); });
-    sender_.send_datagrams(socket_.get_descriptor(), datagrams);
+    sender_.send_datagrams(socket_.get_send_descriptor(), datagrams);
+    if (sender_.is_blocked()) block_time_ = read_clock();
     return datagrams.transmits.size();
   }
 
+  // A separate send descriptor is only polled.
+  bool should_watch_writable(const io::UdpSocket& socket) const {
+    return sender_.is_blocked() && socket.get_send_descriptor() == socket.get_descriptor();
+  }
+
   void watch_socket(const io::UdpSocket& socket) {
-    is_watching_writable_ = sender_.is_blocked();
+    is_watching_writable_ = should_watch_writable(socket);
     const Readiness interest{.is_readable = true, .is_writable = is_watching_writable_};
     loop_.poller.watch_descriptor(socket.get_descriptor(), interest, [this](Readiness readiness) {
       loop_.tasks.add_task(*this);
@@ -143,6 +164,7 @@ class UdpDriver::Implementation final : public io::Task {
   io::UdpSocket socket_;
   io::DatagramSender sender_;
   bool is_watching_writable_ = false;
+  TimePoint block_time_;  // Since when the backlog has waited for the current send buffer.
   std::uint64_t replaced_socket_drops_ = 0;
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.

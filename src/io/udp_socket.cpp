@@ -1,5 +1,6 @@
 #include "io/udp_socket.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
@@ -31,11 +32,8 @@ std::optional<Value> get_option(int descriptor, int level, int option) {
   return getsockopt(descriptor, level, option, &value, &size) == 0 ? std::optional{value} : std::nullopt;
 }
 
-}  // namespace
-
-UdpSocket::UdpSocket(SocketAddress bind_address, std::size_t buffer_size)
-    : descriptor_(create_socket(bind_address)) {
-  const int descriptor = descriptor_.get();
+// Returns the bound address.
+SocketAddress configure_and_bind(int descriptor, const SocketAddress& bind_address, std::size_t buffer_size) {
   // PMTUDISC_PROBE sets don't-fragment and ignores ICMP: only the endpoint's own probes determine the MTU.
   check_result(set_option(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE), "set IP_MTU_DISCOVER");
   if (!bind_address.is_ipv4()) {
@@ -56,22 +54,42 @@ UdpSocket::UdpSocket(SocketAddress bind_address, std::size_t buffer_size)
     throw_system_error(error, fmt::format("bind UDP address {}", to_string(bind_address)));
   }
   check_result(getsockname(descriptor, address, &address_size), "read the socket's address");
-  local_address_ = from_sockaddr(*address);
+  return from_sockaddr(*address);
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(SocketAddress bind_address, std::size_t buffer_size)
+    : descriptor_(create_socket(bind_address)),
+      local_address_(configure_and_bind(descriptor_.get(), bind_address, buffer_size)),
+      buffer_size_(buffer_size) {}
+
+void UdpSocket::replace_send_buffer() {
+  Descriptor sender = create_socket(local_address_);
+  // The constructor binds without this option, so a second node still cannot bind the address.
+  for (const int descriptor : {descriptor_.get(), sender.get()})
+    check_result(set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1), "set SO_REUSEPORT");
+  configure_and_bind(sender.get(), local_address_, buffer_size_);
+  sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{.len = 1, .filter = &select_first_socket};
+  check_result(setsockopt(sender.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+               "set SO_ATTACH_REUSEPORT_CBPF");
+  send_descriptor_ = std::move(sender);
 }
 
 bool UdpSocket::supports_segmentation_offload() const {
   return get_option<int>(descriptor_.get(), SOL_UDP, UDP_SEGMENT).has_value();
 }
 
-std::optional<std::string> UdpSocket::check_buffer_sizes(std::size_t requested_size) const {
+std::optional<std::string> UdpSocket::check_buffer_sizes() const {
   // The kernel reports twice the granted size, which includes its own bookkeeping: see socket(7).
   const std::size_t receive_size = get_option<int>(descriptor_.get(), SOL_SOCKET, SO_RCVBUF).value() / 2;
   const std::size_t send_size = get_option<int>(descriptor_.get(), SOL_SOCKET, SO_SNDBUF).value() / 2;
-  if (std::min(receive_size, send_size) >= requested_size) return std::nullopt;
+  if (std::min(receive_size, send_size) >= buffer_size_) return std::nullopt;
   return fmt::format(
       "UDP socket {0} requested buffers of {1} bytes, but the kernel granted {2} (receive) and {3} (send), "
       "so bursts may be dropped; raise the sysctls net.core.rmem_max and net.core.wmem_max to {1}",
-      to_string(local_address_), requested_size, receive_size, send_size);
+      to_string(local_address_), buffer_size_, receive_size, send_size);
 }
 
 std::uint32_t UdpSocket::read_drop_count() const {

@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <deque>
+#include <fstream>
 #include <random>
 #include <thread>
 
 #include "hst/event_loop.h"
 #include "tests/io/send_faults.h"
 #include "tests/support/assertions.h"
+#include "tests/support/network_namespace.h"
 
 namespace hst {
 namespace {
@@ -154,6 +156,35 @@ TEST_F(UdpDriverTest, FullSendBufferDoesNotStopReceiving) {
     EXPECT_EQ(server.received, "first");
   }
   EXPECT_TRUE(run_until(loop, [&] { return server.received == "first" + bulk_text; }));
+}
+
+struct UnresolvedHostTest : UdpDriverTest {
+  static constexpr int kSkipStatus = 77;
+
+  // Runs in a child process, and returns its exit status.
+  int serve_client_beside_unresolved_hosts() {
+    constexpr std::size_t kDebianMaxBufferSize = 212'992;
+    if (!enter_network_namespace()) return kSkipStatus;
+    const OwnedDescriptor device = create_network_device(DeviceKind::kTap, "subnet", "192.0.2.1");
+    // ARP does not time out during the test, so a blocked socket stays blocked.
+    std::ofstream("/proc/sys/net/ipv4/neigh/subnet/retrans_time_ms") << kTestTimeout / 1ms;
+    Peer server(loop, server_config, {parse_address("192.0.2.1:0"), kDebianMaxBufferSize});
+    for (int index = 0; index < 4000; ++index)
+      server.endpoint.connect(parse_address("192.0.2." + std::to_string(2 + index % 100) + ":7000"));
+    Peer client(loop, client_config, {});
+    client.connect_to(server);
+    return transfer_text(client, server, "order") && transfer_text(server, client, "reply") ? 0 : 1;
+  }
+};
+
+TEST_F(UnresolvedHostTest, DatagramsThatWaitForArpDoNotBlockOtherClients) {
+  int exit_status = -1;
+  const auto is_expected_exit = [&](int status) {
+    exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+    return exit_status == 0 || exit_status == kSkipStatus;
+  };
+  EXPECT_EXIT(std::_Exit(serve_client_beside_unresolved_hosts()), is_expected_exit, "");
+  if (exit_status == kSkipStatus) GTEST_SKIP() << "network namespaces are not permitted";
 }
 
 TEST_F(UdpDriverTest, ExpiredLivenessDeadlineAppliesBeforeQueuedDatagrams) {
