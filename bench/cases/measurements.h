@@ -68,6 +68,13 @@ Measurement measure_background_latency(bool has_drain, const RunOptions& options
 // An empty `order_rate` selects 80% of the gateway's capacity.
 Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options);
 
+// overload_case.cpp
+MeasureFunction measure_overload;
+
+// fairness_case.cpp
+// `algorithm` is the name of the kernel's congestion controller.
+Measurement measure_tcp_fairness(const std::string& algorithm, const RunOptions& options);
+
 // scenario_cases.cpp
 Measurement measure_slow_disk(bool has_fault, const RunOptions& options);
 Measurement measure_handoff_duration(const RunOptions& options);

@@ -1,6 +1,7 @@
 // The input and the output of one period of load.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "support/latency_histogram.h"
@@ -15,6 +16,8 @@ struct Load {
   std::uint32_t min_reply_size = 65;
   std::uint32_t max_reply_size = 226;
   std::uint32_t traced_terminal_count = 0;  // The terminals below this index record a TerminalTrace.
+  double logon_rate = 0;      // Poisson arrivals of new terminals per second, instead of orders.
+  bool has_timeline = false;  // Whether to fill LoadResult::timeline.
 };
 
 struct OrderTimes {
@@ -32,6 +35,7 @@ struct LoadResult {
   LatencyHistogram generator_lag;  // From the scheduled time until the order was written.
   std::uint64_t reply_bytes = 0;   // Verified within Load::duration.
   std::map<std::uint32_t, TerminalTrace> traces;
+  std::deque<OrderTimes> timeline;  // Of all orders and logons, unsorted.
 };
 
 }  // namespace hst::bench

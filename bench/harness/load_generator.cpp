@@ -42,6 +42,16 @@ class LoadGenerator::Worker {
     loop_.post([this, load, start_time] { schedule_load(load, start_time); });
   }
 
+  void set_rate_factor(double factor) {
+    loop_.post([this, factor, time = read_clock()] {
+      submit_orders_before(time);
+      rate_factor_ = factor;
+      next_order_time_ = factor > 0 ? time + draw_interval() : kNever;
+      loop_.cancel_timer(order_timer_);
+      submit_due_orders();
+    });
+  }
+
   LoadResult take_result() {
     std::promise<LoadResult> promise;
     std::future<LoadResult> result = promise.get_future();
@@ -83,6 +93,8 @@ class LoadGenerator::Worker {
     }
     total_rate_ = std::accumulate(rates.begin(), rates.end(), 0.0);
     if (total_rate_ > 0) terminal_distribution_ = {rates.begin(), rates.end()};
+    total_rate_ += load.logon_rate / static_cast<double>(stride_);
+    rate_factor_ = 1;
     next_order_time_ = total_rate_ > 0 ? start_time + draw_interval() : kNever;
     loop_.add_timer(start_time, [this, start_time] {
       for (std::uint32_t count = 0; count < context_.load.closed_loop_depth; ++count) {
@@ -93,17 +105,24 @@ class LoadGenerator::Worker {
   }
 
   Duration draw_interval() {
-    return from_seconds(std::exponential_distribution{total_rate_}(context_.random));
+    return from_seconds(std::exponential_distribution{rate_factor_ * total_rate_}(context_.random));
+  }
+
+  void submit_orders_before(TimePoint limit) {
+    for (; next_order_time_ < limit; next_order_time_ += draw_interval()) {
+      context_.result.generator_lag.record(read_clock() - next_order_time_);
+      if (context_.load.logon_rate > 0) {
+        terminals_.emplace_back(context_, first_index_ + terminals_.size() * stride_, next_order_time_);
+      } else {
+        terminals_[terminal_distribution_(context_.random)].submit_order(next_order_time_);
+      }
+    }
   }
 
   void submit_due_orders() {
-    const TimePoint limit = std::min(read_clock(), context_.load_end_time);
-    for (; next_order_time_ < limit; next_order_time_ += draw_interval()) {
-      context_.result.generator_lag.record(read_clock() - next_order_time_);
-      terminals_[terminal_distribution_(context_.random)].submit_order(next_order_time_);
-    }
+    submit_orders_before(std::min(read_clock(), context_.load_end_time));
     if (next_order_time_ < context_.load_end_time) {
-      loop_.add_timer(next_order_time_, [this] { submit_due_orders(); });
+      order_timer_ = loop_.add_timer(next_order_time_, [this] { submit_due_orders(); });
     } else {
       is_generating_ = false;
     }
@@ -117,6 +136,8 @@ class LoadGenerator::Worker {
   std::deque<Terminal> terminals_;
   std::uint32_t terminal_count_ = 0;  // Of all workers.
   double total_rate_ = 0;
+  double rate_factor_ = 1;
+  TimerId order_timer_;
   std::discrete_distribution<std::size_t> terminal_distribution_;
   TimePoint next_order_time_;
   std::atomic<bool> is_generating_ = false;
@@ -140,6 +161,10 @@ void LoadGenerator::start_load(const Load& load, TimePoint start_time) {
   for (const auto& worker : workers_) worker->start_load(load, start_time);
 }
 
+void LoadGenerator::set_rate_factor(double factor) {
+  for (const auto& worker : workers_) worker->set_rate_factor(factor);
+}
+
 LoadResult LoadGenerator::take_result() {
   LoadResult total;
   for (const auto& worker : workers_) {
@@ -148,6 +173,7 @@ LoadResult LoadGenerator::take_result() {
     total.generator_lag.merge(result.generator_lag);
     total.reply_bytes += result.reply_bytes;
     total.traces.merge(result.traces);
+    total.timeline.insert(total.timeline.end(), result.timeline.begin(), result.timeline.end());
   }
   return total;
 }

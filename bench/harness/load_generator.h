@@ -21,6 +21,8 @@ class LoadGenerator {
   // Adds terminals, a few at a time, until there are `terminal_count`.
   void start_logons(std::uint32_t terminal_count);
   void start_load(const Load& load, TimePoint start_time);
+  // Multiplies the rates of the current load by `factor` from now on. Zero ends the load.
+  void set_rate_factor(double factor);
   // Orders that are still outstanding count as unanswered.
   LoadResult take_result();
   // Throws the failure of any thread.

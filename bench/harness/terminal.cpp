@@ -12,8 +12,12 @@ std::string get_account_name(std::uint32_t terminal_index) {
   return "bench." + std::to_string(terminal_index);
 }
 
-Terminal::Terminal(TerminalContext& context, std::uint32_t index)
-    : context_(context), index_(index), account_(venue::hash_account(get_account_name(index))) {
+Terminal::Terminal(TerminalContext& context, std::uint32_t index, std::optional<TimePoint> scheduled_time)
+    : context_(context),
+      index_(index),
+      account_(venue::hash_account(get_account_name(index))),
+      scheduled_logon_time_(scheduled_time) {
+  if (scheduled_time) ++context.outstanding_count;
   const std::vector<SocketAddress>& addresses = context.config.logon_addresses;
   context.transport->open_stream(index, addresses[index % addresses.size()], *this);
 }
@@ -97,6 +101,11 @@ void Terminal::handle_logon(Stream& stream) {
   state_ = State::kTrading;
   stream_ = &stream;
   ++context_.logon_count;
+  if (!scheduled_logon_time_) return;
+  context_.result.timeline.push_back({*scheduled_logon_time_, read_clock()});
+  --context_.outstanding_count;
+  // A series of TCP logons would exhaust the descriptors and ports.
+  if (context_.config.implementation != Implementation::kHst) stream.close_stream();
 }
 
 void Terminal::handle_reply(const venue::Reply& reply, ByteView body) {
@@ -166,6 +175,7 @@ void Terminal::record_order(PendingOrder& pending, TimePoint reply_time) {
   } else {
     context_.result.latency.record(reply_time - *scheduled_time);
   }
+  if (context_.load.has_timeline) context_.result.timeline.push_back({*scheduled_time, reply_time});
   if (index_ < context_.load.traced_terminal_count) {
     context_.result.traces[index_].orders.push_back({*scheduled_time, reply_time});
   }

@@ -38,8 +38,8 @@ struct TerminalContext {
 
 class Terminal final : public StreamHandler {
  public:
-  // Connects.
-  Terminal(TerminalContext& context, std::uint32_t index);
+  // Connects. With a `scheduled_time`, the logon is outstanding and is recorded like an order.
+  Terminal(TerminalContext& context, std::uint32_t index, std::optional<TimePoint> scheduled_time = {});
 
   void submit_order(TimePoint scheduled_time);
   // Records the outstanding orders as unanswered. Their replies are still verified.
@@ -76,6 +76,7 @@ class Terminal final : public StreamHandler {
   TerminalContext& context_;
   std::uint32_t index_;
   venue::AccountHash account_;
+  std::optional<TimePoint> scheduled_logon_time_;
   State state_ = State::kLoggingOn;
   Stream* stream_ = nullptr;
   Stream* next_stream_ = nullptr;

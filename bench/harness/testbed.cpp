@@ -136,6 +136,11 @@ TimePoint Testbed::start_load(const Load& load) {
   return start_time;
 }
 
+void Testbed::set_rate_factor(double factor) {
+  generator_.set_rate_factor(factor);
+  if (factor == 0) load_end_time_ = read_clock();
+}
+
 LoadResult Testbed::finish_load() {
   run_until(load_end_time_);
   check_condition(wait_for_zero([&] { return generator_.get_counters().is_generating; }, kProgressTimeout),

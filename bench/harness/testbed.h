@@ -25,6 +25,9 @@ class Testbed {
 
   // Returns the time at which the load starts.
   TimePoint start_load(const Load& load);
+  // See LoadGenerator.
+  void set_rate_factor(double factor);
+  std::uint64_t get_outstanding_count() const { return generator_.get_counters().outstanding_count; }
   // Waits for the end of the load and for its replies.
   LoadResult finish_load();
   LoadResult run_load(const Load& load);
