@@ -57,6 +57,7 @@ struct ConnectionInfo {
   StreamOffset consumed_offset;
   // Server: the client has a failover_timeout and the store is replicated, so the state must be recorded.
   bool is_resumable = false;
+  bool is_handshake_deferred = false;  // Client: an overloaded server has told it to wait.
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.
@@ -89,7 +90,9 @@ class Endpoint {
   // transmission, the most urgent first, and keeps a copy of the other datagrams. A driver passes all that
   // its socket holds, and then calls handle_queued_datagrams().
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
-  void handle_queued_datagrams();
+  // `is_socket_backlogged` says that the driver stopped reading early. Queries then wait, because a peer that
+  // seems silent may only be unread.
+  void handle_queued_datagrams(bool is_socket_backlogged = false);
   std::optional<Event> poll_event();
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. It first submits the new
   // records to the delivery store, as one batch.
@@ -139,6 +142,12 @@ class Endpoint {
   Status abort(ConnectionHandle handle, const Reason& reason = {});
   std::optional<ConnectionInfo> get_info(ConnectionHandle handle) const;
   ReceiveBudgetState get_receive_budget_state(ConnectionHandle handle) const;
+  // Limits the connection's buffers to `size` bytes, as max_buffered_bytes limits all. If `partner` has a
+  // quota, they share that one. Call it once for each handle: a handoff does not move the quota.
+  Status set_buffer_quota(ConnectionHandle handle, std::size_t size, ConnectionHandle partner = {});
+  // Says how long the connection's input currently waits for the application. Its peer then batches its
+  // messages, as it does for get_queue_delay().
+  void set_input_delay(ConnectionHandle handle, Duration delay);
 
   // --- Resumable state ---
 

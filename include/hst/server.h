@@ -24,6 +24,10 @@ struct ServerSettings {
   std::optional<double> read_rate_limit;
   // For each session: written bytes that wait for its send buffer or for the end of a freeze.
   std::size_t max_queued_output_size = std::size_t{1} << 20;
+  // A gateway rejects further logons of the account. It never refuses a move or a resume for this reason.
+  std::size_t max_account_connections = 4096;
+  // Like EndpointConfig::max_buffered_bytes, for the connections of one account.
+  std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
 };
@@ -40,6 +44,9 @@ struct ServerConfig {
   Authenticator* authenticator = nullptr;
   // Required. Returns the time that the driver last passed, or will next pass, to Endpoint::advance_time().
   std::function<TimePoint()> clock;
+  // A clock that also advances while handlers run, such as read_clock. It bounds the handlers' time in each
+  // iteration. By default it is `clock`.
+  std::function<TimePoint()> handler_clock;
   // Receives an operator's change. It must call Server::set_directory() and, once the change is durable, the
   // SaveCallback. By default the change is applied in memory.
   std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
@@ -109,6 +116,9 @@ class Server {
   // Refuses new connections and moves all away, until end_drain(). Replaces a drain in progress.
   void start_drain(const MovePolicy& policy = {});
   void end_drain();
+  // While it is low, a gateway drains, but still takes logons, because every other gateway may be low too.
+  // Call it periodically: it does not override another drain, and end_drain() ends this one too.
+  void set_disk_space_low(bool is_low);
   // Drains for as long as another gateway may take a connection, and then calls close_connections().
   void start_shutdown();
   // Closes every connection and a replicated log, and waits briefly for the peers to confirm that.

@@ -53,8 +53,11 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
     return handle;
   };
   const auto abandon_connection = [this](ConnectionHandle handle) { client_.abandon_connection(handle); };
+  const auto is_deferred = [this](ConnectionHandle handle) {
+    return get_endpoint().get_info(handle).value_or(ConnectionInfo{}).is_handshake_deferred;
+  };
   logon_ = std::make_unique<core::PendingLogon>(
-      core::PendingLogon{.attempts = {options, now, {start_handshake, abandon_connection}},
+      core::PendingLogon{.attempts = {options, now, {start_handshake, abandon_connection, is_deferred}},
                          .is_pipelined = options.is_pipelined});
   append_logon_request(logon_->request, {options.token, options.parameters});
   logon_request_size_ = static_cast<std::uint16_t>(logon_->request.size());

@@ -32,13 +32,21 @@ void LogonAttempts::start_due_attempt(TimePoint now) {
   std::size_t index = next_server_index_;
   while (retry_times_[index] > now) index = (index + 1) % servers_.size();
   next_server_index_ = (index + 1) % servers_.size();
+  start_attempt(index);
+  const std::size_t round_count = ++started_count_ / servers_.size();
+  next_attempt_time_ = now + attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
+}
+
+void LogonAttempts::start_attempt(std::size_t server_index) {
+  // A second handshake would only add to the server's overload.
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.server_index == server_index && callbacks_.is_deferred(attempt.handle)) return;
+  }
   if (attempts_.size() == kMaxConcurrentAttempts) {
     abandon_attempts_if(
         [oldest = attempts_.front().handle](const Attempt& attempt) { return attempt.handle == oldest; });
   }
-  attempts_.push_back({callbacks_.start_handshake(servers_[index]), index});
-  const std::size_t round_count = ++started_count_ / servers_.size();
-  next_attempt_time_ = now + attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
+  attempts_.push_back({callbacks_.start_handshake(servers_[server_index]), server_index});
 }
 
 std::size_t LogonAttempts::select_attempt(ConnectionHandle handle) {

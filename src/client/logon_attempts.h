@@ -15,6 +15,7 @@ class LogonAttempts {
   struct Callbacks {
     std::function<ConnectionHandle(const ServerAddress&)> start_handshake;
     std::function<void(ConnectionHandle)> abandon_connection;
+    std::function<bool(ConnectionHandle)> is_deferred;
   };
 
   // Requires `options.first_server_index`.
@@ -38,6 +39,7 @@ class LogonAttempts {
     std::size_t server_index;
   };
 
+  void start_attempt(std::size_t server_index);
   std::size_t get_server_index(ConnectionHandle handle) const;
   void abandon_attempts_if(const std::function<bool(const Attempt&)>& predicate);
 

@@ -43,6 +43,9 @@ ServerSettings read_server_settings(const TomlValue& table) {
   read_timeout(table, "logon_timeout", settings.logon_timeout);
   if (const auto value = table.find("read_rate_limit")) settings.read_rate_limit = value->as_number(0.001);
   read_size(table, "max_queued_output_size", settings.max_queued_output_size, 1024);
+  if (const auto value = table.find("max_account_connections"))
+    settings.max_account_connections = value->as_integer(1, 2'000'000);
+  read_size(table, "max_account_buffered_bytes", settings.max_account_buffered_bytes, 4096, 1024 * kGibibyte);
   read_timeout(table, "convergence_delay", settings.convergence_delay);
   return settings;
 }

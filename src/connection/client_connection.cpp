@@ -341,7 +341,8 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && !handshake_ && get_silence() >= stream_.get_rtt() + kOverdueSilence) {
+  } else if (owner_ && !handshake_ &&
+             get_silence() >= stream_.get_rtt() + stream_.get_peer_queue_delay() + kOverdueSilence) {
     owner_->send_liveness_query(context_);
   }
   return transmit;
@@ -365,7 +366,7 @@ void ClientConnection::update_timers() {
 }
 
 void ClientConnection::monitor_owner() {
-  const Duration rtt = stream_.get_min_rtt();
+  const Duration rtt = stream_.get_min_rtt() + stream_.get_peer_queue_delay();
   if (owner_end_ && has_consented())
     return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
   failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,

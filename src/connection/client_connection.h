@@ -26,6 +26,7 @@ class ClientConnection final : public Connection {
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
   bool is_finished() const override;
+  bool is_handshake_deferred() const { return handshake_ && handshake_->is_deferred(); }
 
  private:
   // The target of the undecided attempt.

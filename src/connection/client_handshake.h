@@ -20,6 +20,7 @@ class ClientHandshake {
 
   // Empty unless the handshake has failed or timed out.
   std::optional<Reason> get_failure() const;
+  bool is_deferred() const { return is_deferred_; }
   bool is_complete() const { return stream_.is_complete(); }
   // Both require is_complete().
   ServerParameters get_server_parameters() const;

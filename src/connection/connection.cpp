@@ -19,6 +19,7 @@ Connection::Connection(EndpointContext& context, ConnectionGroup& group, Connect
       side_(side),
       is_recorded_(is_recorded) {
   ++group_.handle_count;
+  context.scheduler.set_urgent(get_route(), is_in_group(context.links));
 }
 
 // --- The application's calls ---
@@ -46,10 +47,10 @@ WriteResult Connection::write(ByteView data) {
 Status Connection::request_writable() {
   const SendBuffer& buffer = stream_.get_send_buffer();
   readiness_.request_writable(buffer.get_saved_offset());
-  if (buffer.is_limited_by_budget()) {
+  if (const BufferQuota* quota = buffer.find_limiting_quota()) {
     stop_waiting_for_capacity();
     awaited_capacity_ = buffer.get_free_size() + 1;
-    context_.capacity_waiters.emplace(awaited_capacity_, handle_);
+    context_.capacity_waiters.add_waiter(*quota, {awaited_capacity_, handle_});
   }
   return Status::kOk;
 }
@@ -58,6 +59,16 @@ void Connection::handle_capacity_growth() {
   stop_waiting_for_capacity();
   readiness_.handle_capacity_growth();
   notify_application();
+}
+
+Status Connection::set_buffer_quota(std::size_t size, const Connection* partner) {
+  if (buffer_quota_) return Status::kInvalidState;
+  buffer_quota_ =
+      partner != nullptr && partner->buffer_quota_ ? partner->buffer_quota_ : std::make_shared<BufferQuota>();
+  buffer_quota_->limit = size;
+  stream_.get_send_buffer().add_quota(*buffer_quota_);
+  stream_.get_receive_buffer().add_quota(*buffer_quota_);
+  return Status::kOk;
 }
 
 Status Connection::consume(std::size_t size, ByteView record_payload) {
@@ -205,7 +216,8 @@ void Connection::receive_packet(const Packet& packet) {
     channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
     return;
   }
-  const bool is_kept = stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet));
+  const bool is_kept =
+      stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_queue_delay());
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   if (is_kept && packet.header.segment) {
@@ -218,7 +230,7 @@ void Connection::receive_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
-  stream_deadline_ = is_sending() ? stream_.apply_deadlines(now) : kNever;
+  stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
   if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
     packet.frames.write_tagged(PingFrame{});
     keepalive_.record_ping(now);
@@ -239,9 +251,8 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
-    if (context_.queue_delay > 0s && is_in_group(context_.application) &&
-        peer_capabilities_.contains(Capability::kQueueDelay))
-      packet.frames.write_tagged(QueueDelayFrame{context_.queue_delay});
+    if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
+      packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
     if (is_sending()) write_stream(packet);
   } else if (datagram_size > 0) {
     datagrams_->write_frames(packet);
@@ -274,9 +285,9 @@ TimePoint Connection::get_liveness_deadline() const {
 
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  return keepalive_.get_deadline(side_, group_.profile.repeats_keepalives_early,
-                                 channel_->get_last_receive_time(), stream_.get_rtt(),
-                                 context_.config.liveness_timeout);
+  return keepalive_.get_deadline(
+      side_, group_.profile.repeats_keepalives_early, channel_->get_last_receive_time(),
+      stream_.get_rtt() + stream_.get_peer_queue_delay(), context_.config.liveness_timeout);
 }
 
 TimePoint Connection::get_deadline() const {

@@ -48,6 +48,8 @@ class Connection : public HandoffHost {
     return check_writable() == Status::kOk ? stream_.get_send_buffer().get_free_size() : 0;
   }
   Status request_writable();
+  Status set_buffer_quota(std::size_t size, const Connection* partner);
+  void set_input_delay(Duration delay) { input_delay_ = delay; }
   ByteView peek() const { return is_delivering() ? stream_.get_receive_buffer().peek() : ByteView{}; }
   Status consume(std::size_t size, ByteView record_payload);
   Status acknowledge(StreamOffset offset);
@@ -127,7 +129,8 @@ class Connection : public HandoffHost {
   BatchNumber activation_batch_;  // The stream sends nothing before it is committed.
   AcknowledgementGate acknowledgement_gate_;
   KeepaliveTimer keepalive_;
-  std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
+  std::optional<Channel> channel_;             // Empty until a client's TLS handshake is complete.
+  std::shared_ptr<BufferQuota> buffer_quota_;  // May be null. It outlives the stream.
   Stream stream_;
 
  private:
@@ -140,11 +143,14 @@ class Connection : public HandoffHost {
   bool is_sending() const {
     return get_access() >= Access::kSendOnly && !has_ended() && is_activation_committed();
   }
+  Duration get_queue_delay() const {
+    return is_in_group(context_.application) ? context_.queue_delay + input_delay_ : 0s;
+  }
   Status check_writable() const;
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
   void close_if_ack_is_final();
-  void stop_waiting_for_capacity() { context_.capacity_waiters.erase({awaited_capacity_, handle_}); }
+  void stop_waiting_for_capacity() { context_.capacity_waiters.remove_waiter({awaited_capacity_, handle_}); }
 
   const Side side_;
   const bool is_recorded_;
@@ -153,6 +159,7 @@ class Connection : public HandoffHost {
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;
+  Duration input_delay_{};
   TimePoint stream_deadline_ = kNever;
   std::unique_ptr<DatagramQueue> datagrams_;
 };

@@ -96,7 +96,7 @@ EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start
       recorder(config.delivery_store, config.max_uncommitted_bytes),
       application{make_application_profile(config),
                   statistics.connection_count,
-                  {.limit = config.max_buffered_bytes}},
+                  {.quota = {.limit = config.max_buffered_bytes}}},
       links{kPeerLinkProfile, statistics.peer_link_count} {}
 
 OwnerTicket TicketIssuer::make_ticket(const ConnectionEpoch& ownership) const {

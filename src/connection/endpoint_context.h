@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "connection/capacity_waiters.h"
 #include "connection/connection_profile.h"
 #include "connection/recorder.h"
 #include "connection/scheduler.h"
@@ -69,9 +70,6 @@ struct EndpointContext {
     is_store_poll_due = true;
     return *recorder.get_replicated_store();
   }
-  bool has_due_capacity_waiter() const {
-    return !capacity_waiters.empty() && capacity_waiters.begin()->first <= application.budget.get_free_size();
-  }
   bool is_at_connection_limit() const {
     return statistics.connection_count >= config.max_connections ||
            statistics.record_count >= kRouteCount - kRouteCount / 8;
@@ -84,8 +82,7 @@ struct EndpointContext {
   Recorder recorder;
   Duration queue_delay{};  // See Endpoint::get_queue_delay.
   bool is_store_poll_due = false;
-  // The connections that wait for a send capacity which only other connections can free.
-  absl::btree_set<std::pair<std::size_t, ConnectionHandle>> capacity_waiters;
+  CapacityWaiters capacity_waiters;
   absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;
   EndpointStatistics statistics;
   ConnectionGroup application;

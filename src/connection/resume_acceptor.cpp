@@ -16,7 +16,7 @@ ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context)
                  std::bit_cast<std::uint32_t>(context.generate_random<std::array<std::uint8_t, 4>>())),
       ticket_issuer_(context.get_ticket_issuer(/*is_recorded=*/true)),
       group_(*context.find_local_group()),
-      window_size_(std::min(context.config.receive_buffer_size, BufferBudget::kGuaranteedSize)) {}
+      window_size_(std::min(context.config.receive_buffer_size, BufferQuota::kGuaranteedSize)) {}
 
 std::optional<ResumeOffer> ResumeOfferMaker::make_offer(const ResumePoint& point) const {
   if (point.last_epoch.get_value() > kMaxStreamOffset) return std::nullopt;

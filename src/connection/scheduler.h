@@ -13,8 +13,13 @@ class Scheduler {
   void add_route() { entries_.emplace_back(); }
 
   void mark_ready(Route route) {
-    if (!std::exchange(entries_[route].is_ready, true)) ready_.push_back(route);
+    Entry& entry = entries_[route];
+    if (std::exchange(entry.is_ready, true)) return;
+    if (!entry.is_urgent || std::ssize(ready_) <= kMaxUrgentIndex) return ready_.push_back(route);
+    ready_.insert(ready_.begin() + kMaxUrgentIndex, route);
   }
+  // An urgent route overtakes a long queue.
+  void set_urgent(Route route, bool is_urgent) { entries_[route].is_urgent = is_urgent; }
   bool has_ready() const { return !ready_.empty(); }
   Route get_first_ready() const { return ready_.front(); }
   void pop_first_ready() {
@@ -29,11 +34,14 @@ class Scheduler {
 
  private:
   static constexpr std::uint32_t kNotInHeap = UINT32_MAX;
+  // This many datagrams take about one trip between servers to send.
+  static constexpr std::ptrdiff_t kMaxUrgentIndex = 32;
 
   struct Entry {
     TimePoint deadline = kNever;
     std::uint32_t heap_index = kNotInHeap;
     bool is_ready = false;
+    bool is_urgent = false;
   };
   struct Timer {
     TimePoint deadline;

@@ -56,12 +56,14 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
 
 void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time) {
   const IngressQueue::Classification classification = classify_datagram(datagram);
+  if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
   if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
   if (!ingress_queue_.push({source, Bytes(datagram.begin(), datagram.end()), arrival_time, classification}))
     shed_datagram(source, datagram);
 }
 
-void Dispatcher::handle_queued_datagrams() {
+void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
+  ingress_queue_.observe_socket(context_.now, is_socket_backlogged);
   if (ingress_queue_.is_empty()) return;
   while (const auto datagram = ingress_queue_.pop_expired(context_.now))
     shed_datagram(datagram->source, datagram->bytes);
@@ -76,8 +78,11 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
         packet->offset == 0 && !(packet->is_from_client && listener_.is_pending(packet->id));
     const bool is_new_client = is_first_flight && packet->is_from_client && !packet->is_peer_link;
     return {is_new_client ? TrafficClass::kNewHandshake : TrafficClass::kInProgress, packet->id.client_route,
-            /*runs_tls=*/is_first_flight};
+            is_first_flight ? std::optional(packet->id.token) : std::nullopt};
   }
+  if (!datagram.empty() &&
+      (datagram.front() == GroupQueryPacket::kType || datagram.front() == StatusQueryPacket::kType))
+    return {TrafficClass::kQuery};
   const auto destination = is_protected_packet(datagram) ? decode_destination(datagram) : std::nullopt;
   const Connection* connection = destination ? table_.find(destination->route) : nullptr;
   // The route may belong to a handshake whose last flight is queued.
@@ -151,9 +156,11 @@ void Dispatcher::dispatch_pending() {
 std::optional<Event> Dispatcher::poll_event() {
   context_.application.budget.pool.recycle_released_blocks();
   store_poller_.update_stall();
-  while (context_.application.events.empty() && context_.has_due_capacity_waiter())
-    table_.find(context_.capacity_waiters.begin()->second)->handle_capacity_growth();
-  if (context_.application.events.empty()) return std::nullopt;
+  while (context_.application.events.empty()) {
+    const std::optional<ConnectionHandle> waiter = context_.capacity_waiters.find_due_waiter();
+    if (!waiter) return std::nullopt;
+    table_.find(*waiter)->handle_capacity_growth();
+  }
   std::optional<Event> event = std::move(context_.application.events.front());
   context_.application.events.pop_front();
   if (Connection* connection = schedule_connection(event->handle)) connection->handle_polled_event(*event);
@@ -212,7 +219,7 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
-      !context_.cleartext_datagrams.empty() || context_.has_due_capacity_waiter() ||
+      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() ||
       !ingress_queue_.is_empty())
     return context_.now;
   return std::min(

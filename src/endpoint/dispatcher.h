@@ -17,7 +17,7 @@ class Dispatcher {
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
-  void handle_queued_datagrams();
+  void handle_queued_datagrams(bool is_socket_backlogged);
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   TimePoint get_next_deadline() const;

@@ -40,7 +40,9 @@ void Endpoint::queue_datagram(const SocketAddress& source, ByteView datagram, Ti
   implementation_->queue_datagram(source, datagram, arrival_time);
 }
 
-void Endpoint::handle_queued_datagrams() { implementation_->handle_queued_datagrams(); }
+void Endpoint::handle_queued_datagrams(bool is_socket_backlogged) {
+  implementation_->handle_queued_datagrams(is_socket_backlogged);
+}
 
 std::optional<Event> Endpoint::poll_event() { return implementation_->poll_event(); }
 
@@ -121,7 +123,19 @@ std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const 
   if (connection == nullptr) return std::nullopt;
   ConnectionInfo info = connection->get_info();
   if (const ServerConnection* server = as_server(connection)) info.is_resumable = server->is_resumable();
+  if (const auto* client = as_client(connection))
+    info.is_handshake_deferred = client->is_handshake_deferred();
   return info;
+}
+
+Status Endpoint::set_buffer_quota(ConnectionHandle handle, std::size_t size, ConnectionHandle partner) {
+  return implementation_->call(handle, &Connection::set_buffer_quota, size,
+                               implementation_->find_connection(partner));
+}
+
+void Endpoint::set_input_delay(ConnectionHandle handle, Duration delay) {
+  if (Connection* connection = implementation_->find_connection(handle))
+    connection->set_input_delay(delay < core::IngressQueue::kMinReportedDelay ? Duration{} : delay);
 }
 
 ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) const {
@@ -197,7 +211,7 @@ bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
 
 const EndpointStatistics& Endpoint::get_statistics() const {
   core::EndpointContext& context = implementation_->get_context();
-  context.statistics.buffered_bytes = context.application.budget.used;
+  context.statistics.buffered_bytes = context.application.budget.quota.used;
   return context.statistics;
 }
 

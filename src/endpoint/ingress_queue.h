@@ -1,26 +1,34 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <list>
 
 #include "base/timers.h"
+#include "wire/frames.h"
 #include "wire/packet_header.h"
 
 namespace hst::core {
 
 // In descending order of urgency.
-enum class TrafficClass : std::uint8_t { kControl, kEstablished, kInProgress, kNewHandshake };
+enum class TrafficClass : std::uint8_t { kControl, kQuery, kEstablished, kInProgress, kNewHandshake };
 
 // Decides which received datagrams an endpoint handles before its next transmission, and keeps the others
-// (protocol.md, "Overload"). Work is counted in nominal CPU time, so the order is deterministic.
+// (protocol.md, "Overload"). Work is counted in nominal CPU time, because the time stands still during a
+// call.
 class IngressQueue {
  public:
+  // Bounds how long a vote or a commit waits for other work.
+  static constexpr Duration kSliceWork = 3ms;
+  // A wait of up to two slices is an ordinary burst.
+  static constexpr Duration kMinReportedDelay = 2 * kSliceWork;
+
   struct Classification {
     TrafficClass traffic_class;
-    Route route = 0;  // For kEstablished.
-    bool runs_tls = false;
+    Route route = 0;                    // For kEstablished.
+    std::optional<Token> first_flight;  // Identifies the handshake for which the datagram starts TLS work.
   };
   struct Datagram {
     SocketAddress source;
@@ -29,10 +37,16 @@ class IngressQueue {
     Classification classification;
   };
 
+  // Whether an earlier copy is queued. A copy that outlasted its handshake would start another.
+  bool is_duplicate(const Classification& classification) const {
+    return classification.traffic_class == TrafficClass::kNewHandshake &&
+           queued_tokens_.contains(*classification.first_flight);
+  }
   // Returns whether the datagram may be handled at once, and then counts its work.
   bool try_admit(const Classification& classification, std::size_t size);
   // Returns false if the queue, or the connection's share of it, is full.
   [[nodiscard]] bool push(Datagram datagram);
+  void observe_socket(TimePoint now, bool is_backlogged);
   // Returns a datagram that has waited too long.
   std::optional<Datagram> pop_expired(TimePoint now);
   // Returns nothing once the slice is used up.
@@ -45,18 +59,28 @@ class IngressQueue {
   Duration get_delay(TimePoint now) const;
 
  private:
+  // The fixed cost of an iteration is still small beside these 30 turns.
+  static constexpr Duration kMinSliceWork = kSliceWork / 8;
+
   struct Flow {
     std::list<Datagram> datagrams;
     std::size_t size = 0;
   };
   struct Slice {
     Duration work{};
+    Duration query_work{};
     std::optional<Route> last_route;
+    bool is_measured = false;
     // Each lower class gets one datagram per slice, so that a drain or a resume cannot starve.
     bool has_served_in_progress = false;
     bool has_served_handshake = false;
   };
 
+  bool has_time() const { return slice_.work < max_slice_work_; }
+  bool has_time_for_queries() const;
+  // Call it when a slice has left datagrams waiting.
+  void adapt_slice_size(TimePoint now);
+  std::deque<Datagram>& get_queue(TrafficClass traffic_class);
   void count_work(const Classification& classification, std::size_t size);
   Datagram pop_established(TimePoint now);
   Datagram pop_front(auto& queue);
@@ -64,10 +88,16 @@ class IngressQueue {
   absl::flat_hash_map<Route, Flow> flows_;
   std::deque<Route> turns_;
   std::size_t turn_size_ = 0;  // What the first of `turns_` has had.
+  std::deque<Datagram> queries_;
   std::deque<Datagram> in_progress_;
   std::deque<Datagram> handshakes_;
+  absl::flat_hash_set<Token> queued_tokens_;  // Of `handshakes_`.
   std::size_t size_ = 0;
   Slice slice_;
+  Duration max_slice_work_ = kMinSliceWork;
+  std::optional<TimePoint> last_slice_time_;  // Empty if the queue has been empty since.
+  TimePoint backlog_start_time_ = kNever;
+  TimePoint query_hold_time_ = kImmediately;  // No query is handled up to this time.
   Duration peak_delay_{};
   TimePoint peak_time_;
 };

@@ -8,8 +8,11 @@ namespace {
 constexpr std::size_t kAmplificationLimit = 3;
 // A cookie is valid in the period of its issue and in the next.
 constexpr Duration kCookiePeriod = 30s;
-// A deferred client then sends a fifth of the packets that an unanswered one does.
-constexpr Duration kBusyRetryDelay = 500ms;
+// The first deferred clients return before the queued handshakes have run out.
+constexpr Duration kMinBusyRetryDelay = 100ms;
+constexpr Duration kMaxBusyRetryDelay = 3s;  // Clients follow it up to an eighth of their liveness_timeout.
+// Half of a TLS handshake, because a client waits for up to twice the delay.
+constexpr Duration kBusyRetrySpacing = 250us;
 // The last quarter of max_pending_handshakes is reserved for hosts that have fewer than this.
 constexpr std::size_t kReservedHandshakesPerHost = 8;
 
@@ -66,8 +69,12 @@ void Listener::send_flight(HandshakeStream& stream, const SocketAddress& destina
 }
 
 void Listener::defer_handshake(const SocketAddress& source, const HandshakePacket& packet) {
-  if (packet.is_from_client && packet.offset == 0 && !is_pending(packet.id))
-    context_.send_cleartext(source, encode_with_mac(kPublicMacKey, BusyPacket{packet.id, kBusyRetryDelay}));
+  if (!packet.is_from_client || packet.offset != 0 || is_pending(packet.id)) return;
+  // The deferred clients return at a constant rate, so refusing them costs no more when they are many.
+  last_retry_time_ = std::clamp(last_retry_time_ + kBusyRetrySpacing, context_.now + kMinBusyRetryDelay,
+                                context_.now + kMaxBusyRetryDelay);
+  context_.send_cleartext(
+      source, encode_with_mac(kPublicMacKey, BusyPacket{packet.id, last_retry_time_ - context_.now}));
 }
 
 Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress& source,

@@ -59,6 +59,7 @@ class Listener {
   HandshakeList handshakes_;  // Oldest first.
   absl::flat_hash_map<Token, HandshakeList::iterator> handshakes_by_token_;
   std::map<SocketAddress, std::size_t> handshake_counts_by_host_;
+  TimePoint last_retry_time_;  // Of the client that was deferred last.
 };
 
 }  // namespace hst::core

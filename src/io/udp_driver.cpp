@@ -9,6 +9,8 @@ namespace {
 // than handling, so under overload the queue forms in the endpoint, which can prioritize it.
 constexpr std::size_t kReceiveLimit = 2048;
 constexpr std::size_t kSendLimit = 1024;
+// On a slow or shared CPU, those counts would leave the log's members without an answer for too long.
+constexpr Duration kMaxIoTime = std::chrono::milliseconds{3};
 
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
@@ -77,10 +79,15 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void send_datagrams() override {
+    is_socket_backlogged_ = false;
     if (sender_.is_blocked()) send_backlog();
+    TimePoint deadline = kNever;
     for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
-      endpoint_.advance_time(read_clock());
+      const TimePoint now = read_clock();
+      deadline = std::min(deadline, now + kMaxIoTime);
+      if (now >= deadline) break;
+      endpoint_.advance_time(now);
       const std::size_t batch_size = send_batch();
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
       count += batch_size;
@@ -128,15 +135,19 @@ class UdpDriver::Implementation final : public io::Task {
 
   void receive_datagrams() {
     std::size_t count = 0;
+    TimePoint now;
+    TimePoint deadline = kNever;
     do {
       const auto datagrams = loop_.receive_batch.receive_datagrams(socket_.get_descriptor());
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
-      const TimePoint now = read_clock();
+      now = read_clock();
+      deadline = std::min(deadline, now + kMaxIoTime);
       endpoint_.advance_time(now);
       for (const auto& [source, payload] : datagrams) endpoint_.queue_datagram(source, payload, now);
       count += datagrams.size();
-    } while (loop_.receive_batch.is_full() && count < kReceiveLimit);
-    endpoint_.handle_queued_datagrams();
+    } while (loop_.receive_batch.is_full() && count < kReceiveLimit && now < deadline);
+    is_socket_backlogged_ = loop_.receive_batch.is_full();
+    endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 
   void set_deadline(TimePoint deadline) {
@@ -152,7 +163,7 @@ class UdpDriver::Implementation final : public io::Task {
   void advance_endpoint() {
     loop_.tasks.add_task(*this);
     endpoint_.advance_time(read_clock());
-    endpoint_.handle_queued_datagrams();
+    endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 
   EventLoop::Implementation& loop_;
@@ -164,7 +175,8 @@ class UdpDriver::Implementation final : public io::Task {
   io::UdpSocket socket_;
   io::DatagramSender sender_;
   bool is_watching_writable_ = false;
-  TimePoint block_time_;  // Since when the backlog has waited for the current send buffer.
+  bool is_socket_backlogged_ = false;  // In this iteration.
+  TimePoint block_time_;               // Since when the backlog has waited for the current send buffer.
   std::uint64_t replaced_socket_drops_ = 0;
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.

@@ -241,7 +241,7 @@ std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
     return Reason(ReasonCode::kStorageUnavailable, "the target has no log group yet");
   if (context_.is_at_connection_limit())
     return Reason(ReasonCode::kConnectionLimit, "the target has reached max_connections");
-  if (offer.buffered_size > context_.application.budget.get_allowed_size(0))
+  if (offer.buffered_size > context_.application.budget.quota.get_allowed_size(0))
     return Reason(ReasonCode::kBufferLimit, "the target would exceed max_buffered_bytes");
   return std::nullopt;
 }

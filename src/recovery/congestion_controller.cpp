@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "recovery/tcp_competition.h"
 #include "wire/packet_header.h"
 
 namespace hst::core {
@@ -21,6 +22,8 @@ constexpr double kMaxPacingCreditSize = 256 << 10;
 // (journal/delay-tolerance.md).
 constexpr double kDelayTolerantWindow = 64 << 10;
 constexpr unsigned kMaxDelayedRoundCount = 32;
+// Internal traffic accepts a delay after this many rounds, in which its window can fall to an eighth.
+constexpr unsigned kMaxInternalDelayedRoundCount = 3;
 
 constexpr double kGrowthGain = 1.25;
 constexpr double kNegligibleLossRate = 0.02;
@@ -38,6 +41,7 @@ struct Round {
   double lost_size = 0;
   Duration min_rtt = Duration::max();
   bool is_window_limited = false;
+  bool is_bulk = false;
 };
 
 // The best results of some window-limited rounds.
@@ -59,6 +63,7 @@ std::uint32_t clamp_window(double window) {
 
 struct CongestionController::Model {
   bool is_starting;
+  bool is_internal = false;
   double startup_limit = 0;  // The window grows only while it is in use.
   Round round;
   unsigned round_count = 0;
@@ -67,6 +72,7 @@ struct CongestionController::Model {
   double plateau_size = 0;
   unsigned plateau_round_count = 0;
   unsigned delayed_round_count = 0;  // Consecutive window-limited rounds above the queue threshold.
+  TcpCompetition competition;
 };
 
 CongestionController::CongestionController(std::uint32_t measured_window)
@@ -80,7 +86,7 @@ std::uint32_t CongestionController::get_measured_window() const {
 }
 
 void CongestionController::handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight,
-                                       const RttEstimator& rtt) {
+                                       TrafficKind kind, const RttEstimator& rtt) {
   // A sender that flow control stops just short of the window loads the path as much as one that fills it.
   if (bytes_in_flight >= window_ - window_ / 4) {
     if (!model_) {
@@ -89,6 +95,8 @@ void CongestionController::handle_sent(TimePoint now, std::size_t size, std::siz
           Model{.is_starting = get_measured_window() == 0, .round = {.start_time = now}});
     }
     model_->round.is_window_limited = true;
+    model_->round.is_bulk |= kind == TrafficKind::kBulk;
+    model_->is_internal = kind == TrafficKind::kInternal;
     model_->startup_limit = 2.0 * static_cast<double>(bytes_in_flight);
   }
   if (bytes_in_flight <= kMinBurstSize) return;
@@ -107,8 +115,10 @@ void CongestionController::handle_sent(TimePoint now, std::size_t size, std::siz
   burst_size_ = 0;
 }
 
-void CongestionController::handle_lost(std::size_t size) {
-  if (model_) model_->round.lost_size += static_cast<double>(size);
+void CongestionController::handle_lost(std::size_t size, TimePoint sent_time, bool has_met_queue) {
+  if (!model_) return;
+  model_->round.lost_size += static_cast<double>(size);
+  model_->competition.handle_lost(sent_time, has_met_queue);
 }
 
 void CongestionController::handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time,
@@ -124,11 +134,11 @@ void CongestionController::handle_delivered(TimePoint now, std::size_t size, Tim
   const bool is_delayed = round.is_window_limited && round.min_rtt > rtt.get_queue_threshold();
   model_->delayed_round_count = is_delayed ? model_->delayed_round_count + 1 : 0;
   // A round in which the application had too little to send says nothing about the path.
-  if (round.is_window_limited) finish_round(rtt);
+  if (round.is_window_limited) finish_round(now, rtt);
   round = {.start_time = now};
 }
 
-void CongestionController::finish_round(RttEstimator& rtt) {
+void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
   Model& model = *model_;
   const Round& round = model.round;
   const double loss_rate = round.lost_size / (round.lost_size + round.delivered_size);
@@ -146,7 +156,18 @@ void CongestionController::finish_round(RttEstimator& rtt) {
     model.is_starting = false;
   }
 
-  if (model.delayed_round_count > 0) {
+  if (round.is_bulk && !model.is_starting) {
+    model.competition.finish_round(
+        now, {.window = std::min<double>(window_, best.max_delivered_size),
+              .delivery_rate = round.delivered_size / static_cast<double>((now - round.start_time).count()),
+              .is_delayed = model.delayed_round_count > 0,
+              .is_loss_persistent = best.min_loss_rate > 0});
+  } else {
+    model.competition = {};
+  }
+  const std::optional<double> window_limit = model.competition.get_window_limit(now);
+
+  if (model.delayed_round_count > 0 && (!model.competition.is_queue_contested() || window_ == kMinWindow)) {
     handle_delayed_round(loss_rate, rtt);
   } else if (model.is_starting) {
     return;
@@ -158,14 +179,21 @@ void CongestionController::finish_round(RttEstimator& rtt) {
         model.plateau_round_count < kPlateauRoundCount
             ? kGrowthGain
             : kPlateauGains[(model.plateau_round_count - kPlateauRoundCount) % kPlateauGains.size()];
-    window_ = clamp_window(gain * best.max_delivered_size / (1 - best.min_loss_rate));
+    const double window = gain * best.max_delivered_size / (1 - best.min_loss_rate);
+    // A bulk sender's best round includes its own queue, so each jump back to that size would be higher.
+    window_ = clamp_window(round.is_bulk ? std::min(window, window_ / kPlateauGains.front()) : window);
   }
+  if (window_limit) window_ = std::min(window_, clamp_window(*window_limit));
 }
 
 void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& rtt) {
   Model& model = *model_;
   model.is_starting = false;
   const bool is_lossless = loss_rate < kNegligibleLossRate;
+  if (model.is_internal && is_lossless && model.delayed_round_count > kMaxInternalDelayedRoundCount) {
+    model.delayed_round_count = 0;
+    return rtt.reset_minimum();
+  }
   if (window_ == kMinWindow) {
     // A delay that persists at the smallest window is not this connection's queue: the path has changed.
     rtt.reset_minimum();
@@ -176,6 +204,8 @@ void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& 
   double window = window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / model.round.min_rtt);
   if (is_lossless && model.delayed_round_count <= kMaxDelayedRoundCount) {
     window = std::max(window, std::min(window_ * kGrowthGain, kDelayTolerantWindow));
+  } else if (is_lossless && model.round.is_bulk) {
+    window = kMinWindow;  // A gradual fall would look like a contested queue, and end before the measurement.
   }
   window_ = clamp_window(window);
 }

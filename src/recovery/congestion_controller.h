@@ -6,6 +6,12 @@
 
 namespace hst::core {
 
+enum class TrafficKind : std::uint8_t {
+  kInteractive,
+  kBulk,      // It has a large backlog, and competes with TCP.
+  kInternal,  // Between servers, where a lasting delay without loss means a busy host or another route.
+};
+
 // Sets the congestion window and the pacing rate from delay and delivered bytes, so that random loss does not
 // slow a connection but a full queue does (protocol.md, "Congestion control").
 class CongestionController {
@@ -24,15 +30,16 @@ class CongestionController {
   }
 
   // `bytes_in_flight` includes the packet.
-  void handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight, const RttEstimator& rtt);
-  void handle_lost(std::size_t size);
+  void handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight, TrafficKind kind,
+                   const RttEstimator& rtt);
+  void handle_lost(std::size_t size, TimePoint sent_time, bool has_met_queue);
   // `sent_time` is that of the latest packet among those delivered.
   void handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time, RttEstimator& rtt);
 
  private:
   struct Model;
 
-  void finish_round(RttEstimator& rtt);
+  void finish_round(TimePoint now, RttEstimator& rtt);
   void handle_delayed_round(double loss_rate, RttEstimator& rtt);
 
   std::uint32_t window_;

@@ -10,11 +10,12 @@ constexpr Duration kMinReorderingWindow = 250us;
 
 }  // namespace
 
-void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class) {
+void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class,
+                               TrafficKind kind) {
   const auto size = static_cast<std::uint32_t>(range.get_size());
   packets_.push_back({number, now, range.begin, size, size_class, true});
   bytes_in_flight_ += size + kPacketOverhead;
-  congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, rtt_);
+  congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, kind, rtt_);
 }
 
 bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
@@ -40,13 +41,22 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
   if (frame != nullptr) std::for_each(frame->steps.begin(), frame->steps.end(), apply_step);
   if (latest == nullptr) return false;
 
-  sacked_end_ = std::max(sacked_end_, latest->number + 1);
+  const bool had_queue = rtt_.has_queue();
   if (latest->number + 1 == acknowledgement.run_end && acknowledgement.delay < Acknowledgement::kMaxDelay) {
     rtt_.add_sample(now - latest->time - acknowledgement.delay);
   }
+  if (had_queue || rtt_.has_queue()) mark_queued_packets(*latest);
+  overflow_detector_.handle_rtt_sample(rtt_.has_queue());
+  sacked_end_ = std::max(sacked_end_, latest->number + 1);
   congestion_.handle_delivered(now, earlier_bytes_in_flight - bytes_in_flight_, latest->time, rtt_);
   detect_losses(now, ranges);
   return true;
+}
+
+void LossRecovery::mark_queued_packets(const SentPacket& latest) {
+  for (auto index = &latest - packets_.data(); index > 0 && packets_[index - 1].number >= sacked_end_;
+       --index)
+    packets_[index - 1].has_met_queue = true;
 }
 
 void LossRecovery::detect_losses(TimePoint now, SentRanges& ranges) {
@@ -57,7 +67,8 @@ void LossRecovery::detect_losses(TimePoint now, SentRanges& ranges) {
     remove_from_flight(packet, /*is_lost=*/true);
     black_hole_detector_.handle_lost(packet.number, packet.size_class);
     ranges.mark_lost(packet.get_range());
-    congestion_.handle_lost(packet.size + kPacketOverhead);
+    congestion_.handle_lost(packet.size + kPacketOverhead, packet.time, packet.has_met_queue);
+    overflow_detector_.handle_lost(now, packet.time, packet.has_met_queue);
   }
   if (first_index_ == packets_.size()) {
     HST_CHECK(bytes_in_flight_ == 0, "bytes_in_flight={} without a packet in flight", bytes_in_flight_);

@@ -3,6 +3,7 @@
 #include "recovery/congestion_controller.h"
 #include "recovery/loss_history.h"
 #include "recovery/mtu_search.h"
+#include "recovery/overflow_detector.h"
 #include "recovery/sent_ranges.h"
 #include "wire/peer_messages.h"
 
@@ -17,7 +18,8 @@ class LossRecovery {
         loss_history_(estimate.loss_counts),
         loss_rate_(estimate.loss_rate) {}
 
-  void handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class);
+  void handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class,
+                   TrafficKind kind);
   // Returns whether a packet was SACKed for the first time. `frame` may be null.
   bool handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
                    SentRanges& ranges);
@@ -39,6 +41,7 @@ class LossRecovery {
   // Since the oldest one in flight.
   std::size_t get_sent_packet_count() const { return packets_.size() - first_index_; }
   bool has_recent_loss() const { return loss_rate_ > kSuspectedLossRate / 4; }
+  bool is_redundancy_suspended() const { return overflow_detector_.is_redundancy_suspended(); }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
 
@@ -52,10 +55,13 @@ class LossRecovery {
     std::uint32_t size;
     SizeClass size_class;
     bool is_in_flight;
+    bool has_met_queue = false;  // According to the RTT samples before and after a SACK first omitted it.
 
     OffsetRange get_range() const { return {offset, offset + size}; }
   };
 
+  // Marks the packets between sacked_end_ and `latest`.
+  void mark_queued_packets(const SentPacket& latest);
   void remove_from_flight(SentPacket& packet, bool is_lost);
 
   // Ascending by number. The packet at first_index_, if any, is the oldest in flight.
@@ -66,6 +72,7 @@ class LossRecovery {
   RttEstimator rtt_;
   CongestionController congestion_;
   BlackHoleDetector black_hole_detector_;
+  OverflowDetector overflow_detector_;
   LossHistory loss_history_;
   std::uint16_t loss_rate_;  // A moving average, in units of 1/65536.
 };

@@ -14,11 +14,15 @@ struct RecoveryProfile {
   int max_copied_probe_count;
   // Whether a reply may wait for the next request to carry its acknowledgement.
   bool allows_late_acks;
+  // Whether a bulk sender follows TcpCompetition, which trades delay for a fair share.
+  bool competes_with_tcp = false;
 };
 
 // A server has thousands of clients, whose early probes would overload it.
-inline constexpr RecoveryProfile kClientRecovery{10ms, 2, 1, /*allows_late_acks=*/false};
-inline constexpr RecoveryProfile kServerRecovery{10ms, 2, 1, /*allows_late_acks=*/true};
+inline constexpr RecoveryProfile kClientRecovery{10ms, 2, 1, /*allows_late_acks=*/false,
+                                                 /*competes_with_tcp=*/true};
+inline constexpr RecoveryProfile kServerRecovery{10ms, 2, 1, /*allows_late_acks=*/true,
+                                                 /*competes_with_tcp=*/true};
 // Many handoffs and commits wait for one peer link, which must outlast a loss burst within vote_timeout.
 inline constexpr RecoveryProfile kPeerLinkRecovery{1ms, 16, INT32_MAX, /*allows_late_acks=*/false};
 

@@ -31,6 +31,8 @@ class RttEstimator {
   Duration get_current() const { return std::max(smoothed_, std::min<Duration>(latest_, 400ms)); }
   // A longer round trip indicates a queue.
   Duration get_queue_threshold() const { return minimum_ + std::max<Duration>(minimum_ / 4, 2ms); }
+  // Whether the latest sample has met even a shallow queue, which get_queue_threshold() tolerates.
+  bool has_queue() const { return latest_ - minimum_ > std::max<Duration>(minimum_ / 32, 500us); }
 
  private:
   Duration smoothed_;

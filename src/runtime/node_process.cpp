@@ -108,6 +108,7 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
       .endpoint = cluster_.settings.endpoint,
       .authenticator = authenticator_ ? authenticator_.get() : &token_authenticator_,
       .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
+      .handler_clock = read_clock,
       .directory_change_callback = std::bind_front(&DirectoryWatcher::apply_change, &directory_),
       .process_id = static_cast<std::uint64_t>(getpid())};
   EndpointConfig& endpoint = config.endpoint;
@@ -157,6 +158,8 @@ std::string NodeProcess::format_metrics() {
   writer.write_values("hst_dropped_datagrams_total", "Datagrams dropped.", "reason",
                       {{"socket_buffer_full", socket.receive_drops}, {"send_error", socket.send_errors}});
   if (log_) log_->collect_metrics(writer);
+  writer.write_value("hst_disk_space_low", "1 while the disk of log_directory is nearly full.",
+                     is_disk_space_low_ ? 1 : 0);
   writer.write_value("hst_certificate_expiry_timestamp_seconds",
                      "Unix time at which the loaded certificate expires.",
                      credentials_.certificate_expiry.time_since_epoch().count());
@@ -167,10 +170,14 @@ std::string NodeProcess::format_metrics() {
 void NodeProcess::check_disk_space() {
   loop_.add_timer(read_clock() + kDiskCheckInterval, [this] { check_disk_space(); });
   const std::uint64_t available_size = log_->poll_statistics().available_size;
-  if (available_size >= log_->get_reserved_size() || server_->get_state() != NodeState::kServing) return;
-  log_error("the disk of log_directory is nearly full; free space, then run hst ctl undrain",
-            {{"available_bytes", available_size}, {"required_bytes", log_->get_reserved_size()}});
-  server_->start_drain();
+  // A drain frees or moves some data, which alone must not end it.
+  const std::uint64_t recovery_size = 2 * log_->get_reserved_size();
+  const bool is_low = available_size < (is_disk_space_low_ ? recovery_size : log_->get_reserved_size());
+  server_->set_disk_space_low(is_low);
+  if (std::exchange(is_disk_space_low_, is_low) == is_low) return;
+  if (!is_low) return log_info("the disk of log_directory has enough free space again");
+  log_error("the disk of log_directory is nearly full; free space",
+            {{"available_bytes", available_size}, {"required_bytes", recovery_size}});
 }
 
 // free() returns only the top of the heap to the kernel, so a node would keep its peak memory.

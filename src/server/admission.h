@@ -20,6 +20,7 @@ class Admission {
   bool has_results() const { return !results_->empty() && !context_.endpoint.is_delivery_stalled(); }
   // Moves `host`, which has a logon, or rejects that.
   void move_to_gateway(SessionHost& host);
+  void reject_logon(SessionHost& host, Reason reason);
   void handle_close(const SessionHost& host) { client_identities_.erase(host.handle); }
 
  private:
@@ -33,7 +34,6 @@ class Admission {
   void set_logon_timeout(SessionHost& host, const char* reason_text);
   void apply_result(SessionHost& host, Result& result);
   std::optional<Reason> check_logon(const SessionHost& host, const Logon& logon) const;
-  void reject_logon(SessionHost& host, Reason reason);
 
   const Context& context_;
   HandoffScheduler& scheduler_;

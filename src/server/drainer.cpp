@@ -10,7 +10,7 @@ constexpr Duration kDrainRetryInterval = std::chrono::seconds{1};
 }  // namespace
 
 void Drainer::start_drain(const MovePolicy& policy) {
-  if (is_shutting_down_) return;
+  if (is_shutting_down()) return;
   if (!is_draining()) {
     log_info("drain started");
     progress_ = {};
@@ -19,12 +19,13 @@ void Drainer::start_drain(const MovePolicy& policy) {
     // The requests of the replaced drain would ignore the new pace and targets.
     scheduler_.cancel_requests(MoveCause::kDrain);
   }
+  cause_ = Cause::kRequest;
   policy_ = policy;
   start_operation();
 }
 
 void Drainer::end_drain() {
-  if (!is_draining() || is_shutting_down_) return;
+  if (!is_draining() || is_shutting_down()) return;
   log_info("drain ended; serving again");
   operation_.reset();
   if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kServing);
@@ -33,14 +34,21 @@ void Drainer::end_drain() {
 
 void Drainer::start_shutdown() {
   start_drain({});
-  is_shutting_down_ = true;
+  cause_ = Cause::kShutdown;
+}
+
+void Drainer::set_disk_space_low(bool is_low) {
+  if (!is_low && cause_ == Cause::kLowDiskSpace) end_drain();
+  if (!is_low || is_draining() || context_.self.role != NodeRole::kGateway) return;
+  start_drain({});
+  cause_ = Cause::kLowDiskSpace;
 }
 
 void Drainer::follow_drain_mark() {
   const bool has_drain_mark = context_.directory.has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();
-  if (!is_draining()) start_drain({});
+  if (accepts_logons()) start_drain({});
 }
 
 void Drainer::handle_arrival() {
@@ -66,7 +74,7 @@ MoveProgress Drainer::take_result() {
 }
 
 std::optional<Reason> Drainer::get_refusal() const {
-  if (is_shutting_down_) return Reason{ReasonCode::kShuttingDown, "the node is shutting down"};
+  if (is_shutting_down()) return Reason{ReasonCode::kShuttingDown, "the node is shutting down"};
   if (is_draining()) return Reason{ReasonCode::kDraining, "the node is draining"};
   return std::nullopt;
 }

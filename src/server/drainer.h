@@ -15,6 +15,7 @@ class Drainer {
   void start_drain(const MovePolicy& policy);
   void end_drain();
   void start_shutdown();
+  void set_disk_space_low(bool is_low);
   // Starts or ends a drain if the node's drain mark has changed.
   void follow_drain_mark();
   // A resume arrives even during a drain.
@@ -22,7 +23,8 @@ class Drainer {
   void handle_close(const SessionHost& host, const MoveResult& result);
 
   bool is_draining() const { return operation_ != nullptr; }
-  bool is_shutting_down() const { return is_shutting_down_; }
+  bool is_shutting_down() const { return cause_ == Cause::kShutdown; }
+  bool accepts_logons() const { return !is_draining() || cause_ == Cause::kLowDiskSpace; }
   // Requires is_draining().
   const MoveOperation& get_operation() const { return *operation_; }
   // A drain mark, the request that set it and each retry have their own operation, so both count the moved
@@ -33,6 +35,8 @@ class Drainer {
   std::optional<Reason> get_refusal() const;
 
  private:
+  enum class Cause : std::uint8_t { kRequest, kLowDiskSpace, kShutdown };
+
   void start_operation();
   void retry_drain();
 
@@ -42,7 +46,7 @@ class Drainer {
   MovePolicy policy_;
   std::unique_ptr<MoveOperation> operation_;
   bool has_drain_mark_ = false;
-  bool is_shutting_down_ = false;
+  Cause cause_ = Cause::kRequest;  // Of the latest drain.
   MoveProgress progress_;
   Timer retry_timer_{context_.timers, [this] { retry_drain(); }};
 };

@@ -53,8 +53,8 @@ SessionHost& EventRouter::add_host(ConnectionHandle handle, SessionPhase phase) 
                                    phase);
 }
 
-std::optional<Reason> EventRouter::get_refusal() const {
-  if (drainer.is_draining()) return drainer.get_refusal();
+std::optional<Reason> EventRouter::get_refusal(bool is_logon) const {
+  if (is_logon ? !drainer.accepts_logons() : drainer.is_draining()) return drainer.get_refusal();
   if (context.sessions.get_count() >= context.endpoint_config.max_connections)
     return Reason{ReasonCode::kConnectionLimit, "the node has reached max_connections"};
   if (!context.can_commit())
@@ -67,7 +67,9 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
   if (offer.is_resume) return std::nullopt;
   if (context.self.role != NodeRole::kGateway)
     return Reason{ReasonCode::kWrongRole, "the node is not a gateway"};
-  if (std::optional<Reason> refusal = get_refusal()) return refusal;
+  const ClusterNode* source = context.directory.find_node(offer.source_name);
+  const bool is_logon = source != nullptr && source->role == NodeRole::kAdmission;
+  if (std::optional<Reason> refusal = get_refusal(is_logon)) return refusal;
   return context.application.check_offer(offer);
 }
 
@@ -77,7 +79,7 @@ void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& pee
   } else if (context.self.role == NodeRole::kGateway) {
     context.endpoint.abort(handle,
                            {ReasonCode::kWrongRole, "this node is a gateway; log on at an admission node"});
-  } else if (const std::optional<Reason> refusal = get_refusal()) {
+  } else if (const std::optional<Reason> refusal = get_refusal(/*is_logon=*/true)) {
     context.endpoint.abort(handle, *refusal);
   } else {
     admission.wait_for_logon(add_host(handle, SessionPhase::kLoggingOn), peer);
@@ -119,6 +121,13 @@ void EventRouter::serve_host(SessionHost& host) const {
 void EventRouter::handle_activation(SessionHost& host) const {
   if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
   if (host.state.account.empty()) return admission.wait_for_logon(host, {});
+  if (host.session && host.state.logon &&
+      context.sessions.count_hosts(host.state.account) >= context.settings.max_account_connections)
+    return admission.reject_logon(
+        host, {ReasonCode::kConnectionLimit, "the account has reached max_account_connections"});
+  const SessionHost* partner = context.sessions.find_first_host(host.state.account);
+  context.endpoint.set_buffer_quota(host.handle, context.settings.max_account_buffered_bytes,
+                                    partner != nullptr ? partner->handle : ConnectionHandle{});
   host.phase = SessionPhase::kActive;
   host.activation_time = context.get_time();
   context.sessions.index_account(host);

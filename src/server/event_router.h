@@ -24,7 +24,7 @@ struct EventRouter {
  private:
   SessionHost& add_host(ConnectionHandle handle, SessionPhase phase) const;
   // Why the node takes no new logon or handoff.
-  std::optional<Reason> get_refusal() const;
+  std::optional<Reason> get_refusal(bool is_logon) const;
   std::optional<Reason> check_offer(const HandoffOffered& offer) const;
   void handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const;
   void handle_offer(ConnectionHandle handle, const HandoffOffered& offer) const;

@@ -6,6 +6,9 @@
 namespace hst::server {
 namespace {
 
+// A turn of kTurnSize takes about this long if its handlers only copy.
+constexpr Duration kMaxTurnDuration = std::chrono::milliseconds{1};
+
 bool is_input_stopped(const SessionHost& host) {
   return host.flags.is_input_paused || host.state.close_reason != nullptr;
 }
@@ -17,10 +20,12 @@ InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::
   const std::size_t output_limit = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
   payload_.clear();
   append_log_payload(payload_, {.account = host.state.account});
+  const TimePoint deadline = clock_() + kMaxTurnDuration;
   while (!input.empty() && !is_input_stopped(host)) {
     if (order_count_ == max_order_count) return End::kOrderLimit;
-    if (consumed_size_ >= kTurnSize || (order_count_ > 0 && host.state.output.get_size() >= output_limit))
-      return End::kSizeLimit;
+    if (consumed_size_ >= kTurnSize ||
+        (order_count_ > 0 && (host.state.output.get_size() >= output_limit || clock_() >= deadline)))
+      return End::kTurnLimit;
     const std::size_t size = dispatch_message(host, input);
     if (size == 0) break;
     input = input.subspan(size);

@@ -8,6 +8,8 @@ namespace hst::server {
 // carry 1 Gbit/s: this size allows a commit of 4 ms.
 inline constexpr std::size_t kTurnSize = std::size_t{512} << 10;
 
+using HandlerClock = std::function<TimePoint()>;  // See ServerConfig::handler_clock.
+
 // Passes a session's unread messages to its handler, and consumes them with one record.
 class InputDispatcher {
  public:
@@ -15,13 +17,14 @@ class InputDispatcher {
     kNeedsInput,
     kStopped,  // The session has paused its input or is closing.
     kOrderLimit,
-    kSizeLimit,  // Of the turn's input, or of its output.
+    kTurnLimit,  // Of the turn's input, output or duration.
   };
 
-  explicit InputDispatcher(const Context& context) : context_(context) {}
+  InputDispatcher(const Context& context, const HandlerClock& clock) : context_(context), clock_(clock) {}
 
   // An exception from a handler propagates. The messages before it still count.
   End dispatch_messages(SessionHost& host, std::uint64_t max_order_count);
+  std::size_t get_handled_size() const { return consumed_size_; }
   // Consumes the messages that were handled since the last call, and returns their number.
   std::uint64_t consume_messages(const SessionHost& host);
   void replace_record(ByteView record);
@@ -33,6 +36,7 @@ class InputDispatcher {
   void handle_exhausted_input(SessionHost& host, ByteView unread_input) const;
 
   const Context& context_;
+  const HandlerClock& clock_;
   std::size_t consumed_size_ = 0;
   std::uint64_t order_count_ = 0;
   Bytes payload_;

@@ -84,7 +84,7 @@ class Server::Implementation {
   const server::Context context{
       self,   config.settings, config.endpoint, directory,        application,          endpoint,
       timers, sessions,        metrics,         random_generator, config.replicated_log};
-  server::SessionRunner runner{context};
+  server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::TargetSelector targets{context};
   server::LinkOpener link_opener{context};
   server::HandoffScheduler scheduler{context, targets};
@@ -221,6 +221,8 @@ void Server::start_drain(const MovePolicy& policy) {
 }
 
 void Server::end_drain() { implementation_->drainer.end_drain(); }
+
+void Server::set_disk_space_low(bool is_low) { implementation_->drainer.set_disk_space_low(is_low); }
 
 void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
 

@@ -12,6 +12,9 @@ namespace hst::server {
 class MoveOperation;
 class SessionRunner;
 
+// The same for all sessions that an account has on this node at one time.
+using AccountKey = StrongInteger<struct AccountKeyTag>;
+
 enum class SessionPhase : std::uint8_t {
   kLoggingOn,       // Admission: the logon request has not arrived.
   kAuthenticating,  // Admission: the Authenticator has the request.
@@ -33,7 +36,7 @@ class SessionHost {
  public:
   // What the SessionRunner keeps between turns.
   struct TurnFlags {
-    bool is_runnable = false;   // In the queue for the next iteration.
+    bool is_runnable = false;   // In the TurnQueue.
     bool is_throttled = false;  // In the queue for read_rate_limit.
     bool is_input_paused = false;
     bool is_input_ended = false;  // handle_end_of_input() has run.
@@ -57,6 +60,7 @@ class SessionHost {
   SessionPhase phase = SessionPhase::kClosing;
   ActivationCause activation_cause = ActivationCause::kLogon;
   TurnFlags flags;
+  AccountKey account_key;
   std::vector<MoveOperation*> scheduled_operations;  // Those that have yet to request its move.
   TimePoint activation_time;
   SessionState state;

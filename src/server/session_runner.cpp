@@ -6,6 +6,9 @@
 namespace hst::server {
 namespace {
 
+// As long as the Endpoint's own work between two transmissions. Votes, commits and the answers that prevent a
+// failover wait for both.
+constexpr Duration kHandlerTimePerIteration = std::chrono::milliseconds{3};
 constexpr Duration kMinThrottleInterval = std::chrono::milliseconds{1};
 // How long the buffers that a large turn has grown are kept.
 constexpr Duration kBufferLifetime = std::chrono::seconds{2};
@@ -14,22 +17,39 @@ constexpr std::string_view kHandlerFailureText = "the application failed";
 
 }  // namespace
 
-SessionRunner::SessionRunner(const Context& context)
-    : context_(context), limiter_(context.settings.read_rate_limit) {}
+SessionRunner::SessionRunner(const Context& context, HandlerClock clock)
+    : context_(context), clock_(std::move(clock)), limiter_(context.settings.read_rate_limit) {}
 
 void SessionRunner::serve_session(SessionHost& host) {
-  if (host.flags.is_runnable) return;
-  run_turn(host, throttled_.empty() ? limiter_.get_allowance(context_.get_time()) : 0);
+  if (host.flags.is_runnable || host.phase != SessionPhase::kActive || !host.session) return;
+  if (!turns_.allows_immediate_turn(host) || !has_time_left()) return queue_runnable(host);
+  run_unthrottled_turn(host, {});
 }
 
 void SessionRunner::run_queued_turns() {
-  for (std::size_t count = runnable_.size(); count > 0 && has_queued_turns(); --count) {
-    SessionHost* host = context_.sessions.find_host(runnable_.front());
-    runnable_.pop_front();
-    if (host == nullptr) continue;
-    host->flags.is_runnable = false;
-    serve_session(*host);
+  turns_.release_committed_input();
+  for (std::size_t count = turns_.get_turn_count();
+       count > 0 && turns_.has_ready_turn() && !context_.endpoint.is_delivery_stalled(); --count) {
+    const bool is_last_turn = !has_time_left();
+    const TurnQueue::Turn turn = turns_.pop_turn();
+    if (SessionHost* host = context_.sessions.find_host(turn.handle)) {
+      host->flags.is_runnable = false;
+      run_unthrottled_turn(*host, context_.get_time() - turn.request_time);
+    }
+    if (is_last_turn) break;
   }
+  iteration_deadline_.reset();
+}
+
+bool SessionRunner::has_time_left() {
+  const TimePoint now = clock_();
+  if (!iteration_deadline_) iteration_deadline_ = now + kHandlerTimePerIteration;
+  return now < *iteration_deadline_;
+}
+
+void SessionRunner::run_unthrottled_turn(SessionHost& host, Duration wait_duration) {
+  context_.endpoint.set_input_delay(host.handle, wait_duration);
+  run_turn(host, throttled_.empty() ? limiter_.get_allowance(context_.get_time()) : 0);
 }
 
 std::optional<Bytes> SessionRunner::save_session(SessionHost& host, bool is_pinned) try {
@@ -108,7 +128,9 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
     host.state.output.truncate_to(host.complete_output_size);
     request_close(host, kHandlerFailureText);
   }
+  const std::size_t input_size = dispatcher_.get_handled_size();
   count_orders(host, dispatcher_.consume_messages(host));
+  turns_.record_input(host, input_size);
   flush_output(host);
   host.state.output.return_memory(spare_output_);
   if (host.state.is_finished && !host.state.close_reason && host.state.output.is_empty())
@@ -139,7 +161,7 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
     host.session->handle_writable();
   }
   if (!prepare_next_handler()) return End::kStopped;
-  if (is_output_waiting) return End::kSizeLimit;
+  if (is_output_waiting) return End::kTurnLimit;
   mark_changed(host);
   return dispatcher_.dispatch_messages(host, max_order_count);
 }
@@ -230,7 +252,7 @@ void SessionRunner::schedule_next_turn(SessionHost& host, End end) {
     if (!std::exchange(host.flags.is_throttled, true)) throttled_.push_back(host.handle);
     schedule_throttled_turns();
   }
-  if (!has_output && (end == End::kSizeLimit || (host.flags.needs_writable && get_send_capacity(host) > 0))) {
+  if (!has_output && (end == End::kTurnLimit || (host.flags.needs_writable && get_send_capacity(host) > 0))) {
     queue_runnable(host);
   } else if (host.flags.needs_writable) {
     context_.endpoint.request_writable(host.handle);
@@ -245,7 +267,7 @@ void SessionRunner::schedule_next_turn(SessionHost& host, End end) {
 }
 
 void SessionRunner::queue_runnable(SessionHost& host) {
-  if (!std::exchange(host.flags.is_runnable, true)) runnable_.push_back(host.handle);
+  if (!std::exchange(host.flags.is_runnable, true)) turns_.add_turn(host);
 }
 
 void SessionRunner::schedule_throttled_turns() {

@@ -5,21 +5,25 @@
 #include "server/budget_watchdog.h"
 #include "server/input_dispatcher.h"
 #include "server/read_limiter.h"
+#include "server/turn_queue.h"
 
 namespace hst::server {
 
-// Runs the sessions' handlers in turns of bounded size, so that a bulk connection does not delay the others.
+// Runs the sessions' handlers in bounded turns, so that a busy account does not delay the others.
 // A turn's input, output and state reach the Endpoint together, and so they are in one batch of the log.
 class SessionRunner {
  public:
-  explicit SessionRunner(const Context& context);
+  SessionRunner(const Context& context, HandlerClock clock);
 
   const Context& get_context() const { return context_; }
   // `host` may have input, send capacity or a due timer. It runs handlers, so no handler may call it.
   void serve_session(SessionHost& host);
-  // Gives one turn to each session that is waiting for one.
+  // Runs waiting turns for the remainder of the iteration's time, and at least one.
   void run_queued_turns();
-  bool has_queued_turns() const { return !runnable_.empty() && !context_.endpoint.is_delivery_stalled(); }
+  bool has_queued_turns() const {
+    return (turns_.has_ready_turn() || turns_.has_committed_input()) &&
+           !context_.endpoint.is_delivery_stalled();
+  }
   // Returns the state for Endpoint::freeze(), or nothing if the session cannot save it.
   std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
@@ -38,6 +42,9 @@ class SessionRunner {
  private:
   using End = InputDispatcher::End;
 
+  // The first call in an iteration starts its time.
+  bool has_time_left();
+  void run_unthrottled_turn(SessionHost& host, Duration wait_duration);
   void run_turn(SessionHost& host, std::uint64_t max_order_count);
   End run_handlers(SessionHost& host, std::uint64_t max_order_count);
   void activate_session(SessionHost& host);
@@ -52,11 +59,13 @@ class SessionRunner {
   void release_buffers();
 
   const Context& context_;
-  InputDispatcher dispatcher_{context_};
+  const HandlerClock clock_;
+  InputDispatcher dispatcher_{context_, clock_};
   ReadLimiter limiter_;
   BudgetWatchdog watchdog_{context_};
   const SessionHost* running_host_ = nullptr;
-  std::deque<ConnectionHandle> runnable_;
+  std::optional<TimePoint> iteration_deadline_;
+  TurnQueue turns_{context_};
   std::deque<ConnectionHandle> throttled_;
   Bytes spare_output_;
   Timer throttle_timer_{context_.timers, [this] { run_throttled_turns(); }};

@@ -19,7 +19,11 @@ class SessionTable {
                  std::make_unique<SessionHost>(SessionHost{handle, info.id, info.epoch, phase}));
   }
   // The account of `host` must not change afterwards.
-  void index_account(const SessionHost& host) { accounts_.emplace(host.state.account, host.handle); }
+  void index_account(SessionHost& host) {
+    const SessionHost* first_host = find_first_host(host.state.account);
+    host.account_key = first_host != nullptr ? first_host->account_key : AccountKey{host.handle.get_value()};
+    accounts_.emplace(host.state.account, host.handle);
+  }
   void remove_host(const SessionHost& host) {
     accounts_.erase({host.state.account, host.handle});
     --host_count_;
@@ -29,6 +33,14 @@ class SessionTable {
   SessionHost* find_host(ConnectionHandle handle) const {
     SessionHost* host = get_index(handle) < slots_.size() ? slots_[get_index(handle)].get() : nullptr;
     return host != nullptr && host->handle == handle ? host : nullptr;
+  }
+  SessionHost* find_first_host(std::string_view account) const {
+    const auto entry = accounts_.lower_bound({account, {}});
+    return entry != accounts_.end() && entry->first == account ? find_host(entry->second) : nullptr;
+  }
+  std::size_t count_hosts(std::string_view account) const {
+    return std::distance(accounts_.lower_bound({account, {}}),
+                         accounts_.upper_bound({account, ConnectionHandle{UINT64_MAX}}));
   }
   std::vector<SessionHost*> find_hosts(std::string_view account) const {
     std::vector<SessionHost*> hosts;

@@ -20,11 +20,33 @@ ByteView OffsetBuffer::get_view(OffsetRange range) const {
   return {storage_.get() + head_ + (range.begin - begin_), range.get_size()};
 }
 
-void OffsetBuffer::request_exemption() {
-  is_blocked_ = budget_.exempt_buffer != nullptr;
-  if (is_blocked_) return;
-  budget_.exemption_end_size = get_allowed_size();
-  budget_.exempt_buffer = this;
+void OffsetBuffer::add_quota(BufferQuota& quota) {
+  added_quota_ = &quota;
+  quota.used += size_;
+}
+
+void OffsetBuffer::request_exemption(std::size_t size) {
+  if (added_quota_ != nullptr && !request_exemption(*added_quota_, size)) return;
+  is_blocked_ = !request_exemption(budget_.quota, size);
+}
+
+bool OffsetBuffer::request_exemption(BufferQuota& quota, std::size_t size) const {
+  if (size <= get_allowed_size(quota)) return true;
+  if (quota.exempt_buffer != nullptr) return false;
+  quota.exemption_end_size = get_allowed_size(quota);
+  quota.exempt_buffer = this;
+  return true;
+}
+
+void OffsetBuffer::set_size(std::size_t size) {
+  for (BufferQuota* quota : {&budget_.quota, added_quota_}) {
+    if (quota == nullptr) continue;
+    quota->used = quota->used - size_ + size;
+    const bool is_shrinking = size < size_ || size == 0;
+    if (quota->exempt_buffer == this && is_shrinking && size <= quota->exemption_end_size)
+      quota->exempt_buffer = nullptr;
+  }
+  size_ = size;
 }
 
 void OffsetBuffer::write(StreamOffset offset, ByteView data) {
@@ -38,8 +60,7 @@ void OffsetBuffer::write(StreamOffset offset, ByteView data) {
   if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, 2 * size));
   std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
   if (size > size_) is_blocked_ = false;
-  budget_.used += size - size_;
-  size_ = size;
+  set_size(size);
 }
 
 void OffsetBuffer::release(StreamOffset offset) {
@@ -47,10 +68,8 @@ void OffsetBuffer::release(StreamOffset offset) {
   const std::size_t released_size = std::min<std::size_t>(size_, offset - begin_);
   begin_ = offset;
   head_ += released_size;
-  size_ -= released_size;
-  budget_.used -= released_size;
+  set_size(size_ - released_size);
   is_blocked_ = false;
-  if (is_exempt() && size_ <= budget_.exemption_end_size) budget_.exempt_buffer = nullptr;
   if (size_ == 0) {
     budget_.pool.release_block(std::move(storage_), capacity_);
     head_ = capacity_ = 0;

@@ -11,14 +11,13 @@ inline constexpr std::size_t kMaxBufferSize = std::size_t{1} << 30;
 
 class OffsetBuffer;
 
-// The memory limit and the free blocks that a group of buffers shares.
-struct BufferBudget {
+// A limit on the total size of some buffers.
+struct BufferQuota {
   // Every buffer may reach this size, so that large buffers cannot stall small connections.
   static constexpr std::size_t kGuaranteedSize = std::size_t{64} << 10;
 
   std::size_t limit = SIZE_MAX;
   std::size_t used = 0;
-  BlockPool pool;
   // The one buffer that may exceed the limit, until it has shrunk back to `exemption_end_size`.
   const OffsetBuffer* exempt_buffer = nullptr;
   std::size_t exemption_end_size = 0;
@@ -30,28 +29,36 @@ struct BufferBudget {
   }
 };
 
+// The quota and the free blocks that a group of buffers shares.
+struct BufferBudget {
+  BufferQuota quota;
+  BlockPool pool;
+};
+
 // Contiguous storage for a sliding range of stream bytes. It holds no memory while it is empty.
 class OffsetBuffer {
  public:
   explicit OffsetBuffer(BufferBudget& budget) : budget_(budget) {}
-  ~OffsetBuffer() {
-    budget_.used -= size_;
-    if (is_exempt()) budget_.exempt_buffer = nullptr;
-  }
+  ~OffsetBuffer() { set_size(0); }
   OffsetBuffer(const OffsetBuffer&) = delete;
   OffsetBuffer& operator=(const OffsetBuffer&) = delete;
 
   StreamOffset get_begin() const { return begin_; }
   StreamOffset get_end() const { return begin_ + size_; }
   std::size_t get_size() const { return size_; }
-  std::size_t get_allowed_size() const {
-    return is_exempt() ? kMaxBufferSize : std::min(kMaxBufferSize, budget_.get_allowed_size(size_));
+  // The buffer then counts towards `quota`, which must outlive it, as well as towards its budget's.
+  void add_quota(BufferQuota& quota);
+  std::size_t get_allowed_size() const { return get_allowed_size(get_tightest_quota()); }
+  const BufferQuota& get_tightest_quota() const {
+    return added_quota_ != nullptr && get_allowed_size(*added_quota_) < get_allowed_size(budget_.quota)
+               ? *added_quota_
+               : budget_.quota;
   }
-  // Lets this buffer exceed the budget, unless another does. Otherwise partial messages could fill the
-  // budget, and none could complete.
-  void request_exemption();
-  bool is_exempt() const { return budget_.exempt_buffer == this; }
-  // Whether the exemption was denied, and the size has not changed since.
+  // Lets this buffer exceed each quota that forbids `size`, unless another does. Otherwise partial messages
+  // could fill a quota, and none could complete.
+  void request_exemption(std::size_t size);
+  bool is_exempt() const { return budget_.quota.exempt_buffer == this; }
+  // Whether the budget's exemption was denied, and the size has not changed since.
   bool is_blocked() const { return is_blocked_; }
   ByteView get_view(OffsetRange range) const;
 
@@ -61,11 +68,19 @@ class OffsetBuffer {
   void release(StreamOffset offset);
 
  private:
+  std::size_t get_allowed_size(const BufferQuota& quota) const {
+    return quota.exempt_buffer == this ? kMaxBufferSize
+                                       : std::min(kMaxBufferSize, quota.get_allowed_size(size_));
+  }
+  // Returns whether `quota` then allows `size`.
+  bool request_exemption(BufferQuota& quota, std::size_t size) const;
+  void set_size(std::size_t size);
   // Moves the content to the start of the storage and resizes that.
   void reallocate(std::size_t capacity);
   void set_storage(Block storage, std::size_t capacity);
 
   BufferBudget& budget_;
+  BufferQuota* added_quota_ = nullptr;
   Block storage_;
   StreamOffset begin_;
   std::uint32_t head_ = 0;  // The index of begin_ in storage_.

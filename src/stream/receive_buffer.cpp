@@ -13,7 +13,8 @@ constexpr std::size_t kMaxReportedRanges = 36;
 bool ReceiveBuffer::insert(StreamOffset offset, ByteView data, bool has_fin) {
   const StreamOffset end = offset + data.size();
   if (end > advertised_limit_) return false;
-  if (end > get_consumed_offset() + buffer_.get_allowed_size()) buffer_.request_exemption();
+  if (end > get_consumed_offset() + buffer_.get_allowed_size())
+    buffer_.request_exemption(end - get_consumed_offset());
   return store(offset, data, has_fin);
 }
 

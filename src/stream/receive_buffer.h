@@ -31,6 +31,7 @@ class ReceiveBuffer {
   OffsetRangeSet get_held_ranges() const;
   std::size_t get_size() const { return buffer_.get_size(); }
   ByteView get_view(OffsetRange range) const { return buffer_.get_view(range); }
+  void add_quota(BufferQuota& quota) { buffer_.add_quota(quota); }
   bool is_exempt() const { return buffer_.is_exempt(); }
   bool is_blocked() const { return buffer_.is_blocked(); }
   bool has_fin_at(StreamOffset offset) const { return fin_offset_ == offset; }

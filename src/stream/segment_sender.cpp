@@ -8,11 +8,15 @@ namespace {
 constexpr std::size_t kMaxBlindResendSize = 10 * kBaseDatagramSize;
 // Unsent data of this size justifies an MTU probe.
 constexpr std::size_t kBulkSize = 16 * kBaseDatagramSize;
+// A third of a second of the busiest order stream. A smaller backlog is a burst and not a bulk transfer.
+constexpr std::size_t kMinCompetingBacklogSize = 256 << 10;
 
 constexpr int kProbesWithoutBackoff = 4;
+constexpr int kSilentPeerProbeCount = 2;
 constexpr int kMaxProbeCount = 100;
 constexpr int kBlackHoleProbeCount = 3;
 constexpr Duration kMaxProbeInterval = 1s;
+constexpr Duration kMaxSilentBatchTime = 100ms;  // The most that batching adds to an outage of the path.
 constexpr Duration kLossyProbeMargin = 1ms;
 
 // With fewer packets in a round trip, the repair symbols of later packets would come too late.
@@ -27,8 +31,15 @@ int get_copy_count(const LossRecovery& recovery) {
   const double loss_rate = recovery.get_loss_rate();
   // Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
   if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
+  if (recovery.is_redundancy_suspended()) return 0;
   if (loss_rate > 0.2) return 3;
   return loss_rate > 0.1 ? 2 : 1;
+}
+
+TrafficKind classify_traffic(const RecoveryProfile& profile, const SendBuffer& buffer) {
+  if (!profile.competes_with_tcp) return TrafficKind::kInternal;
+  return buffer.get_unsent_range().get_size() >= kMinCompetingBacklogSize ? TrafficKind::kBulk
+                                                                          : TrafficKind::kInteractive;
 }
 
 }  // namespace
@@ -67,6 +78,8 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   if (is_ack_late_ && packet.find_frame<PingFrame>() && !buffer.get_unreceived_ranges().empty())
     is_probe_due_ = true;
   if (!has_progress) return;
+  if (peer_queue_delay_ == 0s || buffer.get_saved_offset() == buffer.get_sent_offset())
+    batch_time_ = kImmediately;
   probe_count_ = 0;
   probe_deadline_ =
       !buffer.is_awaiting_peer() && recovery_.get_bytes_in_flight() == 0 ? kNever : now + get_probe_timeout();
@@ -121,6 +134,9 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
   batch_time_ = peer_queue_delay_ > 0s ? now + std::min(peer_queue_delay_, kLateAckDelay) : kImmediately;
   is_probe_due_ = false;
   probe_deadline_ = now + get_probe_timeout();
+  // The peer may be too busy to report its queue delay. The next probe takes the new data along.
+  if (probe_count_ >= kSilentPeerProbeCount && !recovery_.has_recent_loss())
+    batch_time_ = std::min(probe_deadline_, now + kMaxSilentBatchTime);
 }
 
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
@@ -153,14 +169,15 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
   buffer.mark_sent(range);
-  recovery_.handle_sent(now, packet.header.number, range, mtu_.classify_size(packet.get_size()));
+  recovery_.handle_sent(now, packet.header.number, range, mtu_.classify_size(packet.get_size()),
+                        classify_traffic(*profile_, buffer));
 }
 
 OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::size_t max_size) {
   OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
   const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
   copies_.handle_sent(range, due_time);
-  const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count;
+  const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count || peer_queue_delay_ > 0s;
   if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty() && !is_peer_unresponsive)
     copies_.add(required, count, due_time);
   // The copy of a full packet loses its tail if this packet has more frames.
@@ -172,6 +189,7 @@ bool SegmentSender::should_send_repair_symbols() const {
   const RttEstimator& rtt = recovery_.get_rtt();
   return can_send_repair_symbols_ && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
          recovery_.get_long_term_loss_rate() >= kMinCodedLossRate && peer_queue_delay_ == 0s &&
+         !recovery_.is_redundancy_suspended() &&
          std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }
 

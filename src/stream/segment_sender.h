@@ -34,6 +34,7 @@ class SegmentSender {
   void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
 
   const RecoveryProfile& get_profile() const { return *profile_; }
+  Duration get_peer_queue_delay() const { return peer_queue_delay_; }
   const LossRecovery& get_recovery() const { return recovery_; }
 
  private:
@@ -48,7 +49,7 @@ class SegmentSender {
   LossRecovery recovery_;
   TimePoint probe_deadline_ = kNever;
   Duration peer_queue_delay_{};
-  TimePoint batch_time_ = kImmediately;  // Before it, new data waits until it fills a packet.
+  TimePoint batch_time_ = kImmediately;  // Before it, new data waits for a full packet or the ACK.
   RedundantCopies copies_;
   // While a range report is awaited: what earlier epochs sent without getting a SACK. The report decides
   // which of it to resend. SACKed bytes have moved with the state, and only a probe would resend them.

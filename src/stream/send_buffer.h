@@ -16,7 +16,11 @@ class SendBuffer {
     const std::size_t limit = std::min<std::size_t>(capacity_, buffer_.get_allowed_size());
     return limit - std::min(limit, buffer_.get_size());
   }
-  bool is_limited_by_budget() const { return buffer_.get_allowed_size() < capacity_; }
+  void add_quota(BufferQuota& quota) { buffer_.add_quota(quota); }
+  // Null if only the buffer's own capacity limits it.
+  const BufferQuota* find_limiting_quota() const {
+    return buffer_.get_allowed_size() < capacity_ ? &buffer_.get_tightest_quota() : nullptr;
+  }
   void write(ByteView data) { buffer_.write(get_written_offset(), data); }
   void finish() { is_finished_ = true; }
   // The offsets from `offset` on must not be sent yet. At first there is no such limit.

@@ -45,7 +45,7 @@ Duration Stream::get_answer_timeout(int round_trip_count) const {
   return std::min(round_trip_count * get_rtt() + kAnswerMargin, kMaxAnswerTimeout);
 }
 
-bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order) {
+bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration queue_delay) {
   sender_.handle_incoming_packet(is_in_order);
   // Neither an idle connection nor a bulk transfer gets repair symbols.
   if (packet.data.size() >= kBaseDatagramSize ||
@@ -66,7 +66,7 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   }
   const auto& segment = packet.header.segment;
   if (!segment) return true;
-  schedule_acknowledgement(now, packet, is_in_order);
+  schedule_acknowledgement(now, packet, is_in_order, queue_delay);
   return receive_buffer_.insert(segment->offset, packet.data, segment->has_fin);
 }
 
@@ -78,21 +78,25 @@ OffsetRangeSet Stream::apply_repair_symbols(const Packet& packet) {
       packet.header.number, {StreamOffset{end.get_value() - frame->window_size}, end}, frame->symbols);
 }
 
-void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order) {
+void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order,
+                                      Duration queue_delay) {
   unacknowledged_size_ += packet.data.size();
-  Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay;
+  // Commits take longer under overload. The peer's probe timeout has room to wait for the reply.
+  Duration delay = packet.header.segment->allows_late_ack
+                       ? kLateAckDelay
+                       : kAckDelay + std::min(queue_delay, kLateAckDelay) / 2;
   if (!is_in_order || unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
 
-TimePoint Stream::apply_deadlines(TimePoint now) {
-  sender_.handle_timeout(now, send_buffer_);
+TimePoint Stream::apply_deadlines(TimePoint now, Duration input_lag) {
+  sender_.handle_timeout(now - input_lag, send_buffer_);
   // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.
   const bool is_ack_overdue =
       acknowledgement_deadline_ == kNever && reported_saved_offset_ != receive_buffer_.get_saved_offset();
   if (is_ack_overdue || receive_buffer_.needs_window_update()) return kImmediately;
-  return std::min(
-      {acknowledgement_deadline_, sender_.get_send_time(send_buffer_), sender_.get_timeout_deadline()});
+  return std::min({acknowledgement_deadline_, sender_.get_send_time(send_buffer_),
+                   std::min(sender_.get_timeout_deadline(), kNever - input_lag) + input_lag});
 }
 
 void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {

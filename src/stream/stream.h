@@ -22,6 +22,7 @@ class Stream {
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
+  Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
   // How long a handoff message waits for its answer, which takes `round_trip_count`, before it is repeated.
   Duration get_answer_timeout(int round_trip_count = 1) const;
@@ -37,18 +38,21 @@ class Stream {
                    Capabilities peer_capabilities);
 
   // Returns whether the packet may be SACKed. `is_in_order` says that it has the next expected number.
-  [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order);
+  // `queue_delay` is what this side reports.
+  [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order,
+                                   Duration queue_delay);
   // Call it for a packet whose segment was kept. Returns the ranges that its repair symbols have recovered.
   OffsetRangeSet apply_repair_symbols(const Packet& packet);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
-  TimePoint apply_deadlines(TimePoint now);
+  // Timeouts wait `input_lag` longer, for which the peer's answer may be queued at this side.
+  TimePoint apply_deadlines(TimePoint now, Duration input_lag);
   // Whether the next packet must carry a PingFrame.
   bool is_probe_due() const { return sender_.is_probe_due(); }
   // Completes a packet that has an acknowledgement section and all other frames.
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 
  private:
-  void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order);
+  void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order, Duration queue_delay);
 
   ReceiveBuffer receive_buffer_;
   SendBuffer send_buffer_;

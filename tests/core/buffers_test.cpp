@@ -26,7 +26,7 @@ TEST_F(BuffersTest, ReassemblesOverlappingSegmentsOnce) {
   ASSERT_TRUE(insert_text(0, "abcde"));
   EXPECT_EQ(to_text(receive_buffer.peek()), "cdefg");
   receive_buffer.consume(5);
-  EXPECT_EQ(budget.used, 0U);
+  EXPECT_EQ(budget.quota.used, 0U);
 }
 
 TEST_F(BuffersTest, RejectsBytesBeyondTheWindowOrFin) {

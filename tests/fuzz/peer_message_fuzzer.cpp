@@ -38,7 +38,7 @@ bool import_message(const PeerMessage::Body& body, ReceiveBuffer& receive_buffer
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  BufferBudget budget{.limit = 2 * kBufferSize};
+  BufferBudget budget{.quota = {.limit = 2 * kBufferSize}};
   ReceiveBuffer receive_buffer(kBufferSize, budget);
   SendBuffer send_buffer(kBufferSize, budget);
   for (ByteView input(data, size); const std::size_t message_size = get_peer_message_size(input);) {

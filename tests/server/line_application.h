@@ -12,6 +12,7 @@ struct ApplicationProbe {
   std::string undecodable_account;
   std::string undelivered_output;
   std::size_t saved_size = 0;  // Of all results of save_state().
+  Duration handler_time{};     // Each "work" command adds 1 ms.
   std::vector<ActivationCause> activations;
   std::vector<SessionEnd> ends;
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
@@ -44,6 +45,7 @@ class LineSession : public Base {
       this->set_timer(std::stoul(argument), std::chrono::seconds{std::stol(argument)});
     if (line.starts_with("cancel ")) this->cancel_timer(std::stoul(argument));
     if (line.starts_with("record ")) this->replace_record(to_bytes(argument));
+    if (line == "work") probe_.handler_time += std::chrono::milliseconds{1};
     if (line == "close") this->close({ReasonCode::kFirstApplicationCode, "goodbye"});
     if (line == "throw") {
       this->write("partial reply");

@@ -66,7 +66,8 @@ void ServerFixture::start_node(TestNode& node) {
                       .settings = settings_,
                       .endpoint = server_endpoint_config_,
                       .authenticator = this,
-                      .clock = [this] { return now_; }};
+                      .clock = [this] { return now_; },
+                      .handler_clock = [this, &node] { return now_ + node.probe.handler_time; }};
   config.endpoint.credentials = create_credentials({PeerRole::kServer, node.member.name});
   config.endpoint.status_secret = Secret{static_cast<std::uint8_t>(node.member.peer_address.port)};
   if (is_replicated_) {
