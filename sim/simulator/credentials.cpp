@@ -118,13 +118,14 @@ class SimulatedHandshake final : public Handshake {
 
 class SimulatedCredentials final : public Credentials {
  public:
-  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed)
-      : identity_(std::move(identity)), random_(seed) {}
+  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed, std::function<void()> accept_callback)
+      : identity_(std::move(identity)), accept_callback_(std::move(accept_callback)), random_(seed) {}
 
   std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const override {
     return std::make_unique<SimulatedHandshake>(identity_, server_name, random_.draw_bits());
   }
   std::unique_ptr<Handshake> create_server_handshake() const override {
+    accept_callback_();
     return std::make_unique<SimulatedHandshake>(identity_, std::nullopt, random_.draw_bits());
   }
   PeerIdentity get_identity() const override { return identity_; }
@@ -132,14 +133,16 @@ class SimulatedCredentials final : public Credentials {
 
  private:
   PeerIdentity identity_;
+  std::function<void()> accept_callback_;
   mutable Random random_;  // A simulation has one thread.
 };
 
 }  // namespace
 
 std::shared_ptr<const Credentials> create_simulated_credentials(const PeerIdentity& identity,
-                                                                std::uint64_t seed) {
-  return std::make_shared<SimulatedCredentials>(identity, seed);
+                                                                std::uint64_t seed,
+                                                                std::function<void()> accept_callback) {
+  return std::make_shared<SimulatedCredentials>(identity, seed, std::move(accept_callback));
 }
 
 std::shared_ptr<const Credentials> issue_tls_credentials(const PeerIdentity& identity) {

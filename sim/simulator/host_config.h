@@ -10,6 +10,16 @@ namespace hst::sim {
 
 enum class StoreKind : std::uint8_t { kNone, kLocal, kReplicated };
 
+// The virtual CPU time of a process. Its output and its next step wait for it.
+struct CpuCosts {
+  Duration step{};
+  Duration read{};      // Of one datagram from the socket.
+  Duration datagram{};  // If the Endpoint handles it.
+  Duration transmit{};
+  Duration handshake{};  // A server's.
+  Duration order{};      // In the venue's application.
+};
+
 // Each delay is drawn uniformly from zero to its maximum.
 struct HostConfig {
   // The host supplies the credentials, the delivery store, the random source and the callbacks.
@@ -31,6 +41,8 @@ struct HostConfig {
   std::size_t max_state_size = 64;
   // Of a sequence of random calls after each event.
   double random_call_probability = 0;
+  CpuCosts cpu_costs;
+  std::size_t socket_capacity = 512;  // In datagrams.
   DeliveryLogConfig log{.segment_size = 16 << 10};
   // The host supplies the names, the nodes, the storage settings and the callback.
   ReplicatedLogConfig replication{.repair_delay = 10s};

@@ -9,7 +9,7 @@
 namespace hst::sim {
 namespace {
 
-constexpr std::size_t kSocketBufferDatagramCount = 512;
+constexpr Duration kMaxIoTime = 3ms;  // For each direction, as in UdpDriver.
 constexpr std::size_t kMaxImmediateStepCount = 100;
 constexpr std::size_t kMaxOutputCountPerStep = 1'000'000;
 
@@ -59,7 +59,7 @@ void Process::schedule_task(TimePoint time, Scheduler::Task task) {
 }
 
 void Process::receive_datagram(Datagram datagram) {
-  if (socket_buffer_.size() == kSocketBufferDatagramCount) return;
+  if (socket_buffer_.size() >= host_.get_config().socket_capacity) return;
   socket_buffer_.push_back(std::move(datagram));
   Scheduler& scheduler = environment_.scheduler;
   schedule_step(scheduler.get_time() +
@@ -131,24 +131,34 @@ void Process::run_step() {
   const TimePoint deadline =
       due_tasks_.empty() ? std::min(endpoint.get_next_deadline(), program_->get_next_deadline()) : now;
   has_woken_ = endpoint.get_next_deadline() <= now;
-  immediate_step_count_ = deadline <= now ? immediate_step_count_ + 1 : 0;
+  immediate_step_count_ = deadline <= now && step_cpu_time_ == 0s ? immediate_step_count_ + 1 : 0;
   SIM_REQUIRE(immediate_step_count_ < kMaxImmediateStepCount,
               "busy loop: the deadline of {} has not advanced in {} steps", name, immediate_step_count_);
   step_time_ = kNever;
+  resume_time_ =
+      std::max(resume_time_, environment_.scheduler.get_time() + std::exchange(step_cpu_time_, {}));
   if (deadline != kNever) schedule_step(std::max(deadline, now) - clock_offset_);
   schedule_disk_work();
 }
 
 void Process::read_socket() {
   Endpoint& endpoint = program_->get_endpoint();
-  if (host_.get_config().queues_datagrams) {
-    for (const Datagram& datagram : socket_buffer_)
+  const HostConfig& config = host_.get_config();
+  const std::uint64_t earlier_count = endpoint.get_statistics().datagrams_received;
+  while (!socket_buffer_.empty() && step_cpu_time_ < kMaxIoTime) {
+    const Datagram& datagram = socket_buffer_.front();
+    if (config.queues_datagrams) {
       endpoint.queue_datagram(datagram.source, datagram.bytes, get_local_time());
-    endpoint.handle_queued_datagrams();
-  } else {
-    for (const Datagram& datagram : socket_buffer_) endpoint.handle_datagram(datagram.source, datagram.bytes);
+    } else {
+      endpoint.handle_datagram(datagram.source, datagram.bytes);
+    }
+    socket_buffer_.pop_front();
+    spend_cpu_time(config.cpu_costs.read);
   }
-  socket_buffer_.clear();
+  if (config.queues_datagrams) endpoint.handle_queued_datagrams(!socket_buffer_.empty());
+  const auto handled_count =
+      static_cast<Duration::rep>(endpoint.get_statistics().datagrams_received - earlier_count);
+  spend_cpu_time(config.cpu_costs.step + handled_count * config.cpu_costs.datagram);
 }
 
 void Process::run_due_tasks() {
@@ -169,7 +179,8 @@ std::size_t Process::dispatch_events() {
 
 std::size_t Process::flush_datagrams() {
   std::size_t datagram_count = 0;
-  while (transmit_datagram()) {
+  const Duration max_cpu_time = step_cpu_time_ + kMaxIoTime;
+  while (step_cpu_time_ < max_cpu_time && transmit_datagram()) {
     SIM_REQUIRE(++datagram_count < kMaxOutputCountPerStep, "busy loop: poll_transmit() of {} is never empty",
                 host_.get_name());
   }
@@ -181,8 +192,17 @@ bool Process::transmit_datagram() {
   const std::optional<Transmit> transmit = program_->get_endpoint().poll_transmit(buffer);
   program_->handle_transmit();
   if (!transmit) return false;
-  environment_.network.send_datagram(host_.get_index(), transmit->destination,
-                                     ByteView(buffer).first(transmit->size));
+  spend_cpu_time(host_.get_config().cpu_costs.transmit);
+  auto send_datagram = [&network = environment_.network, sender = host_.get_index(),
+                        destination = transmit->destination,
+                        bytes = Bytes(buffer.data(), buffer.data() + transmit->size)] {
+    network.send_datagram(sender, destination, bytes);
+  };
+  if (step_cpu_time_ == 0s) {
+    send_datagram();
+  } else {
+    environment_.scheduler.schedule_after(step_cpu_time_, std::move(send_datagram));
+  }
   return true;
 }
 

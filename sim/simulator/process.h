@@ -29,6 +29,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void schedule_task(TimePoint time, Scheduler::Task task);
   void receive_datagram(Datagram datagram);
   void pause_until(TimePoint resume_time);
+  void spend_cpu_time(Duration duration) { step_cpu_time_ += duration; }
+  Duration get_step_cpu_time() const { return step_cpu_time_; }
   // Calls poll_transmit() once. Returns whether that sent a datagram.
   bool transmit_datagram();
 
@@ -50,10 +52,11 @@ class Process : public std::enable_shared_from_this<Process> {
   Host& host_;
   LogStorage* storage_;
   Duration clock_offset_;
-  std::vector<Datagram> socket_buffer_;
+  std::deque<Datagram> socket_buffer_;
   std::deque<Scheduler::Task> due_tasks_;
   TimePoint resume_time_;
   TimePoint step_time_ = kNever;
+  Duration step_cpu_time_{};
   TimePoint disk_work_time_ = kNever;
   bool has_woken_ = false;
   std::size_t immediate_step_count_ = 0;

@@ -54,6 +54,7 @@ class LedgerSession final : public Base {
     const Bytes expected = generate_payload(terminal_.index, ledger_.order_count * kOrderSize, kOrderSize);
     verify_condition(to_text(input).starts_with(to_text(expected)), "an order other than the next one");
     verify_condition(record_ && !record_->end_cause, "input outside its activation");
+    process_.spend_cpu_time(process_.get_host().get_config().cpu_costs.order);
     increment_counter(kOrderIndex);
     return kOrderSize;
   }

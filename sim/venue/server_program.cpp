@@ -14,6 +14,7 @@ ServerConfig ServerProgram::complete_config(ServerConfig config) {
   config.name = process_.get_host().get_name();
   config.authenticator = &application_;
   config.clock = [this] { return process_.get_local_time(); };
+  config.handler_clock = [this] { return process_.get_local_time() + process_.get_step_cpu_time(); };
   const OpenLog& log = process_.get_log();
   config.replicated_log = log.replicated.get();
   if (log.local) config.log_source = &log.local->get_source();

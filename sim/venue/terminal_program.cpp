@@ -47,6 +47,12 @@ void Terminal::schedule_order() {
       });
 }
 
+void Terminal::add_order() {
+  ++history_.order_count;
+  ++due_order_count_;
+  write_orders();
+}
+
 void Terminal::write_orders() {
   const std::size_t size = due_order_count_ * kOrderSize - written_size_;
   if (size > 0) written_size_ += connector_.write(generate_payload(history_.index, written_size_, size)).size;
@@ -127,7 +133,9 @@ void TerminalProgram::handle_event(const Event& event) {
   client_.handle_event(copy);
 }
 
-void TerminalProgram::run_due_work() { std::ranges::for_each(terminals_, &Terminal::finish_if_complete); }
+void TerminalProgram::run_due_work() {
+  if (venue_.may_terminals_finish) std::ranges::for_each(terminals_, &Terminal::finish_if_complete);
+}
 
 std::size_t TerminalProgram::get_session_count() const {
   return std::ranges::count(terminals_, false, &Terminal::has_ended);

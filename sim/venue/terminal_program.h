@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <deque>
 
 #include "hst/client.h"
 #include "sim/venue/ledger_application.h"
@@ -14,6 +14,8 @@ class Terminal {
            std::vector<ServerAddress> servers);
 
   bool has_ended() const { return history_.has_ended; }
+  // Sends one more order than the history has scheduled.
+  void add_order();
   // Finishes the stream if the venue allows that and nothing is outstanding.
   void finish_if_complete();
 
@@ -45,6 +47,9 @@ class TerminalProgram final : public Program {
   void start_terminal(TerminalHistory& history, std::vector<ServerAddress> servers) {
     terminals_.emplace_back(process_, client_, venue_, history, std::move(servers));
   }
+  Terminal& draw_terminal() {
+    return terminals_[process_.get_environment().scheduler.get_random().draw_index(terminals_.size())];
+  }
 
   Endpoint& get_endpoint() override { return endpoint_; }
   void handle_input() override { client_.advance_time(process_.get_local_time()); }
@@ -58,7 +63,7 @@ class TerminalProgram final : public Program {
   VenueHistory& venue_;
   Endpoint endpoint_;
   Client client_{endpoint_};
-  std::list<Terminal> terminals_;
+  std::deque<Terminal> terminals_;
 };
 
 }  // namespace hst::sim

@@ -22,6 +22,27 @@ TEST(SlowDiskTest, ConnectionSurvivesAStalledSync) {
   }
 }
 
+TEST(SlowDiskTest, SegmentRotationKeepsUpWithSlowSyncs) {
+  for (const auto& [sync_delay, bytes_per_second] : {std::pair{100ms, 2'000'000}, {300ms, 500'000}}) {
+    for (const StoreKind store : {StoreKind::kLocal, StoreKind::kReplicated}) {
+      Testbed testbed(
+          {.server = {.store = store, .min_sync_delay = sync_delay, .log = {.segment_size = 2 << 20}}});
+      Workload workload = make_bulk_workload(std::uint64_t{20} * bytes_per_second, 0);
+      workload.client.write_size = bytes_per_second / 100;
+      workload.client.write_interval = 10ms;
+      const StreamHistory& orders = testbed.establish_connection(workload).get_stream(Side::kClient);
+      std::uint64_t max_unsaved_size = 0;
+      for (int step = 0; step < 200; ++step) {
+        testbed.run_for(100ms);
+        max_unsaved_size =
+            std::max(max_unsaved_size, testbed.client.get_endpoint().get_statistics().buffered_bytes);
+      }
+      EXPECT_GT(orders.consumed_offset, 19 * bytes_per_second);
+      EXPECT_LT(1.0 * max_unsaved_size / bytes_per_second, 5 * to_seconds(sync_delay));
+    }
+  }
+}
+
 TEST(SlowDiskTest, EachHandoffCommitsAlthoughEverySyncTakesASecond) {
   TestbedConfig config;
   config.server.min_sync_delay = 1s;

@@ -1,0 +1,199 @@
+// Real Servers whose work costs virtual CPU time. The terminals' checker rejects any failure or failover.
+#include <gtest/gtest.h>
+
+#include "sim/simulator/replica_checks.h"
+#include "sim/venue/venue.h"
+#include "support/logging.h"
+
+namespace hst::sim {
+namespace {
+
+struct OverloadConfig {
+  bool queues_datagrams = true;
+  int cpu_slowdown = 1;  // Relative to the roofline in performance.md.
+  Duration order_cpu_time = 1us;
+  std::optional<Duration> failover_timeout;
+};
+
+// One admission node, and two gateways of which only the first has terminals.
+class OverloadedVenue {
+ public:
+  explicit OverloadedVenue(const OverloadConfig& config) : config_(config) {
+    set_log_level(LogLevel::kOff);
+    DirectoryState directory = venue_.get_directory();
+    directory.members.back().weight = 1e-9;
+    venue_.set_directory(directory);
+    simulation_.run_for(1s);
+    wait_for_repair(simulation_);
+    for (Host*& host : terminal_hosts_)
+      host = &venue_.add_terminal_host({.queues_datagrams = false, .socket_capacity = SIZE_MAX},
+                                       {.delay = kClientRtt / 2});
+  }
+
+  // Returns the completed logons per second.
+  double run_logons(int logon_rate, Duration duration) {
+    const std::size_t earlier_count = count_connected_terminals();
+    for (auto count = logon_rate * duration / 1s; count > 0; --count) {
+      start_terminal();
+      simulation_.run_for(Duration{1s} / logon_rate);
+    }
+    return report_phase("logons", logon_rate,
+                        (count_connected_terminals() - earlier_count) / to_seconds(duration));
+  }
+
+  void connect_terminals(int terminal_count) {
+    for (int index = 0; index < terminal_count; ++index) {
+      start_terminal();
+      simulation_.run_for(config_.cpu_slowdown * 1ms);
+    }
+    simulation_.run_for(1s);
+  }
+
+  // Returns the replies per second.
+  double run_orders(int order_rate, Duration duration) {
+    const std::uint64_t earlier_count = sum_terminals(&TerminalHistory::reply_count);
+    for (auto count = order_rate * duration / 1s; count > 0; --count) {
+      Host& host = *terminal_hosts_[count % terminal_hosts_.size()];
+      host.schedule_task({}, [&host] { host.get_program<TerminalProgram>().draw_terminal().add_order(); });
+      simulation_.run_for(Duration{1s} / order_rate);
+    }
+    return report_phase(
+        "orders", order_rate,
+        (sum_terminals(&TerminalHistory::reply_count) - earlier_count) / to_seconds(duration));
+  }
+
+  void pause_gateway(Duration duration) { simulation_.get_host(1).pause_process(duration); }
+  std::uint64_t count_waiting_logons() const {
+    return history_.terminals.size() - count_connected_terminals();
+  }
+  std::uint64_t count_waiting_orders() const {
+    return sum_terminals(&TerminalHistory::order_count) - sum_terminals(&TerminalHistory::reply_count);
+  }
+
+ private:
+  static constexpr Duration kClientRtt = 10ms;
+
+  HostConfig make_node_config() const {
+    const Duration unit = config_.cpu_slowdown * 1us;
+    return {.store = StoreKind::kReplicated,
+            .queues_datagrams = config_.queues_datagrams,
+            .cpu_costs = {.step = 5 * unit,
+                          .read = unit,
+                          .datagram = 5 * unit,
+                          .transmit = 5 * unit,
+                          .handshake = 500 * unit,
+                          .order = config_.order_cpu_time},
+            .socket_capacity = 8192,
+            .log = {.segment_size = 1 << 20}};
+  }
+
+  void start_terminal() {
+    const std::size_t index = history_.terminals.size();
+    venue_.start_terminal(
+        *terminal_hosts_[index % terminal_hosts_.size()],
+        {.account = fmt::format("account{}", index), .failover_timeout = config_.failover_timeout});
+  }
+
+  std::size_t count_connected_terminals() const {
+    return std::ranges::count(history_.terminals, true, &TerminalHistory::is_connected);
+  }
+
+  std::uint64_t sum_terminals(std::uint64_t TerminalHistory::* counter) const {
+    std::uint64_t sum = 0;
+    for (const TerminalHistory& terminal : history_.terminals) sum += terminal.*counter;
+    return sum;
+  }
+
+  double report_phase(std::string_view unit, int offered_rate, double goodput) const {
+    fmt::print("queues_datagrams={}: {:.0f} of {} {}/s; {} are waiting\n", config_.queues_datagrams, goodput,
+               offered_rate, unit, count_waiting_logons() + count_waiting_orders());
+    return goodput;
+  }
+
+  OverloadConfig config_;
+  Simulation simulation_{/*seed=*/1, std::getenv("HST_SIM_TRACE") != nullptr};
+  FaultInjector faults_{simulation_, /*is_replicated=*/false};
+  Coverage coverage_;
+  // Without overload control, any failure is tolerated.
+  VenueHistory history_{.faults = faults_,
+                        .coverage = coverage_,
+                        .is_replicated = true,
+                        .has_shutdown = !config_.queues_datagrams};
+  Venue venue_{simulation_, history_, std::vector(3, make_node_config())};
+  std::array<Host*, 4> terminal_hosts_{};
+};
+
+// A logon costs a handshake and about 20 datagrams. An order costs a read, a datagram and a transmit.
+constexpr int kLogonCapacity = 1650;
+constexpr int kOrderCapacity = 80'000;
+
+TEST(OverloadTest, LogonsCollapseOnlyWithoutTheIngressQueue) {
+  constexpr int kCapacity = kLogonCapacity / 2;
+  for (const bool queues_datagrams : {false, true}) {
+    OverloadedVenue venue({.queues_datagrams = queues_datagrams, .cpu_slowdown = 2});
+    venue.run_logons(kCapacity * 12 / 10, 8s);
+    const double goodput = venue.run_logons(kCapacity * 8 / 10, 2s);
+    if (!queues_datagrams) {
+      EXPECT_LT(goodput, 0.1 * kCapacity);
+      continue;
+    }
+    EXPECT_GT(goodput, 0.9 * kCapacity);
+    venue.run_logons(kCapacity * 8 / 10, 8s);
+    EXPECT_LT(venue.count_waiting_logons(), 0.1 * kCapacity);
+  }
+}
+
+TEST(OverloadTest, LogonsKeepTheirGoodputAtFourTimesTheCapacity) {
+  OverloadedVenue venue({});
+  venue.run_logons(4 * kLogonCapacity, 1s);
+  EXPECT_GT(venue.run_logons(4 * kLogonCapacity, 1s), 0.9 * kLogonCapacity);
+  venue.run_logons(kLogonCapacity / 10, 9s);
+  EXPECT_LT(venue.count_waiting_logons(), 0.02 * kLogonCapacity);
+}
+
+TEST(OverloadTest, OrdersCollapseAfterAPauseOnlyWithoutTheIngressQueue) {
+  constexpr int kOrderRate = kOrderCapacity / 2 * 65 / 100;
+  for (const bool queues_datagrams : {false, true}) {
+    OverloadedVenue venue({.queues_datagrams = queues_datagrams, .cpu_slowdown = 2});
+    venue.connect_terminals(4000);
+    venue.run_orders(kOrderRate, 500ms);
+    const std::uint64_t normal_count = venue.count_waiting_orders();
+    venue.pause_gateway(300ms);
+    // The spare 35% of the CPU serve the backlog in under 600 ms.
+    venue.run_orders(kOrderRate, 300ms + 600ms + 1s);
+    EXPECT_EQ(venue.count_waiting_orders() < 2 * normal_count, queues_datagrams);
+  }
+}
+
+TEST(OverloadTest, OrdersAtFourTimesTheCapacityCauseNoFailover) {
+  struct TestCase {
+    const char* name;
+    int cpu_slowdown;
+    Duration order_cpu_time;
+    int terminal_count;
+  };
+  const TestCase test_cases[] = {
+      {"slow handlers", 1, 300us, 1000},
+      {"slow handlers and few connections", 1, 300us, 4},
+      {"a quarter of a core", 4, 4us, 4000},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    const int capacity = static_cast<int>(
+        1s / (test_case.cpu_slowdown * Duration{1s} / kOrderCapacity + test_case.order_cpu_time));
+    OverloadedVenue venue({.cpu_slowdown = test_case.cpu_slowdown,
+                           .order_cpu_time = test_case.order_cpu_time,
+                           .failover_timeout = 100ms});
+    EXPECT_NO_THROW({
+      venue.connect_terminals(test_case.terminal_count);
+      venue.run_orders(capacity / 4, 500ms);
+      venue.run_orders(4 * capacity, 1s);
+      EXPECT_GT(venue.run_orders(4 * capacity, 1s), 0.9 * capacity);
+      venue.run_orders(capacity / 4, 10s);
+      EXPECT_LT(venue.count_waiting_orders(), capacity / 4 * to_seconds(25ms));
+    });
+  }
+}
+
+}  // namespace
+}  // namespace hst::sim
