@@ -1,5 +1,6 @@
 // TCP under a RecordLayer. Each readiness event takes one recv and at most one send.
 #include <absl/container/node_hash_map.h>
+#include <netinet/in.h>
 
 #include "bench/transports/record_layer.h"
 #include "bench/transports/sockets.h"
@@ -8,6 +9,7 @@ namespace hst::bench {
 namespace {
 
 constexpr std::size_t kReceiveSize = 256 << 10;
+constexpr std::uint32_t kSourceAddressCount = 16;
 
 // What the streams of one thread share.
 struct StreamContext {
@@ -130,6 +132,9 @@ class TcpTransport final : public Transport {
   void open_stream(std::uint32_t terminal_index, const SocketAddress& address,
                    StreamHandler& handler) override {
     OwnedDescriptor socket = create_socket(SOCK_STREAM | SOCK_NONBLOCK);
+    // Several source addresses, because one has too few ports for the closed connections of a logon surge.
+    set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    bind_socket(socket, parse_address(fmt::format("127.0.0.{}:0", 1 + terminal_index % kSourceAddressCount)));
     connect_socket(socket, address);
     add_stream(std::move(socket), layers_->create_client_layer(terminal_index, address), handler)
         .start_handshake();
