@@ -38,6 +38,7 @@ void OwnershipRecorder::record_output(ByteView data) {
   const OffsetRange unsaved = output.get_unsaved_range();
   const StreamOffset offset{unsaved.end.get_value() - data.size()};
   append_record(OutputRecord{unsaved.begin, offset, data, output.is_finished()}, data.size());
+  is_state_current_ = false;
 }
 
 void OwnershipRecorder::record_checkpoint(std::uint32_t version, ByteView state) {
@@ -46,12 +47,14 @@ void OwnershipRecorder::record_checkpoint(std::uint32_t version, ByteView state)
   checkpoint_version_ = version;
   checkpoint_size_ = state.size();
   changes_size_ = 0;
+  is_state_current_ = true;
 }
 
 void OwnershipRecorder::record_change(std::uint32_t version, ByteView change) {
   if (!is_resumable_) return;
   append_record(StateRecord{/*is_checkpoint=*/false, version, change}, change.size());
   changes_size_ += change.size();
+  is_state_current_ = true;
 }
 
 void OwnershipRecorder::record_end(CloseCause cause) { append_record(EndRecord{get_retention(cause)}); }

@@ -20,6 +20,10 @@ class OwnershipRecorder {
   void record_checkpoint(std::uint32_t version, ByteView state);
   void record_change(std::uint32_t version, ByteView change);
   void record_end(CloseCause cause);
+  void handle_input() { is_state_current_ = false; }
+  // Whether a state record follows the last input and output.
+  bool is_state_current() const { return is_state_current_; }
+  void record_unchanged_state() { record_change(checkpoint_version_, {}); }
   // A change in another version than its checkpoint's could not be applied.
   bool accepts_change(std::uint32_t version) const { return version == checkpoint_version_; }
   bool is_checkpoint_due(std::uint32_t version) const {
@@ -35,6 +39,7 @@ class OwnershipRecorder {
   const Stream& stream_;
   const ConnectionEpoch ownership_;
   const bool is_resumable_;
+  bool is_state_current_ = false;
   std::uint32_t checkpoint_version_ = 0;
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;

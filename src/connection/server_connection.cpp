@@ -71,7 +71,7 @@ Status ServerConnection::apply_input(const auto& input) {
   }
   advance_state(*machine);
   if (deferred_end_ && std::holds_alternative<Owning>(state_))
-    Connection::request_end(*std::exchange(deferred_end_, {}));
+    apply_frozen_end_request(*std::exchange(deferred_end_, {}));
   return has_applied ? Status::kOk : Status::kInvalidState;
 }
 
@@ -170,6 +170,14 @@ Status ServerConnection::request_end(const EndRequestMessage& request) {
   return Status::kOk;
 }
 
+// The application is not told of this FIN, so it would not record its state again.
+void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request) {
+  const bool was_state_current = ownership_recorder_ && ownership_recorder_->is_state_current();
+  request_end(request);
+  if (was_state_current && !ownership_recorder_->is_state_current())
+    ownership_recorder_->record_unchanged_state();
+}
+
 // --- Packets ---
 
 void ServerConnection::handle_datagram(const SocketAddress& address, ByteView datagram) {
@@ -252,6 +260,7 @@ TimePoint ServerConnection::get_deadline() const {
 
 void ServerConnection::record_input(OffsetRange range, ByteView payload) {
   context_.recorder.append_record({id_, channel_->get_epoch(), range.begin, range.end, payload});
+  if (ownership_recorder_) ownership_recorder_->handle_input();
   hold_output();
 }
 
@@ -372,7 +381,7 @@ void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
   } else if (std::holds_alternative<Arriving>(state_)) {
     deferred_end_ = std::make_unique<EndRequestMessage>(*request);
   } else {
-    request_end(*request);
+    apply_frozen_end_request(*request);
   }
 }
 

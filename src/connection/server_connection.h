@@ -112,6 +112,7 @@ class ServerConnection final : public Connection {
   // The source may forget the connection once it has this confirmation.
   void confirm_activation();
   void hold_output();
+  void apply_frozen_end_request(const EndRequestMessage& request);
 
   std::variant<Owning, Resuming, Arriving, Leaving, Ended> state_;
   std::unique_ptr<PeerSender> unconfirmed_source_;
