@@ -86,7 +86,11 @@ class ExchangeTest : public testing::Test {
   void destroy_gateways_and_check_history(double loss) {
     start_trading(loss);
     for (std::size_t index = 0; index < get_kill_count(); ++index) {
+      const TimePoint repair_start = read_clock();
       cluster.wait_for_replication();
+      fmt::print("kill_count={} repair_wait_ms={}\n", index,
+                 (read_clock() - repair_start) / std::chrono::milliseconds{1});
+      std::fflush(stdout);
       const std::string owner = cluster.find_owner(kTraders[index % std::size(kTraders)]);
       cluster.destroy_node(owner);
       // Every other gateway returns at once, so that its empty disk is present during the failover.
