@@ -9,8 +9,7 @@ namespace exchange {
 namespace {
 
 hst::Bytes encode_message(const FillMessage& message) {
-  hst::Bytes datagram =
-      hst::encode_state(message.connection.get_value(), message.session.get_value(), message.first_index);
+  hst::Bytes datagram = hst::encode_state(message.connection, message.session, message.first_index);
   for (const Fill& fill : message.fills)
     hst::StateWriter(datagram).write_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
   return datagram;
@@ -18,9 +17,8 @@ hst::Bytes encode_message(const FillMessage& message) {
 
 std::optional<FillMessage> decode_message(hst::ByteView datagram) try {
   hst::StateReader reader(datagram);
-  FillMessage message{.connection = hst::ConnectionId{reader.read_field<std::uint64_t>()},
-                      .session = hst::SessionId{reader.read_field<std::uint64_t>()},
-                      .first_index = reader.read_field<std::uint64_t>()};
+  FillMessage message;
+  reader.read_fields(message.connection, message.session, message.first_index);
   while (!reader.is_at_end()) {
     Fill& fill = message.fills.emplace_back();
     reader.read_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
