@@ -31,13 +31,15 @@ void ExtentMap::insert_extent(const Extent& extent) {
 void ExtentMap::append_extent(const Extent& extent) {
   if (extent.range.begin >= extent.range.end) return;
   if (tail_) {
-    Extent& last = extents_.at(tail_->begin_index);
+    const Extent& last = extents_.at(tail_->begin_index);
     if (last.range.end == extent.range.begin && last.generation == extent.generation &&
         last.location.segment_number == extent.location.segment_number &&
         extent.location.batch_offset - tail_->last_batch_offset <= kMaxGapSize) {
-      last.range.end = extent.range.end;
+      const std::uint64_t begin_index = tail_->begin_index;
+      if (extent.range.begin < get_end_index()) erase_range(extent.range);  // Invalidates `last` and tail_.
+      extents_.at(begin_index).range.end = extent.range.end;
       indexes_.insert({extent.range.begin, extent.range.end});
-      tail_->last_batch_offset = extent.location.batch_offset;
+      tail_ = {begin_index, extent.location.batch_offset};
       return;
     }
   }
