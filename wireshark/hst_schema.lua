@@ -49,7 +49,7 @@ return {
   peer_messages = {
     "OFFER secret:secret client_route client_rtt_us buffered_size client_capabilities"
       .. " resume_secret_hash:optional_secret application_protocol:text state_version",
-    "ACCEPT target_route" .. TICKET .. GROUP,
+    "ACCEPT target_route" .. TICKET .. GROUP .. " queue_delay_us",
     "REFUSE" .. REASON,
     "CHUNK direction:direction base_offset offset fin:boolean data:bytes forwarded:boolean",
     "STATE delivered_offset received_offset receive_limit fin_received:boolean saved_offset sent_offset"

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <numeric>
+#include <thread>
 
 #include "bench/cases/analysis.h"
 #include "bench/cases/measurements.h"
@@ -56,6 +57,22 @@ Measurement measure_idle_memory(Implementation implementation, const RunOptions&
   return {{{"memory_per_connection", user_bytes + kernel_bytes, "bytes"},
            {"user", user_bytes, "bytes"},
            {"kernel", kernel_bytes, "bytes"}}};
+}
+
+Measurement measure_idle_cpu(std::optional<std::uint32_t> node_count, const RunOptions& options) {
+  const std::size_t count = std::max(node_count.value_or(options.connection_count), 2U);
+  const std::size_t admission_count = (count + 15) / 16;
+  ServerGroup servers({.gateway_count = count - admission_count,
+                       .admission_count = admission_count,
+                       .is_log_enabled = true,
+                       .pinned_node = ""},
+                      options, /*pinned_cpu=*/0);
+  std::this_thread::sleep_for(options.duration / 2);  // The log groups form.
+  const Duration initial_cpu_time = servers.read_total_cpu_time();
+  std::this_thread::sleep_for(options.duration);
+  const Duration cpu_time = servers.read_total_cpu_time() - initial_cpu_time;
+  servers.check_processes();
+  return {{{"cpu_per_node", 100.0 * cpu_time / options.duration / static_cast<double>(count), "%"}}};
 }
 
 Measurement measure_logon_rate(Implementation implementation, const RunOptions& options) {

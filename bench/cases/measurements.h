@@ -54,6 +54,8 @@ MeasureFunction measure_bulk_handoff;
 
 // connection_cases.cpp
 MeasureFunction measure_idle_memory;
+// An empty `node_count` selects RunOptions::connection_count.
+Measurement measure_idle_cpu(std::optional<std::uint32_t> node_count, const RunOptions& options);
 MeasureFunction measure_logon_rate;
 MeasureFunction measure_handoff_cpu;
 MeasureFunction measure_handoff_rate;

@@ -38,7 +38,7 @@ events = [
 [[terminals]]
 name = "bench"
 count = {count}
-order_rate = {count}
+order_rate = {order_rate}
 link.rtt = ["0.2ms", "30ms"]
 )";
 
@@ -142,14 +142,14 @@ Measurement measure_drain(const RunOptions& options) {
   constexpr std::uint32_t kConnectionsPerGateway = 667;
   const std::uint32_t source_count =
       (options.connection_count + kConnectionsPerGateway - 1) / kConnectionsPerGateway;
-  const std::uint32_t gateway_count = source_count + (source_count + 2) / 3;
-  // The extra 1% covers the variance of the placement.
+  const std::uint32_t gateway_count = 2 * source_count;
+  // The extra 2% covers the variance of the placement.
   const auto terminal_count =
-      static_cast<std::uint32_t>(1.01 * options.connection_count * gateway_count / source_count);
+      static_cast<std::uint32_t>(1.02 * options.connection_count * gateway_count / source_count);
   const Report report(
       fmt::format(kDrainScenario, fmt::arg("duration", format_duration(options.duration + 1s)),
                   fmt::arg("gateway_count", gateway_count), fmt::arg("last_source", source_count - 1),
-                  fmt::arg("count", terminal_count)),
+                  fmt::arg("count", terminal_count), fmt::arg("order_rate", options.connection_count / 2)),
       options);
   return {{{"drain_duration", report.get_number("/drains/max_duration_s"), "s"},
            {"connection_count", report.get_number("/drains/connection_count"), "connections"}},

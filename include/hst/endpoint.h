@@ -37,6 +37,8 @@ struct HandoffTarget {
   SocketAddress public_address;  // Where the client reaches the target.
 };
 
+enum class PeerLinkState : std::uint8_t { kClosed, kOpening, kOpen };
+
 struct ConnectOptions {
   // If set, an owner with a replicated log also records what a resume needs. The connection fails, and can
   // be resumed, once its owner has been silent for this long and a member of the log group confirms that.
@@ -172,8 +174,9 @@ class Endpoint {
   Status accept_handoff(ConnectionHandle handle);
   Status refuse_handoff(ConnectionHandle handle, const Reason& reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
-  // That link then has keepalives. One that only handoffs have opened sends nothing between them.
-  void open_peer_link(const HandoffTarget& target);
+  // Without `sends_keepalives` it sends nothing between handoffs, like a link that a handoff has opened.
+  void open_peer_link(const HandoffTarget& target, bool sends_keepalives = true);
+  PeerLinkState get_peer_link_state(const HandoffTarget& target) const;
   // How long the peer link to `target` has been overdue for an answer; zero if it is not. It tells a dead
   // target from a silent client.
   Duration get_peer_silence(const HandoffTarget& target) const;

@@ -125,6 +125,8 @@ class PeerNetwork {
   virtual void send_message(PeerLinkId link, ByteView message) = 0;
   // The number of bytes that the peer has not confirmed.
   virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
+  // How long a live peer may currently take to answer, judging by the other links.
+  virtual Duration get_max_answer_time() const { return {}; }
 
  protected:
   ~PeerNetwork() = default;

@@ -54,6 +54,11 @@ class Study : public Simulation {
     const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
     return static_cast<double>(statistics.datagrams_sent + statistics.datagrams_received);
   }
+  double count_sent_datagrams() {
+    std::uint64_t count = client_.get_endpoint().get_statistics().datagrams_sent;
+    for (Host* server : servers_) count += server->get_endpoint().get_statistics().datagrams_sent;
+    return static_cast<double>(count);
+  }
   double count_client_bytes() {
     const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
     return static_cast<double>(statistics.bytes_sent + statistics.bytes_received);
@@ -97,6 +102,33 @@ void study_orders(const NetworkCase& network, Duration order_interval) {
                  study.collect_durations(&HandoffAttempt::start_time, &HandoffAttempt::confirmation_time)),
              format_percentiles(latencies), (study.count_client_bytes() - earlier_bytes) / latencies.size(),
              (study.count_client_datagrams() - earlier_datagrams) / kHandoffCount);
+}
+
+// The connection sends an order for every twenty handoffs, which keeps its loss estimate current.
+void study_handoff_cost(const NetworkCase& network) {
+  constexpr int kHandoffCount = 3000;
+  const Duration interval = 10 * network.access_link.delay + 100ms;
+  Study study(network.access_link, make_order_workload(1'000'000'000, 20 * interval));
+  const double earlier_datagrams = study.count_sent_datagrams();
+  const double earlier_client_datagrams = study.count_client_datagrams();
+  for (int index = 0; index < kHandoffCount; ++index) study.run_handoff(interval, [] {});
+  fmt::print("{:22}  {}{:12.1f}{:12.1f}\n", network.name,
+             format_percentiles(
+                 study.collect_durations(&HandoffAttempt::start_time, &HandoffAttempt::confirmation_time)),
+             (study.count_sent_datagrams() - earlier_datagrams) / kHandoffCount,
+             (study.count_client_datagrams() - earlier_client_datagrams) / kHandoffCount);
+}
+
+void run_handoff_studies() {
+  fmt::print("Datagrams per handoff; duration in ms as p50 / p99\n{:22}{:>18}{:>12}{:>12}\n", "network",
+             "duration", "all sent", "at client");
+  for (const NetworkCase& network : {NetworkCase{"clean, 30 ms", {.delay = 15ms}},
+                                     {"clean, 230 ms", {.delay = 115ms}},
+                                     {"30% loss, 10 ms", {.delay = 5ms, .loss_probability = 0.3}},
+                                     {"30% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.3}},
+                                     {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}}}) {
+    study_handoff_cost(network);
+  }
 }
 
 void study_bulk(const NetworkCase& network, Side writer) {
@@ -154,8 +186,9 @@ void run_studies(bool includes_orders, bool includes_bulk) {
 }  // namespace
 }  // namespace hst::sim
 
-// Usage: hst_study [orders|bulk]
+// Usage: hst_study [orders|bulk|handoffs]
 int main(int argument_count, char** arguments) {
   const std::string_view selection = argument_count > 1 ? arguments[1] : "";
-  hst::sim::run_studies(selection != "bulk", selection != "orders");
+  if (selection.empty() || selection == "handoffs") hst::sim::run_handoff_studies();
+  if (selection != "handoffs") hst::sim::run_studies(selection != "bulk", selection != "orders");
 }

@@ -146,7 +146,8 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
     if (const auto* welcome = packet.find_frame<WelcomeFrame>()) handle_welcome(*welcome);
     if (const auto* report = packet.find_frame<StorePositionFrame>())
       handle_store_position(*report, packet.header);
-    if (const auto* prepare = packet.find_frame<PrepareFrame>()) handle_prepare(*prepare);
+    if (const auto* prepare = packet.find_frame<PrepareFrame>())
+      handle_prepare(*prepare, packet.find_frame<QueueDelayFrame>());
     for (const Frame& frame : packet.frames) {
       if (const auto* group = std::get_if<LogGroupFrame>(&frame)) handle_log_group(*group);
     }
@@ -210,12 +211,13 @@ void ClientConnection::handle_log_group(const LogGroupFrame& frame) {
 
 // --- Handoff ---
 
-void ClientConnection::handle_prepare(const PrepareFrame& prepare) {
+void ClientConnection::handle_prepare(const PrepareFrame& prepare, const QueueDelayFrame* queue) {
   if (candidate_ && prepare.epoch == candidate_->handoff.get_epoch())
     candidate_->handoff.handle_repeated_prepare(context_.now);
   if (!owner_ || has_ended() || prepare.epoch <= get_last_epoch()) return;
   abort_candidate();
   if (has_ended()) return;
+  stream_.set_handoff_queue_delay(queue == nullptr ? 0s : queue->delay);
   const Secret secret = derive_next_secret(channel_->derive_offer_secret(prepare.epoch), prepare.epoch,
                                            prepare.target_ticket.incarnation);
   candidate_ = std::make_unique<Candidate>(Candidate{
@@ -341,8 +343,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && !handshake_ &&
-             get_silence() >= stream_.get_rtt() + stream_.get_peer_queue_delay() + kOverdueSilence) {
+  } else if (owner_ && !handshake_ && get_silence() >= get_expected_rtt() + kOverdueSilence) {
     owner_->send_liveness_query(context_);
   }
   return transmit;

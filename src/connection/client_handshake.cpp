@@ -18,6 +18,11 @@ ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const So
               [parameters](ByteView) { return encode_parameters(parameters); }) {
   timer_.start();
   timeout_.start(timeout);
+  if (profile_.handshake_link_flag) ++context_.link_load.opening_link_count;
+}
+
+ClientHandshake::~ClientHandshake() {
+  if (profile_.handshake_link_flag) --context_.link_load.opening_link_count;
 }
 
 void ClientHandshake::handle_packet(const HandshakePacket& packet) {
@@ -26,8 +31,9 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
-  if (profile_.answered_handshake_timeout && !std::exchange(has_answer_, true))
-    timeout_.start(std::min(*profile_.answered_handshake_timeout, context_.config.liveness_timeout));
+  if (profile_.handshake_link_flag)
+    context_.link_load.add_rtt_sample(packet.id.client_route, get_rtt(), context_.now);
+  if (!remaining_flight_count_) remaining_flight_count_ = profile_.max_answered_flight_count;
   if (!is_complete() || was_complete) return;
   timer_.start();
   // The server of a resume is now a possible owner, whose silence the connection detects.
@@ -53,7 +59,9 @@ bool ClientHandshake::handle_packet(const BusyPacket& packet) {
 bool ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
   if (!timer_.poll_due(context_.now, get_rtt())) return false;
-  timer_.limit_deadline(context_.now + profile_.max_handshake_interval);
+  timer_.limit_deadline(context_.now + get_max_interval());
+  timer_.postpone(context_.now + std::min(get_common_rtt(), context_.config.liveness_timeout / 16));
+  if (remaining_flight_count_ && --*remaining_flight_count_ == 0) timeout_.start(get_rtt());
   stream_.send_output(context_, address_, cookie_, SIZE_MAX);
   return true;
 }
@@ -67,7 +75,7 @@ std::optional<Reason> ClientHandshake::get_failure() const {
     return Reason(ReasonCode::kOverloaded, fmt::format("{} is overloaded", to_string(address_)));
   return fmt::format(
       "{} did not complete the handshake {}", to_string(address_),
-      resume_point_ || profile_.answered_handshake_timeout ? "in time" : "within liveness_timeout");
+      resume_point_ || profile_.max_answered_flight_count ? "in time" : "within liveness_timeout");
 }
 
 ServerParameters ClientHandshake::get_server_parameters() const {
@@ -82,6 +90,19 @@ KeyLogRecord ClientHandshake::derive_keys() const {
   return stream_.derive_keys(ConnectionEpoch{resume_point_->connection, offer->epoch});
 }
 
-Duration ClientHandshake::get_rtt() const { return stream_.get_rtt().value_or(profile_.initial_rtt); }
+// The opening links share one rate of repetitions, or late answers would make a node send ever more.
+Duration ClientHandshake::get_max_interval() const {
+  const Duration shared_interval =
+      std::max(context_.link_load.opening_link_count, 1) * profile_.max_handshake_interval;
+  return std::min(std::max(shared_interval, get_rtt()), kMaxRepeatInterval);
+}
+
+Duration ClientHandshake::get_common_rtt() const {
+  return profile_.handshake_link_flag ? context_.link_load.get_common_rtt(context_.now) : 0s;
+}
+
+Duration ClientHandshake::get_rtt() const {
+  return stream_.get_rtt().value_or(std::max(profile_.initial_rtt, get_common_rtt()));
+}
 
 }  // namespace hst::core

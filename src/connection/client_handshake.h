@@ -10,6 +10,7 @@ class ClientHandshake {
   ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
                   const std::string& server_name, const ConnectionProfile& profile,
                   const ClientParameters& parameters, Duration timeout);
+  ~ClientHandshake();
 
   void handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
@@ -30,6 +31,9 @@ class ClientHandshake {
   TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), timer_.get_deadline()); }
 
  private:
+  Duration get_max_interval() const;
+  Duration get_common_rtt() const;
+
   EndpointContext& context_;
   const ConnectionProfile& profile_;
   SocketAddress address_;
@@ -38,8 +42,8 @@ class ClientHandshake {
   MacField cookie_{};
   RepeatTimer timer_;
   Timeout timeout_;
-  bool has_answer_ = false;
-  bool is_deferred_ = false;  // The server's last answer was BUSY.
+  std::optional<int> remaining_flight_count_;  // See ConnectionProfile::max_answered_flight_count.
+  bool is_deferred_ = false;                   // The server's last answer was BUSY.
 };
 
 }  // namespace hst::core

@@ -5,6 +5,8 @@ namespace {
 
 // More datagram messages than this get packets of their own.
 constexpr std::size_t kMaxAttachedDatagramSize = 256;
+// However many peers are dead, a link with an RTT of 1 ms still sends eight probes within vote_timeout.
+constexpr int kMaxLateLinkCount = 12;
 
 }  // namespace
 
@@ -216,8 +218,11 @@ void Connection::receive_packet(const Packet& packet) {
     channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
     return;
   }
+  const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_queue_delay());
+  if (is_in_group(context_.links) && stream_.get_latest_rtt() != earlier_rtt)
+    context_.link_load.add_rtt_sample(get_route(), stream_.get_latest_rtt(), context_.now);
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   if (is_kept && packet.header.segment) {
@@ -230,6 +235,7 @@ void Connection::receive_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
+  if (is_in_group(context_.links)) update_late_link_count();
   stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
   if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
     packet.frames.write_tagged(PingFrame{});
@@ -263,11 +269,23 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
                   handle_.get_value()};
 }
 
+void Connection::update_late_link_count() {
+  const bool is_late = stream_.is_peer_late() && !has_ended();
+  if (std::exchange(is_late_link_, is_late) != is_late)
+    context_.link_load.late_link_count += is_late ? 1 : -1;
+}
+
 void Connection::write_stream(OutgoingPacket& packet) {
   const SendBuffer& buffer = stream_.get_send_buffer();
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
   channel_->add_acknowledgement(context_.now, packet);
+  const bool is_probe = stream_.is_probe_due();
   stream_.fill_packet(context_.now, packet);
+  // Many late links mean overload rather than loss, so they share one rate of probes.
+  if (is_in_group(context_.links) && (is_probe || (is_late_link_ && packet.header.segment))) {
+    stream_.postpone_probe(context_.now, std::min(context_.link_load.late_link_count, kMaxLateLinkCount),
+                           context_.config.liveness_timeout / 8);
+  }
   if (packet.header.segment && !packet.header.segment->allows_late_ack)
     keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
@@ -283,11 +301,17 @@ TimePoint Connection::get_liveness_deadline() const {
                                           context_.config.liveness_timeout);
 }
 
+Duration Connection::get_expected_rtt() const {
+  if (!is_in_group(context_.links)) return stream_.get_rtt() + stream_.get_peer_queue_delay();
+  // Control messages are repeated four times in an RTT, which is then once in the common RTT.
+  return std::max(stream_.get_rtt(), 4 * context_.link_load.get_common_rtt(context_.now));
+}
+
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  return keepalive_.get_deadline(
-      side_, group_.profile.repeats_keepalives_early, channel_->get_last_receive_time(),
-      stream_.get_rtt() + stream_.get_peer_queue_delay(), context_.config.liveness_timeout);
+  return keepalive_.get_deadline(side_, group_.profile.repeats_keepalives_early,
+                                 channel_->get_last_receive_time(), get_expected_rtt(),
+                                 context_.config.liveness_timeout);
 }
 
 TimePoint Connection::get_deadline() const {

@@ -118,6 +118,8 @@ class Connection : public HandoffHost {
   }
   bool is_closed() const { return close_state_ && close_state_->get_phase() >= CloseState::Phase::kClosing; }
   TimePoint get_liveness_deadline() const;
+  // For the timers of keepalives, liveness queries and WELCOME.
+  Duration get_expected_rtt() const;
   Route get_route() const { return get_index(handle_); }
 
   EndpointContext& context_;
@@ -149,6 +151,7 @@ class Connection : public HandoffHost {
   Status check_writable() const;
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
+  void update_late_link_count();
   void close_if_ack_is_final();
   void stop_waiting_for_capacity() { context_.capacity_waiters.remove_waiter({awaited_capacity_, handle_}); }
 
@@ -156,6 +159,7 @@ class Connection : public HandoffHost {
   const bool is_recorded_;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
+  bool is_late_link_ = false;  // It counts in LinkLoad::late_link_count.
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;

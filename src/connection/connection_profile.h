@@ -16,10 +16,9 @@ struct ConnectionProfile {
   const RecoveryProfile& server_recovery;
   Duration initial_rtt;  // Assumed until the server answers.
   Duration max_handshake_interval;
-  // A server that restarts during a handshake ignores the rest of it. If set, the handshake fails this long
-  // after
-  // the server's first answer, so that its opener can start another.
-  std::optional<Duration> answered_handshake_timeout;
+  // A server that restarts during a handshake ignores the rest of it. If set, the handshake fails this many
+  // transmissions after the server's first answer, so that its opener can start another.
+  std::optional<int> max_answered_flight_count;
   bool handshake_link_flag;  // HandshakePacket::is_peer_link.
   bool defers_acknowledgement;
   bool repeats_keepalives_early;  // So that a few lost packets do not look like a long silence.

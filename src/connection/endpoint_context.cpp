@@ -17,7 +17,7 @@ constexpr ConnectionProfile kPeerLinkProfile{
     .initial_rtt = 20ms,
     // Handoffs wait for the link, so its handshake must outlast a loss burst within prepare_timeout.
     .max_handshake_interval = 60ms,
-    .answered_handshake_timeout = 3s,  // 50 repetitions.
+    .max_answered_flight_count = 60,
     .handshake_link_flag = true,
     .defers_acknowledgement = false,
     .repeats_keepalives_early = true,

@@ -6,9 +6,11 @@
 
 #include "connection/capacity_waiters.h"
 #include "connection/connection_profile.h"
+#include "connection/link_load.h"
 #include "connection/recorder.h"
 #include "connection/scheduler.h"
 #include "crypto/packet_cipher.h"
+#include "handoff/credit.h"
 #include "hst/endpoint.h"
 #include "stream/offset_buffer.h"
 #include "wire/peer_messages.h"
@@ -80,6 +82,7 @@ struct EndpointContext {
   const Incarnation unrecorded_incarnation;   // No store knows it, so none answers for its connections.
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
   Recorder recorder;
+  HandoffCredit handoff_credit;
   Duration queue_delay{};  // See Endpoint::get_queue_delay.
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;
@@ -90,6 +93,7 @@ struct EndpointContext {
   PacketCipher cipher;
   Scheduler scheduler;
   std::function<void()> wakeup_callback;
+  LinkLoad link_load;
   std::size_t closing_count = 0;  // Connections that are repeating their CLOSE.
 
   std::vector<LinkDatagram> link_datagrams;  // From the packet being handled.

@@ -46,7 +46,7 @@ class KeepaliveTimer {
     const Duration idle_time = side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
     Duration interval = liveness_timeout / 64;
     if (repeats_early && side == Side::kClient)
-      interval = std::min(interval, get_repeat_interval(/*rtt=*/0s, get_silence(last_ping_time_)));
+      interval = std::min(interval, get_repeat_interval(rtt, get_silence(last_ping_time_)));
     const TimePoint deadline = std::max(last_receive_time + idle_time, last_ping_time_ + interval);
     if (side == Side::kServer || silence_start_time_ == kNever || last_request_time_ <= last_ping_time_)
       return deadline;

@@ -31,7 +31,8 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
                                    std::unique_ptr<PeerSender> peer)
     : Connection(context, context.application, handle, Side::kServer,
                  /*is_recorded=*/context.config.delivery_store != nullptr),
-      state_(std::make_unique<TargetHandoff>(*this, std::move(peer), attempt.epoch, offer.state_version)),
+      state_(std::make_unique<TargetHandoff>(*this, std::move(peer), context.handoff_credit, attempt.epoch,
+                                             offer)),
       log_reporter_(context, context.find_local_group()),
       resume_secret_hash_(offer.client.resume_secret_hash),
       last_epoch_(attempt.epoch) {
@@ -228,7 +229,7 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (const std::optional<SocketAddress> address = path_validator_.write_challenge(packet.frames))
     return Transmit{*address, channel_->seal_packet(context_, packet, buffer)};
   if (is_activation_committed()) {
-    if (welcome_timer_.poll_due(context_.now, stream_.get_rtt())) packet.frames.write_tagged(PingFrame{});
+    if (welcome_timer_.poll_due(context_.now, get_expected_rtt())) packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }
   return send_packet(packet, buffer);
@@ -364,7 +365,8 @@ Status ServerConnection::accept_handoff() {
         [&](ResumeAcceptor& acceptor) { acceptor.accept(stream_.get_send_buffer()); });
   return apply_input<Arriving>([&](TargetHandoff& target) {
     const LogGroup* group = context_.find_local_group();
-    return target.accept({get_route(), make_ticket(), group == nullptr ? LogGroup{} : *group});
+    return target.accept({get_route(), make_ticket(), group == nullptr ? LogGroup{} : *group,
+                          stream_.get_handoff_queue_delay()});
   });
 }
 

@@ -28,6 +28,7 @@ std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
 void Dispatcher::advance_time(TimePoint now) {
   context_.now = std::max(context_.now, now);
   context_.queue_delay = ingress_queue_.get_delay(context_.now);
+  context_.handoff_credit.advance_time(context_.now);
   // Only liveness applies here, before any queued packet is read. Retransmissions and handoff timeouts wait
   // for poll_transmit, because those packets may make them unnecessary.
   while (context_.scheduler.get_next_deadline() <= context_.now) {
@@ -58,8 +59,23 @@ void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, 
   const IngressQueue::Classification classification = classify_datagram(datagram);
   if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
   if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
+  if (classification.first_flight) report_queued_link(source, datagram);
   if (!ingress_queue_.push({source, Bytes(datagram.begin(), datagram.end()), arrival_time, classification}))
     shed_datagram(source, datagram);
+}
+
+// Without an answer, the link's opener would take this server for dead.
+void Dispatcher::report_queued_link(const SocketAddress& source, ByteView datagram) {
+  if (ingress_queue_.get_in_progress_wait(context_.now) < kOverdueSilence) return;
+  const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram);
+  if (packet && packet->is_peer_link) listener_.defer_handshake(source, *packet);
+}
+
+Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
+  const Duration silence = peer_router_.get_silence(target);
+  if (silence == 0s || peer_router_.get_link_state(target) != PeerLinkState::kOpening) return silence;
+  // The answer may be in this endpoint's own queue.
+  return std::max<Duration>(silence - ingress_queue_.get_in_progress_wait(context_.now), 0s);
 }
 
 void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
@@ -222,8 +238,8 @@ TimePoint Dispatcher::get_next_deadline() const {
       !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() ||
       !ingress_queue_.is_empty())
     return context_.now;
-  return std::min(
-      {context_.scheduler.get_next_deadline(), listener_.get_deadline(), store_poller_.get_deadline()});
+  return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
+                   store_poller_.get_deadline(), peer_router_.get_deadline()});
 }
 
 }  // namespace hst::core

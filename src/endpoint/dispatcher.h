@@ -37,8 +37,10 @@ class Dispatcher {
   EndpointContext& get_context() { return context_; }
   ConnectionTable& get_table() { return table_; }
   PeerRouter& get_peer_router() { return peer_router_; }
+  Duration get_peer_silence(const HandoffTarget& target) const;
 
  private:
+  void report_queued_link(const SocketAddress& source, ByteView datagram);
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);

@@ -185,12 +185,16 @@ Status Endpoint::refuse_handoff(ConnectionHandle handle, const Reason& reason) {
   return implementation_->call_server(handle, &ServerConnection::refuse_handoff, reason);
 }
 
-void Endpoint::open_peer_link(const HandoffTarget& target) {
-  implementation_->get_peer_router().open_target_link(target);
+void Endpoint::open_peer_link(const HandoffTarget& target, bool sends_keepalives) {
+  implementation_->get_peer_router().open_target_link(target, sends_keepalives);
+}
+
+PeerLinkState Endpoint::get_peer_link_state(const HandoffTarget& target) const {
+  return implementation_->get_peer_router().get_link_state(target);
 }
 
 Duration Endpoint::get_peer_silence(const HandoffTarget& target) const {
-  return implementation_->get_peer_router().get_silence(target);
+  return implementation_->get_peer_silence(target);
 }
 
 void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {

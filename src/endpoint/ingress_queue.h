@@ -57,6 +57,10 @@ class IngressQueue {
   bool is_empty() const { return size_ == 0; }
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
   Duration get_delay(TimePoint now) const;
+  // How long the oldest datagram of kInProgress has waited.
+  Duration get_in_progress_wait(TimePoint now) const {
+    return in_progress_.empty() ? 0s : now - in_progress_.front().arrival_time;
+  }
 
  private:
   // The fixed cost of an iteration is still small beside these 30 turns.

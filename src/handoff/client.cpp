@@ -26,12 +26,14 @@ void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
   if (const auto* challenge = packet.find_frame<PathChallengeFrame>()) consent_.path_token = challenge->token;
   ready_timer_.start();
   probe_timer_.start();
-  probe_timer_.poll_due(now, kConsentedProbeRtt);
+  probe_timer_.poll_due(now, get_probe_schedule());
 }
 
 void ClientHandoff::handle_repeated_prepare(TimePoint now) {
   RepeatTimer& timer = get_state() == kProbing ? probe_timer_ : ready_timer_;
-  timer.limit_deadline(now + get_repeat_interval(host_.get_stream().get_current_rtt(), /*elapsed_time=*/0s));
+  const RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
+  timer.limit_deadline(
+      now + std::max(get_repeat_interval(schedule.rtt, /*elapsed_time=*/0s), schedule.min_interval));
 }
 
 void ClientHandoff::handle_vote(const VoteFrame& frame) {
@@ -41,17 +43,21 @@ void ClientHandoff::handle_vote(const VoteFrame& frame) {
 }
 
 void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
-  const Stream& stream = host_.get_stream();
+  RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
   // The probe has measured any current queue, which an idle stream has not.
-  const Duration rtt = std::max(stream.get_current_rtt(), consent_.target_rtt);
-  if (ready_timer_.poll_due(now, rtt, stream.get_answer_timeout())) frames.write_tagged(consent_);
+  schedule.rtt = std::max(schedule.rtt, consent_.target_rtt);
+  if (ready_timer_.poll_due(now, schedule)) frames.write_tagged(consent_);
 }
 
 void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writer& frames) {
-  if (probe_timer_.poll_due(now, get_state() == kProbing ? consent_.target_rtt : kConsentedProbeRtt,
-                            host_.get_stream().get_answer_timeout())) {
+  if (probe_timer_.poll_due(now, get_probe_schedule()))
     frames.write_tagged(ProbeFrame{now - start_time_, is_source_lost});
-  }
+}
+
+RepeatSchedule ClientHandoff::get_probe_schedule() const {
+  if (get_state() == kProbing) return host_.get_stream().get_repeat_schedule();
+  // The commit is due one round trip after READY.
+  return {.rtt = kConsentedProbeRtt, .answer_timeout = 2 * consent_.target_rtt};
 }
 
 bool ClientHandoff::apply_trigger(Trigger trigger) {

@@ -29,6 +29,7 @@ class ClientHandoff {
   Duration get_target_rtt() const { return consent_.target_rtt; }
 
  private:
+  RepeatSchedule get_probe_schedule() const;
   bool apply_trigger(Trigger trigger);
 
   HandoffHost& host_;

@@ -24,6 +24,8 @@ class PeerSender {
   // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and
   // the connection is updated whenever the backlog shrinks.
   virtual OffsetRange get_bulk_backlog() = 0;
+  // Whether the target has accepted offers ahead of this attempt's since the last call.
+  virtual bool poll_offer_progress() = 0;
 
   // The datagram overtakes messages that wait for a retransmission; the stream repeats until confirmed.
   void send_vote(Vote vote) {

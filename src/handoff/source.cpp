@@ -25,6 +25,7 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     prepare_.target_ticket = accept->target_ticket;
     if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
       target_group_ = {prepare_.epoch, accept->target_group};
+    host_.get_stream().set_handoff_queue_delay(accept->queue_delay);
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
@@ -68,6 +69,8 @@ void SourceHandoff::advance_attempt(TimePoint now) {
   if (timeout_.has_expired(now)) {
     if (sender_.is_transfer_pending() && sender_.poll_progress()) {
       timeout_.start(host_.get_config().vote_timeout);
+    } else if (get_state() == kOffering && peer_->poll_offer_progress()) {
+      timeout_.start(host_.get_config().prepare_timeout);
     } else {
       apply_trigger(Trigger::kCancel, describe_timeout());
     }
@@ -89,9 +92,11 @@ void SourceHandoff::transfer_bytes() {
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   const Stream& stream = host_.get_stream();
   // The client probes the target before it answers.
-  if (!prepare_timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout(2))) return;
+  if (!prepare_timer_.poll_due(now, stream.get_repeat_schedule(/*round_trip_count=*/2))) return;
   frames.write_tagged(prepare_);
   if (target_group_) frames.write_tagged(*target_group_);
+  if (stream.get_handoff_queue_delay() > 0s && client_capabilities_.contains(Capability::kQueueDelay))
+    frames.write_tagged(QueueDelayFrame{stream.get_handoff_queue_delay()});
 }
 
 std::optional<CloseCause> SourceHandoff::get_release_cause() const {

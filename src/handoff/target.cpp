@@ -8,6 +8,18 @@ constexpr Duration kSourceVoteTimeout = 5ms;
 
 }  // namespace
 
+TargetHandoff::TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, HandoffCredit& credit,
+                             Epoch epoch, const OfferMessage& offer)
+    : host_(host),
+      peer_(std::move(peer)),
+      credit_(credit),
+      handle_(host.get_handle()),
+      machine_(epoch),
+      activation_{.state_version = offer.state_version} {
+  credit_.grant_credit(handle_, offer.client_rtt);
+  host_.get_stream().set_handoff_queue_delay(credit_.get_queue_delay());
+}
+
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
   if (const auto* message = std::get_if<VoteMessage>(&body))
     apply_trigger(to_trigger(message->vote), "the source aborted the handoff");
@@ -19,6 +31,7 @@ void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
 }
 
 void TargetHandoff::handle_client_frames(const Packet& packet) {
+  credit_.handle_client_packet(handle_);
   const auto* vote = packet.find_frame<VoteFrame>();
   if (vote != nullptr && vote->epoch == machine_.get_epoch() && is_outcome(vote->vote)) {
     apply_trigger(to_trigger(vote->vote), "the client reported the source's abort");
@@ -48,6 +61,7 @@ bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
 }
 
 void TargetHandoff::import_state(const TransferredState& state) {
+  credit_.complete_handoff(handle_, state.path.rtt);
   Stream& stream = host_.get_stream();
   if (state.application_state.size() > host_.get_config().max_application_state_size) {
     apply_trigger(Trigger::kCancel, "the application state exceeds max_application_state_size");
@@ -78,7 +92,7 @@ void TargetHandoff::enter_state() {
   source_vote_timeout_.stop();
   switch (get_state()) {
     case kVotedCommit:
-      source_vote_timeout_.start(kSourceVoteTimeout);
+      source_vote_timeout_.start(kSourceVoteTimeout + 2 * host_.get_stream().get_handoff_queue_delay());
       return peer_->send_vote(Vote::kCommitVote);
     case kActive:
       return announce_to_client(Vote::kCommitted);

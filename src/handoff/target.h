@@ -1,5 +1,6 @@
 #pragma once
 
+#include "handoff/credit.h"
 #include "handoff/peer_sender.h"
 #include "handoff/state_machine.h"
 
@@ -10,8 +11,10 @@ class TargetHandoff {
  public:
   using enum TargetTable::State;
 
-  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch, std::uint32_t state_version)
-      : host_(host), peer_(std::move(peer)), machine_(epoch), activation_{.state_version = state_version} {}
+  // The attempt holds a grant of `credit` until STATE arrives.
+  TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, HandoffCredit& credit, Epoch epoch,
+                const OfferMessage& offer);
+  ~TargetHandoff() { credit_.remove_handoff(handle_); }
 
   void handle_source_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
@@ -47,6 +50,8 @@ class TargetHandoff {
 
   HandoffHost& host_;
   std::unique_ptr<PeerSender> peer_;
+  HandoffCredit& credit_;
+  const ConnectionHandle handle_;
   StateMachine<TargetTable> machine_;
   Timeout source_vote_timeout_;
   StreamOffset cutover_offset_;

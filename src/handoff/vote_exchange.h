@@ -31,9 +31,12 @@ class VoteExchange {
   TimePoint get_deadline() const { return is_reply_due_ ? kImmediately : timer_.get_deadline(); }
 
   // Every packet carries an unconfirmed vote, so no stream data or CLOSE can arrive ahead of it.
-  void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
+  // `is_outcome_redundant` says that the source tells the other side the outcome too.
+  void write_frames(TimePoint now, const Stream& stream, bool is_outcome_redundant, Writer& frames) {
     if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
-    timer_.poll_due(now, stream.get_current_rtt(), stream.get_answer_timeout());
+    timer_.poll_due(now, is_outcome_redundant && is_outcome(frame_.vote)
+                             ? stream.get_minimal_repeat_schedule()
+                             : stream.get_repeat_schedule());
     frames.write_tagged(frame_);
   }
 
@@ -58,8 +61,8 @@ struct EpochVotes {
   }
   TimePoint get_deadline() const { return std::min(entry.get_deadline(), exit.get_deadline()); }
   void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
-    entry.write_frames(now, stream, frames);
-    exit.write_frames(now, stream, frames);
+    entry.write_frames(now, stream, /*is_outcome_redundant=*/true, frames);
+    exit.write_frames(now, stream, /*is_outcome_redundant=*/false, frames);
   }
 };
 

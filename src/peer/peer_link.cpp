@@ -21,6 +21,13 @@ void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& hand
   }
 }
 
+Duration PeerLink::get_silence() const {
+  constexpr Duration kMaxRtt = 100ms;  // An idle link keeps the RTT of a past overload.
+  const Duration rtt = std::min(connection_.get_stream().get_rtt(), kMaxRtt);
+  return std::max<Duration>(
+      connection_.get_silence() - context_.link_load.get_max_answer_time(context_.now, rtt), 0s);
+}
+
 void PeerLink::verify_peer(const std::string& name) {
   const auto& filter = context_.config.peer_filter;
   const bool is_established = connection_.get_info().id != ConnectionId{};

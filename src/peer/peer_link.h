@@ -26,7 +26,9 @@ class PeerLink {
   OffsetRange get_backlog() const { return connection_.get_stream().get_send_buffer().get_unsaved_range(); }
   // Asks for a Writable event when the backlog shrinks.
   void watch_backlog() { use_connection().request_writable(); }
-  Duration get_silence() const { return connection_.get_silence(); }
+  bool is_established() const { return connection_.is_established(); }
+  // How long an answer has been overdue, beyond what packet loss explains.
+  Duration get_silence() const;
 
  private:
   Connection& use_connection() {

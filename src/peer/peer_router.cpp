@@ -14,6 +14,7 @@ struct PeerRouter::Peer {
   std::optional<PeerLink> bulk_link;
   absl::btree_map<ConnectionEpoch, ConnectionHandle> attempts;
   absl::btree_set<ConnectionHandle> bulk_users;
+  std::uint64_t answered_offer_count = 0;
 
   void keep_alive() {
     if (!std::exchange(is_kept_alive, true)) update_dormancy();
@@ -28,7 +29,12 @@ class PeerRouter::Sender final : public PeerSender {
  public:
   Sender(PeerRouter& router, std::shared_ptr<Peer> peer, const ConnectionEpoch& attempt,
          ConnectionHandle user)
-      : router_(router), peer_(std::move(peer)), attempt_(attempt), user_(user) {
+      : router_(router),
+        peer_(std::move(peer)),
+        attempt_(attempt),
+        user_(user),
+        polled_answer_count_(peer_->answered_offer_count),
+        max_earlier_answer_count_(polled_answer_count_ + peer_->attempts.size()) {
     peer_->attempts[attempt_] = user_;
     peer_->update_dormancy();
   }
@@ -65,6 +71,11 @@ class PeerRouter::Sender final : public PeerSender {
     return link->get_backlog();
   }
 
+  bool poll_offer_progress() override {
+    const std::uint64_t count = peer_->answered_offer_count;
+    return std::exchange(polled_answer_count_, count) < count && count <= max_earlier_answer_count_;
+  }
+
  private:
   std::optional<PeerLink>& acquire_bulk_link() {
     if (!peer_->bulk_link && peer_->control_link) router_.connect_link(peer_, peer_->bulk_link);
@@ -76,6 +87,9 @@ class PeerRouter::Sender final : public PeerSender {
   const std::shared_ptr<Peer> peer_;
   const ConnectionEpoch attempt_;
   const ConnectionHandle user_;
+  // Values of Peer::answered_offer_count.
+  std::uint64_t polled_answer_count_;
+  const std::uint64_t max_earlier_answer_count_;
 };
 
 // The senders outlive the router, and may outlive a link's connection.
@@ -88,7 +102,16 @@ PeerRouter::~PeerRouter() {
 
 // --- Links for handoffs ---
 
-void PeerRouter::open_target_link(const HandoffTarget& target) { get_target_peer(target)->keep_alive(); }
+void PeerRouter::open_target_link(const HandoffTarget& target, bool sends_keepalives) {
+  Peer& peer = *get_target_peer(target);
+  if (sends_keepalives) peer.keep_alive();
+}
+
+PeerLinkState PeerRouter::get_link_state(const HandoffTarget& target) const {
+  const auto entry = target_peers_.find({target.peer_address, target.name});
+  if (entry == target_peers_.end()) return PeerLinkState::kClosed;
+  return entry->second->control_link->is_established() ? PeerLinkState::kOpen : PeerLinkState::kOpening;
+}
 
 std::unique_ptr<PeerSender> PeerRouter::open_sender(const HandoffTarget& target,
                                                     const ConnectionEpoch& attempt, ConnectionHandle source) {
@@ -187,6 +210,7 @@ void PeerRouter::handle_event(const Event& event) {
     for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
+    offers_.remove_link(event.handle);
     handle_link_failure(*peer, {closed->reason_code, closed->reason});
     if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)
       context_.use_replicated_store().handle_link_failure(PeerLinkId{event.handle.get_value()});
@@ -202,6 +226,7 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
                                                           store_message->data);
   }
   if (peer->is_target) {
+    if (std::holds_alternative<AcceptMessage>(message.body)) ++peer->answered_offer_count;
     const auto attempt = peer->attempts.find(message.attempt);
     if (attempt != peer->attempts.end()) schedule_party(attempt->second).handle_target_message(message.body);
     return;
@@ -210,7 +235,8 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   if (target == nullptr) {
     // Having no record is never a vote, so other messages go unanswered.
     if (const auto* offer = std::get_if<OfferMessage>(&message.body))
-      handle_offer(peer, message.attempt, *offer);
+      queue_offer({link, message.attempt, *offer});
+    if (std::holds_alternative<VoteMessage>(message.body)) offers_.remove_offer(message.attempt);
     return;
   }
   context_.schedule(target->get_handle());
@@ -222,13 +248,28 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   }
 }
 
-void PeerRouter::handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
-                              const OfferMessage& offer) {
-  if (const std::optional<Reason> refusal = check_offer(offer))
-    return Sender(*this, peer, attempt, {}).send_message(LinkKind::kControl, RefuseMessage{*refusal});
+void PeerRouter::queue_offer(OfferQueue::Entry entry) {
+  if (offers_.is_empty() && context_.handoff_credit.is_available()) return start_arrival(entry);
+  if (refuse_unacceptable_offer(entry)) return;
+  // The equal text in the link's buffer does not outlive this call.
+  entry.offer.application_protocol = context_.config.application_protocol;
+  offers_.push_offer(entry);
+}
+
+void PeerRouter::start_arrival(const OfferQueue::Entry& entry) {
+  if (refuse_unacceptable_offer(entry)) return;
+  const auto& [link, attempt, offer] = entry;
+  const std::shared_ptr<Peer>& peer = peers_by_link_.at(link);
   const ConnectionHandle handle = table_.allocate_handle();
   table_.add_server(handle, attempt, offer, std::make_unique<Sender>(*this, peer, attempt, handle))
       .emit_event(HandoffOffered{peer->key.name, offer.state_version});
+}
+
+bool PeerRouter::refuse_unacceptable_offer(const OfferQueue::Entry& entry) {
+  const std::optional<Reason> refusal = check_offer(entry.offer);
+  if (PeerLink* link = find_link(PeerLinkId{entry.link.get_value()}); link != nullptr && refusal)
+    link->send_message({entry.attempt, RefuseMessage{*refusal}});
+  return refusal.has_value();
 }
 
 std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
@@ -239,7 +280,7 @@ std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
   }
   if (!context_.can_issue_tickets())
     return Reason(ReasonCode::kStorageUnavailable, "the target has no log group yet");
-  if (context_.is_at_connection_limit())
+  if (context_.is_at_connection_limit() || offers_.get_size() >= context_.config.max_connections)
     return Reason(ReasonCode::kConnectionLimit, "the target has reached max_connections");
   if (offer.buffered_size > context_.application.budget.quota.get_allowed_size(0))
     return Reason(ReasonCode::kBufferLimit, "the target would exceed max_buffered_bytes");

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "connection/connection_table.h"
+#include "peer/offer_queue.h"
 #include "peer/peer_link.h"
 
 namespace hst::core {
@@ -14,21 +15,29 @@ class PeerRouter final : public PeerNetwork {
   ~PeerRouter();
 
   // See Endpoint.
-  void open_target_link(const HandoffTarget& target);
+  void open_target_link(const HandoffTarget& target, bool sends_keepalives);
+  PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
                                           ConnectionHandle source);
-  // Handles the context's link events and link datagrams.
+  // Handles the context's link events and link datagrams, and the offers that have credit.
   void dispatch_pending() {
     if (!context_.links.events.empty() || !context_.link_datagrams.empty()) dispatch_all();
+    while (!offers_.is_empty() && context_.handoff_credit.is_available()) start_arrival(offers_.pop_offer());
+  }
+  TimePoint get_deadline() const {
+    return offers_.is_empty() ? kNever : context_.handoff_credit.get_deadline();
   }
 
   PeerLinkId open_link(const std::string& name, const SocketAddress& peer_address) override;
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
+  Duration get_max_answer_time() const override {
+    return context_.link_load.get_max_answer_time(context_.now);
+  }
 
  private:
   struct Peer;
@@ -48,8 +57,10 @@ class PeerRouter final : public PeerNetwork {
   void dispatch_all();
   void handle_event(const Event& event);
   void dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer, const PeerMessage& message);
-  void handle_offer(const std::shared_ptr<Peer>& peer, const ConnectionEpoch& attempt,
-                    const OfferMessage& offer);
+  void queue_offer(OfferQueue::Entry entry);
+  void start_arrival(const OfferQueue::Entry& entry);
+  // Returns whether it has refused the offer.
+  bool refuse_unacceptable_offer(const OfferQueue::Entry& entry);
   std::optional<Reason> check_offer(const OfferMessage& offer) const;
   void handle_link_failure(Peer& peer, const Reason& reason);
 
@@ -57,6 +68,7 @@ class PeerRouter final : public PeerNetwork {
   ConnectionTable& table_;
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
+  OfferQueue offers_;
 };
 
 }  // namespace hst::core

@@ -16,6 +16,10 @@ struct RecoveryProfile {
   bool allows_late_acks;
   // Whether a bulk sender follows TcpCompetition, which trades delay for a fair share.
   bool competes_with_tcp = false;
+  // Whether a queue that the RTT shows counts like one that the peer reports with QUEUE_DELAY.
+  bool measures_queue_delay = false;
+  // Congestion control does not limit a sender below this many bytes per second.
+  std::size_t min_send_rate = 0;
 };
 
 // A server has thousands of clients, whose early probes would overload it.
@@ -24,6 +28,14 @@ inline constexpr RecoveryProfile kClientRecovery{10ms, 2, 1, /*allows_late_acks=
 inline constexpr RecoveryProfile kServerRecovery{10ms, 2, 1, /*allows_late_acks=*/true,
                                                  /*competes_with_tcp=*/true};
 // Many handoffs and commits wait for one peer link, which must outlast a loss burst within vote_timeout.
-inline constexpr RecoveryProfile kPeerLinkRecovery{1ms, 16, INT32_MAX, /*allows_late_acks=*/false};
+// Its delay is mostly the peer's CPU queue, which a smaller window does not shorten. The minimum rate carries
+// the log of 10,000 orders/s with the redundancy for 30% loss.
+inline constexpr RecoveryProfile kPeerLinkRecovery{1ms,
+                                                   16,
+                                                   INT32_MAX,
+                                                   /*allows_late_acks=*/false,
+                                                   /*competes_with_tcp=*/false,
+                                                   /*measures_queue_delay=*/true,
+                                                   /*min_send_rate=*/8'000'000};
 
 }  // namespace hst::core

@@ -61,13 +61,21 @@ void MemberSelector::handle_node_change() {
   candidates_ = rank_candidates(config.nodes, config.node_name);
 }
 
+// The nodes of a large cluster do not start within member_timeout of each other. Substitutes for the late
+// ones would cost each node a dozen links and several generations.
+bool MemberSelector::may_be_starting(const Peer& peer) const {
+  constexpr Duration kNodeStartTime = 30ms;  // On a machine that starts many nodes.
+  return peer.get_incarnation() == Incarnation{} &&
+         context_.schedule.get_running_time() < std::ssize(context_.config.nodes) * kNodeStartTime;
+}
+
 // A node that has not been asked yet counts as serving, so that it gets asked.
 MemberSelector::Option MemberSelector::make_option(const LogNode& node,
                                                    const std::vector<Member>& current_members) const {
   Peer& peer = context_.peers.get_peer(node.name);
   Option option{&node, &peer, std::ranges::count(current_members, node.name, &Member::name) > 0};
   const NodeHealth health = context_.peers.is_responsive(peer) ? peer.get_health() : NodeHealth{};
-  if (context_.peers.is_silent(peer) || health.is_disk_failed) {
+  if ((context_.peers.is_silent(peer) && !may_be_starting(peer)) || health.is_disk_failed) {
     option.suitability = Suitability::kUnusable;
   } else if (health.state == LogNodeState::kStopping) {
     // A stopping node waits only for the groups that it is in already.

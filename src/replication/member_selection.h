@@ -34,6 +34,7 @@ class MemberSelector {
     Suitability suitability = Suitability::kServing;
   };
 
+  bool may_be_starting(const Peer& peer) const;
   Option make_option(const LogNode& node, const std::vector<Member>& current_members) const;
   std::vector<Option> list_options(const std::vector<Member>& current_members) const;
   // Indexes into `options`, in ascending order.

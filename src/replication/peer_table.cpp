@@ -164,7 +164,7 @@ Duration PeerTable::get_silence(const Peer& peer) const {
 
 bool PeerTable::is_responsive(const Peer& peer) const {
   // A monitored peer becomes silent before its last message has this age.
-  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + member_timeout_;
+  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + get_member_timeout();
   return &peer == &local_peer_ || (!is_silent(peer) && schedule_.get_time() < peer.receive_time_ + max_age);
 }
 

@@ -83,7 +83,9 @@ class PeerTable {
   // Does nothing while the previous ping is unanswered, or younger than `min_interval`.
   void send_ping(Peer& peer, Duration min_interval);
   // A peer's silence is measured only while it is monitored in every tick, or probed.
-  void monitor_peer(Peer& peer) { send_ping(peer, kHeartbeatInterval); }
+  void monitor_peer(Peer& peer) {
+    send_ping(peer, kHeartbeatInterval + (get_member_timeout() - member_timeout_) / 2);
+  }
   void probe_peer(Peer& peer) { send_ping(peer, kProbeInterval); }
 
   bool is_connected(const Peer& peer) const { return peer.is_connected_; }
@@ -94,7 +96,7 @@ class PeerTable {
   // For how long an answer has been overdue, without any other message.
   Duration get_silence(const Peer& peer) const;
   // A peer that has not been monitored for long is neither silent nor responsive.
-  bool is_silent(const Peer& peer) const { return get_silence(peer) >= member_timeout_; }
+  bool is_silent(const Peer& peer) const { return get_silence(peer) >= get_member_timeout(); }
   bool is_responsive(const Peer& peer) const;
   // Whether `peer` can vote and acknowledge.
   bool is_usable(const Peer& peer) const {
@@ -122,6 +124,10 @@ class PeerTable {
     buffer_.clear();
     core::append_tagged_message(buffer_, message);
     link.send_message(buffer_);
+  }
+  // An overload of all links must not make their peers look dead.
+  Duration get_member_timeout() const {
+    return network_ == nullptr ? member_timeout_ : std::max(member_timeout_, network_->get_max_answer_time());
   }
   Link& get_link(PeerLinkId link_id, const std::string& peer_name);
   void open_link(Peer& peer);

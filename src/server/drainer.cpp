@@ -32,7 +32,8 @@ void Drainer::end_drain() {
   scheduler_.cancel_requests(MoveCause::kDrain);
 }
 
-void Drainer::start_shutdown() {
+void Drainer::start_shutdown(bool moves_connections) {
+  moves_connections_ &= moves_connections;
   start_drain({});
   cause_ = Cause::kShutdown;
 }
@@ -81,7 +82,7 @@ std::optional<Reason> Drainer::get_refusal() const {
 
 void Drainer::start_operation() {
   // An admission node moves or rejects each of its connections anyway.
-  const auto is_selected = [this](const SessionHost&) { return context_.self.role == NodeRole::kGateway; };
+  const auto is_selected = [this](const SessionHost&) { return moves_connections_; };
   operation_ = std::make_unique<MoveOperation>(
       context_, scheduler_, context_.sessions.select_hosts(is_selected), policy_, MoveCause::kDrain);
   retry_timer_.set_timeout(kDrainRetryInterval);

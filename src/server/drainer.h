@@ -14,7 +14,7 @@ class Drainer {
   // Neither call has an effect after start_shutdown().
   void start_drain(const MovePolicy& policy);
   void end_drain();
-  void start_shutdown();
+  void start_shutdown(bool moves_connections);
   void set_disk_space_low(bool is_low);
   // Starts or ends a drain if the node's drain mark has changed.
   void follow_drain_mark();
@@ -47,6 +47,7 @@ class Drainer {
   std::unique_ptr<MoveOperation> operation_;
   bool has_drain_mark_ = false;
   Cause cause_ = Cause::kRequest;  // Of the latest drain.
+  bool moves_connections_ = context_.self.role == NodeRole::kGateway;
   MoveProgress progress_;
   Timer retry_timer_{context_.timers, [this] { retry_drain(); }};
 };

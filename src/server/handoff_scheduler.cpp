@@ -7,6 +7,8 @@
 namespace hst::server {
 namespace {
 
+// Bounds the work of one loop iteration.
+constexpr int kMaxStartsPerIteration = 256;
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
@@ -19,10 +21,7 @@ void run_callbacks(std::vector<HandoffScheduler::Callback>& callbacks, SessionHo
 }  // namespace
 
 HandoffScheduler::HandoffScheduler(const Context& context, TargetSelector& targets)
-    : context_(context),
-      targets_(targets),
-      limiter_timer_(context.timers, [this] { start_attempts(); }),
-      check_timer_(context.timers, [this] { check_requests(); }) {}
+    : context_(context), targets_(targets), check_timer_(context.timers, [this] { check_requests(); }) {}
 
 void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan,
                                     TimePoint scheduled_time, Callback callback) {
@@ -60,12 +59,20 @@ bool HandoffScheduler::has_attempts() const {
 }
 
 void HandoffScheduler::start_attempts() {
-  limiter_.advance_time(context_.get_time());
-  for (; !queue_.empty() && limiter_.allows_attempt(); queue_.pop_front()) {
-    const auto entry = requests_.find(queue_.front());
-    if (entry != requests_.end()) process_request(*context_.sessions.find_host(entry->first), entry->second);
+  links_.collect_finished_handshakes();
+  for (int count = 0; count < kMaxStartsPerIteration; ++count) {
+    if (!handshake_queue_.empty() && links_.can_start_handshake()) {
+      process_first_request(handshake_queue_);
+    } else if (!queue_.empty()) {
+      process_first_request(queue_);
+    } else {
+      return;
+    }
   }
-  if (!queue_.empty()) limiter_timer_.set_deadline(limiter_.get_deadline());
+}
+
+bool HandoffScheduler::can_start_attempt() const {
+  return !queue_.empty() || (!handshake_queue_.empty() && links_.can_start_handshake());
 }
 
 std::string HandoffScheduler::handle_outcome(const SessionHost& host, const HandoffFinished& event) {
@@ -79,7 +86,6 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
     return request.target.name;
   }
 
-  limiter_.remove_attempt(host.handle);
   log_info("handoff attempt failed", {{"connection", host.connection_id},
                                       {"epoch", event.epoch},
                                       {"target", request.target.name},
@@ -87,6 +93,9 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
                                       {"reason", event.reason}});
   request.stage = Stage::kWaiting;
   request.failure_reason = fmt::format("{}: {}", request.target.name, event.reason);
+  // The first use of an idle link fails if the target has restarted since.
+  request.is_target_avoided = request.attempt_count > 1 ||
+                              context_.endpoint.get_peer_link_state(request.target) != PeerLinkState::kClosed;
   if (event.outcome == HandoffOutcome::kRefused && event.reason_code == ReasonCode::kInvalidState) {
     // It concerns only this connection. The target may take the others.
     if (request.attempt_count > 1) request.retry_time = context_.get_time() + kRejectedStateRetryDelay;
@@ -118,9 +127,15 @@ void HandoffScheduler::queue_request(ConnectionHandle handle, Request& request) 
   queue_.push_back(handle);
 }
 
+void HandoffScheduler::process_first_request(std::deque<ConnectionHandle>& queue) {
+  const auto entry = requests_.find(queue.front());
+  queue.pop_front();
+  if (entry != requests_.end()) process_request(*context_.sessions.find_host(entry->first), entry->second);
+}
+
 void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   if (is_expired(request) || (!request.plan->allows_retries() &&
-                              (request.attempt_count > 0 || select_target(host, request) == nullptr))) {
+                              (request.is_target_avoided || select_target(host, request) == nullptr))) {
     return finish_request(
         host, MoveFailed{request.is_cancelled ? "the move was cancelled" : request.failure_reason});
   }
@@ -139,7 +154,7 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
 }
 
 const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, const Request& request) const {
-  if (request.attempt_count == 0) return targets_.find_available(host.state.account, *request.plan);
+  if (!request.is_target_avoided) return targets_.find_available(host.state.account, *request.plan);
   // A target that answers this node may still be unreachable for the client.
   MovePlan retry_plan = *request.plan;
   retry_plan.avoided_target = request.target.name;
@@ -147,17 +162,19 @@ const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, cons
 }
 
 void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway) {
-  request.target = gateway.to_handoff_target();
+  HandoffTarget target = gateway.to_handoff_target();
+  if (!links_.try_open_link(target)) {
+    request.stage = Stage::kQueued;
+    return handshake_queue_.push_back(host.handle);
+  }
+  request.target = std::move(target);
   if (const Status status = context_.endpoint.start_handoff(host.handle, request.target);
       status != Status::kOk) {
     request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
     return;
   }
-  const TimePoint now = context_.get_time();
   request.stage = Stage::kAttempting;
-  if (request.attempt_count++ == 0) request.first_attempt_time = now;
-  limiter_.add_attempt(host.handle, now, context_.endpoint.get_info(host.handle)->smoothed_rtt,
-                       request.plan->is_unpaced_drain);
+  if (request.attempt_count++ == 0) request.first_attempt_time = context_.get_time();
 }
 
 void HandoffScheduler::check_requests() {
@@ -166,8 +183,6 @@ void HandoffScheduler::check_requests() {
 }
 
 void HandoffScheduler::check_request(SessionHost& host, Request& request) {
-  // A paused or dead target is not congestion, and must not delay the handoffs to other targets.
-  if (request.attempt_count > 0 && targets_.is_silent(request.target)) limiter_.remove_attempt(host.handle);
   switch (request.stage) {
     case Stage::kQueued:
       return;
@@ -197,11 +212,6 @@ void HandoffScheduler::check_attempt(SessionHost& host, Request& request) {
 
 void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(host.handle).mapped());
-  if (is_confirmed) {
-    limiter_.complete_attempt(host.handle, context_.get_time());
-  } else {
-    limiter_.remove_attempt(host.handle);
-  }
   const MoveReport report{
       .connection = host.connection_id,
       .account = host.state.account,

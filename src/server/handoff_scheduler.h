@@ -4,8 +4,7 @@
 #include <map>
 #include <variant>
 
-#include "server/attempt_limiter.h"
-#include "server/target_selector.h"
+#include "server/link_opener.h"
 
 namespace hst::server {
 
@@ -20,7 +19,8 @@ struct ConnectionEnded {
 };
 using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
 
-// Turns handoff requests into attempts: chooses the target, limits concurrency and retries.
+// Turns handoff requests into attempts: chooses the target, opens its link and retries. The target paces
+// the attempts (protocol.md, "Credit").
 //
 //   kQueued -> kAttempting -> kCommitted -> finished on Closed
 //     ^ |          | aborted or refused
@@ -46,7 +46,7 @@ class HandoffScheduler {
   std::size_t get_request_count() const { return requests_.size(); }
   // Whether an attempt is waiting for a target that is not silent, or for confirmations.
   bool has_attempts() const;
-  bool can_start_attempt() const { return !queue_.empty() && limiter_.allows_attempt(); }
+  bool can_start_attempt() const;
 
   // Call it once in each loop iteration.
   void start_attempts();
@@ -70,6 +70,7 @@ class HandoffScheduler {
     std::uint32_t attempt_count = 0;
     // Of the latest attempt.
     HandoffTarget target;
+    bool is_target_avoided = false;
     TimePoint freeze_time;
     TimePoint retry_time;
     std::optional<HandoffOutcome> outcome;
@@ -80,6 +81,7 @@ class HandoffScheduler {
   void queue_request(ConnectionHandle handle, Request& request);
   // Starts an attempt for a queued request, makes the request wait, or finishes it.
   void process_request(SessionHost& host, Request& request);
+  void process_first_request(std::deque<ConnectionHandle>& queue);
   // Returns null if no gateway is available.
   const ClusterNode* select_target(const SessionHost& host, const Request& request) const;
   void start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway);
@@ -92,9 +94,10 @@ class HandoffScheduler {
   const Context& context_;
   TargetSelector& targets_;
   std::map<ConnectionHandle, Request> requests_;
-  std::deque<ConnectionHandle> queue_;  // May contain requests that have finished.
-  AttemptLimiter limiter_;
-  Timer limiter_timer_;
+  // The queued requests. Both may contain requests that have finished.
+  std::deque<ConnectionHandle> queue_;
+  std::deque<ConnectionHandle> handshake_queue_;  // Their targets had no link.
+  LinkOpener links_{context_, targets_};
   Timer check_timer_;
 };
 

@@ -12,8 +12,7 @@ MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_sta
   return {.cause = cause,
           .targets = {policy.targets.begin(), policy.targets.end()},
           .avoided_target = policy.avoided_target,
-          .deadline = last_start_time + policy.timeout,
-          .is_unpaced_drain = cause == MoveCause::kDrain && is_burst(policy)};
+          .deadline = last_start_time + policy.timeout};
 }
 
 }  // namespace
@@ -28,7 +27,7 @@ MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler
                              MoveCause cause)
     : context_(context),
       scheduler_(scheduler),
-      steps_(make_move_schedule(context, hosts, policy, cause)),
+      steps_(make_move_schedule(context, hosts, policy)),
       plan_(std::make_shared<MovePlan>(
           make_plan(policy, cause, steps_.empty() ? context.get_time() : steps_.back().time))) {
   if (is_burst(policy)) burst_time_ = context.get_time();

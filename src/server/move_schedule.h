@@ -13,9 +13,8 @@ struct MoveStep {
 inline bool is_burst(const MovePolicy& policy) { return policy.rate == 0 && policy.duration == Duration{}; }
 
 // Returns one step for each host, by time: the accounts in random order, at the pace of `policy`, and the
-// connections of an account together. Without a pace, the moves are spread over a fraction of a second, or
-// longer for a drain.
+// connections of an account together. Without a pace, it uses a default rate.
 std::vector<MoveStep> make_move_schedule(const Context& context, const std::vector<SessionHost*>& hosts,
-                                         const MovePolicy& policy, MoveCause cause);
+                                         const MovePolicy& policy);
 
 }  // namespace hst::server

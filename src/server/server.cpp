@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "server/event_router.h"
-#include "server/link_opener.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
 
@@ -86,7 +85,6 @@ class Server::Implementation {
       timers, sessions,        metrics,         random_generator, config.replicated_log};
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::TargetSelector targets{context};
-  server::LinkOpener link_opener{context};
   server::HandoffScheduler scheduler{context, targets};
   server::MoveOperations operations{context, scheduler};
   server::Admission admission{context, scheduler, config.authenticator};

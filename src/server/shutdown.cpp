@@ -15,7 +15,7 @@ constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 void Shutdown::start_drain() {
   if (phase_ != Phase::kRunning) return;
   log_info("shutdown started", {{"connections", is_prompt_ ? "close" : "move"}});
-  drainer_.start_shutdown();
+  drainer_.start_shutdown(/*moves_connections=*/!is_prompt_);
   enter_phase(Phase::kDraining, MovePolicy{}.timeout);
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
 }

@@ -25,7 +25,6 @@ struct MovePlan {
   std::string avoided_target;  // Chosen only if no other is available.
   TimePoint deadline;
   bool waits_while_frozen = false;  // At the deadline, report no result before the outcome of the vote.
-  bool is_unpaced_drain = false;
 };
 
 // This node's knowledge of the gateways: which ones can take a connection now.

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleRoundInterval = 10s;
 constexpr Duration kRepairRoundInterval = 1s;
 constexpr Duration kMinRoundInterval = 50ms;
+// The rounds keep the links busy for at most a tenth of the time.
+constexpr int kReplyTimesPerRound = 10;
 // A link's handshake and a round trip, at 30% loss.
 constexpr Duration kInventoryTimeout = 2s;
 // At about 100 bytes each, far below the size of a message.
@@ -30,6 +32,7 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
       round_(storage.get_incarnation().get_value()),
       cluster_change_time_(now),
       round_start_(now),
+      min_round_interval_(kMinRoundInterval),
       deadline_(now + kMinRoundInterval) {}
 
 // A node whose disk has failed is silent, so the others replace its copies after repair_delay.
@@ -37,7 +40,7 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
   const auto decoded = core::decode_tagged_message<RepairMessage>(message);
   if (!decoded || storage_.get_failure()) return;
   std::visit(Overloaded{[&](const InventoryRequest& request) { answer_request(node_name, request); },
-                        [&](const InventoryReply& reply) { handle_reply(node_name, reply); },
+                        [&](const InventoryReply& reply) { handle_reply(node_name, reply, now); },
                         [&](const CopyRequest& request) { receiver_.store_copy(node_name, request); },
                         [&](const CopyConfirmation& confirmation) {
                           if (sender_.handle_confirmation(confirmation, now)) schedule_round(now);
@@ -71,7 +74,7 @@ void RangeRepairer::handle_cluster_change(TimePoint now) {
 
 void RangeRepairer::schedule_round(TimePoint time) {
   needs_next_round_ = true;
-  if (!round_logs_) deadline_ = std::min(deadline_, std::max(time, round_start_ + kMinRoundInterval));
+  if (!round_logs_) deadline_ = std::min(deadline_, std::max(time, round_start_ + min_round_interval_));
 }
 
 std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
@@ -104,11 +107,16 @@ void RangeRepairer::answer_request(const std::string& node_name, const Inventory
   send_message(host_, node_name, reply);
 }
 
-void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply) {
+void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply, TimePoint now) {
   const auto entry = peers_.find(node_name);
   if (!round_logs_ || reply.round != round_ || entry == peers_.end() ||
       entry->second.pending_reply_count == 0)
     return;
+  // If even the first reply is slow, the cluster is overloaded.
+  if (std::exchange(answered_round_, round_) != round_) {
+    min_round_interval_ =
+        std::clamp(kReplyTimesPerRound * (now - round_start_), kMinRoundInterval, kInventoryTimeout);
+  }
   Peer& peer = entry->second;
   for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
   --pending_reply_count_;
@@ -199,7 +207,7 @@ void RangeRepairer::finish_round(TimePoint now) {
   // A repair needs a few rounds in sequence. They are frequent at first, and add at most a quarter to a long
   // one.
   const Duration repair_interval =
-      std::clamp((now - cluster_change_time_) / 4, kMinRoundInterval, kRepairRoundInterval);
+      std::max(std::min((now - cluster_change_time_) / 4, kRepairRoundInterval), min_round_interval_);
   const bool is_active = is_under_replicated || is_leaving() || has_cluster_changed_recently();
   deadline_ = now + (is_active ? repair_interval : kIdleRoundInterval);
   if (needs_next_round_ || !outdated_logs_.empty()) schedule_round(now);

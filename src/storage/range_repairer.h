@@ -43,7 +43,7 @@ class RangeRepairer {
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
-  void handle_reply(const std::string& node_name, const InventoryReply& reply);
+  void handle_reply(const std::string& node_name, const InventoryReply& reply, TimePoint now);
   void learn_facts(const LogDescription& own, const LogDescription& other);
 
   bool is_leaving() const;
@@ -75,7 +75,9 @@ class RangeRepairer {
   std::uint64_t closing_count_ = 0;
   TimePoint cluster_change_time_;
   TimePoint round_start_;
-  TimePoint deadline_;  // To finish the current round, or to start the next.
+  Duration min_round_interval_;
+  std::uint64_t answered_round_ = 0;  // The latest one with a reply.
+  TimePoint deadline_;                // To finish the current round, or to start the next.
 };
 
 }  // namespace hst::storage

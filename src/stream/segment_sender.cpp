@@ -18,6 +18,8 @@ constexpr int kBlackHoleProbeCount = 3;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kMaxSilentBatchTime = 100ms;  // The most that batching adds to an outage of the path.
 constexpr Duration kLossyProbeMargin = 1ms;
+// RecoveryProfile::min_send_rate applies up to this RTT, which bounds the queue on a slower path.
+constexpr Duration kMinSendRateRtt = 30ms;
 
 // With fewer packets in a round trip, the repair symbols of later packets would come too late.
 constexpr std::size_t kMinCodedPacketCount = 4;
@@ -27,10 +29,11 @@ constexpr double kMinCodedLossRate = 0.0003;
 constexpr double kMaxCodedLossRate = 0.3;
 
 // Enough copies to bring the chance of losing all transmissions to about 1%.
-int get_copy_count(const LossRecovery& recovery) {
+int get_copy_count(const LossRecovery& recovery, bool ignores_queue) {
   const double loss_rate = recovery.get_loss_rate();
   // Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
-  if (loss_rate > 0.5 || recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold()) return 0;
+  const bool has_queue = recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold();
+  if (loss_rate > 0.5 || (has_queue && !ignores_queue)) return 0;
   if (recovery.is_redundancy_suspended()) return 0;
   if (loss_rate > 0.2) return 3;
   return loss_rate > 0.1 ? 2 : 1;
@@ -110,13 +113,18 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
   }
 }
 
+void SegmentSender::postpone_probe(TimePoint now, int factor, Duration max_timeout) {
+  if (probe_deadline_ == kNever) return;
+  probe_deadline_ = std::max(probe_deadline_, now + std::min(factor * (probe_deadline_ - now), max_timeout));
+}
+
 TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   if (is_probe_due_) return kImmediately;
+  const TimePoint window_time = is_below_min_send_rate() ? kImmediately : recovery_.get_send_time();
   const OffsetRange unsent = buffer.get_unsent_range();
-  if (!buffer.get_lost_ranges().empty() || unsent.get_size() >= mtu_.get_datagram_size())
-    return recovery_.get_send_time();
-  if (!unsent.is_empty()) return std::max(recovery_.get_send_time(), batch_time_);
-  return std::max(recovery_.get_send_time(), copies_.get_due_time());
+  if (!buffer.get_lost_ranges().empty() || unsent.get_size() >= mtu_.get_datagram_size()) return window_time;
+  if (!unsent.is_empty()) return std::max(window_time, batch_time_);
+  return std::max({window_time, copies_.get_due_time(), batch_time_});
 }
 
 void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
@@ -131,7 +139,8 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
   }
   write_segment(now, packet, is_reply, buffer);
   // Data that waits for one queue delay at most doubles its latency, and saves the peer a packet per message.
-  batch_time_ = peer_queue_delay_ > 0s ? now + std::min(peer_queue_delay_, kLateAckDelay) : kImmediately;
+  const Duration queue_delay = std::max(peer_queue_delay_, get_measured_queue_delay());
+  batch_time_ = queue_delay > 0s ? now + std::min(queue_delay, kLateAckDelay) : kImmediately;
   is_probe_due_ = false;
   probe_deadline_ = now + get_probe_timeout();
   // The peer may be too busy to report its queue delay. The next probe takes the new data along.
@@ -178,7 +187,10 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
   const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
   copies_.handle_sent(range, due_time);
   const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count || peer_queue_delay_ > 0s;
-  if (const int count = get_copy_count(recovery_); count > 0 && !required.is_empty() && !is_peer_unresponsive)
+  const bool ignores_queue =
+      is_below_min_send_rate() && recovery_.get_rtt().get_smoothed() <= 2 * kMinSendRateRtt;
+  if (const int count = get_copy_count(recovery_, ignores_queue);
+      count > 0 && !required.is_empty() && !is_peer_unresponsive)
     copies_.add(required, count, due_time);
   // The copy of a full packet loses its tail if this packet has more frames.
   range.end = std::min(range.end, range.begin + max_size);
@@ -193,17 +205,37 @@ bool SegmentSender::should_send_repair_symbols() const {
          std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }
 
+Duration SegmentSender::get_measured_queue_delay() const {
+  if (!profile_->measures_queue_delay) return 0s;
+  // A longer RTT may be a changed path, on which batching gains nothing.
+  constexpr Duration kMaxDelay = 20ms;
+  // Each server transmits once per slice of work, which batches already.
+  constexpr Duration kSliceDelay = 2 * 3ms;
+  const RttEstimator& rtt = recovery_.get_rtt();
+  const Duration excess = std::min(rtt.get_smoothed(), rtt.get_latest()) - rtt.get_queue_threshold();
+  return std::clamp<Duration>(excess - kSliceDelay, 0s, kMaxDelay);
+}
+
+bool SegmentSender::is_below_min_send_rate() const {
+  const Duration rtt = std::min(recovery_.get_rtt().get_smoothed(), kMinSendRateRtt);
+  return recovery_.get_bytes_in_flight() < profile_->min_send_rate * rtt / 1s;
+}
+
 bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0.01; }
 
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
   const Duration min_margin = is_path_lossy() ? kLossyProbeMargin : profile_->clean_probe_margin;
-  const Duration base = rtt.get_current() + 2 * peer_queue_delay_ +
+  const Duration base = rtt.get_current() + 2 * peer_queue_delay_ + get_measured_queue_delay() / 2 +
                         std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
+  // Without earlier loss, silence more likely means a queue than a burst of losses.
+  const int backoff_divisor = recovery_.get_long_term_loss_rate() > 0
+                                  ? profile_->probe_backoff_divisor
+                                  : std::min(profile_->probe_backoff_divisor, 4);
   Duration timeout = base;
   for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)
-    timeout += timeout / profile_->probe_backoff_divisor;
+    timeout += timeout / backoff_divisor;
   // After an overload the smoothed RTT can be many seconds, and only new packets correct it.
   return std::min(timeout, kMaxProbeInterval);
 }

@@ -29,6 +29,12 @@ class SegmentSender {
 
   // The time from which fill_packet() has something to send.
   TimePoint get_send_time(const SendBuffer& buffer) const;
+  // Zero unless the profile measures it.
+  Duration get_measured_queue_delay() const;
+  // Whether a probe has gone unanswered.
+  bool is_peer_late() const { return probe_count_ > 1; }
+  // Multiplies the time until the next probe.
+  void postpone_probe(TimePoint now, int factor, Duration max_timeout);
   bool is_probe_due() const { return is_probe_due_; }
   // Completes `packet`. `is_reply` says that it carries an ACK for which the peer is waiting.
   void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
@@ -39,6 +45,7 @@ class SegmentSender {
 
  private:
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
+  bool is_below_min_send_rate() const;
   bool is_path_lossy() const;
   bool should_send_repair_symbols() const;
   // Returns what to send in place of `required`, which is empty if the packet is only a copy.

@@ -5,9 +5,14 @@ namespace {
 
 constexpr std::uint8_t kWindowRepeatCount = 4;
 constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
-constexpr Duration kAnswerMargin = 10ms;
 // Bounds what unexpected loss adds to each step of a handoff on a long path.
 constexpr Duration kMaxAnswerTimeout = 80ms;
+// At 30% loss, a message and three copies are all lost less than once in a hundred times.
+constexpr int kHandoffCopyCount = 3;
+
+Duration get_answer_timeout(Duration answer_time) {
+  return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
+}
 
 }  // namespace
 
@@ -40,9 +45,22 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
   received_mtu_probe_size_ = 0;
 }
 
-Duration Stream::get_answer_timeout(int round_trip_count) const {
-  if (sender_.get_recovery().has_recent_loss()) return 0s;
-  return std::min(round_trip_count * get_rtt() + kAnswerMargin, kMaxAnswerTimeout);
+RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
+  if (handoff_queue_delay_ > 0s) return get_minimal_repeat_schedule(round_trip_count);
+  const Duration rtt = get_current_rtt();
+  if (!sender_.get_recovery().has_recent_loss())
+    return {.rtt = rtt, .answer_timeout = get_answer_timeout(round_trip_count * get_rtt())};
+  const Duration copy_interval = std::max<Duration>(rtt / 16, 4ms);
+  const Duration copy_period = kHandoffCopyCount * copy_interval;
+  return {.rtt = rtt,
+          .copy_interval = copy_interval,
+          .copy_period = copy_period,
+          .answer_timeout = copy_period + round_trip_count * get_rtt() + kAckDelay};
+}
+
+RepeatSchedule Stream::get_minimal_repeat_schedule(int round_trip_count) const {
+  const Duration timeout = get_answer_timeout(round_trip_count * get_rtt());
+  return {.rtt = get_current_rtt(), .min_interval = timeout + handoff_queue_delay_};
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration queue_delay) {
@@ -85,7 +103,8 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   Duration delay = packet.header.segment->allows_late_ack
                        ? kLateAckDelay
                        : kAckDelay + std::min(queue_delay, kLateAckDelay) / 2;
-  if (!is_in_order || unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
+  delay = std::max(is_in_order ? delay : 0s, sender_.get_measured_queue_delay() / 2);
+  if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
 

@@ -23,9 +23,16 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
+  Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }
   Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
-  // How long a handoff message waits for its answer, which takes `round_trip_count`, before it is repeated.
-  Duration get_answer_timeout(int round_trip_count = 1) const;
+  Duration get_measured_queue_delay() const { return sender_.get_measured_queue_delay(); }
+  // For a handoff message whose answer takes `round_trip_count` (protocol.md, "Repetition").
+  RepeatSchedule get_repeat_schedule(int round_trip_count = 1) const;
+  // Likewise, with the fewest transmissions that keep P5.
+  RepeatSchedule get_minimal_repeat_schedule(int round_trip_count = 1) const;
+  // The congestion that the target of the latest handoff attempt has reported.
+  Duration get_handoff_queue_delay() const { return handoff_queue_delay_; }
+  void set_handoff_queue_delay(Duration delay) { handoff_queue_delay_ = std::min(delay, kMaxRepeatInterval); }
   PathEstimate estimate_path(Duration rtt) const { return sender_.get_recovery().estimate_path(rtt); }
   std::size_t get_buffered_size() const {
     return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_size();
@@ -48,6 +55,11 @@ class Stream {
   TimePoint apply_deadlines(TimePoint now, Duration input_lag);
   // Whether the next packet must carry a PingFrame.
   bool is_probe_due() const { return sender_.is_probe_due(); }
+  // See SegmentSender.
+  bool is_peer_late() const { return sender_.is_peer_late(); }
+  void postpone_probe(TimePoint now, int factor, Duration max_timeout) {
+    sender_.postpone_probe(now, factor, max_timeout);
+  }
   // Completes a packet that has an acknowledgement section and all other frames.
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 
@@ -57,6 +69,7 @@ class Stream {
   ReceiveBuffer receive_buffer_;
   SendBuffer send_buffer_;
   TimePoint acknowledgement_deadline_ = kNever;
+  Duration handoff_queue_delay_{};
   StreamOffset reported_saved_offset_;
   std::uint32_t unacknowledged_size_ = 0;
   std::uint16_t received_mtu_probe_size_ = 0;  // Unless zero, an MtuAckFrame is due.

@@ -76,8 +76,9 @@ struct AcceptMessage {
   static constexpr std::uint8_t kType = 2;
   Route target_route = 0;
   OwnerTicket target_ticket;
-  LogGroup target_group;  // Without members if the target's store is not replicated.
-  HST_WIRE_FIELDS(target_route, target_ticket, target_group)
+  LogGroup target_group;   // Without members if the target's store is not replicated.
+  Duration queue_delay{};  // See HandoffCredit::get_queue_delay.
+  HST_WIRE_FIELDS(target_route, target_ticket, target_group, queue_delay)
 };
 
 // Aborts the attempt: the target rejects the offer, or the state, instead of voting to commit.

@@ -74,6 +74,24 @@ handoffs.duration_ms.p99 = { max = 2000 }
 )");
 }
 
+TEST_F(FaultScenarioTest, UnpacedLossyDrainOfManyGateways) {
+  expect_reduced_pass("unpaced_drain",
+                      {{"gateway_count = 60", "gateway_count = 12"},
+                       {"[0-29]", "[0-5]"},
+                       {"count = 40800, order_rate = 10000", "count = 2200, order_rate = 500"},
+                       {"\"30s\"", "\"4s\""},
+                       {"min = 20000", "min = 1000"}});
+}
+
+TEST_F(FaultScenarioTest, DrainToNewPeers) {
+  expect_reduced_pass("wide_drain", {{"admission_count = 40", "admission_count = 4"},
+                                     {"gateway_count = 600", "gateway_count = 36"},
+                                     {"[0-299]", "[0-17]"},
+                                     {"count = 40000, order_rate = 5000", "count = 1000, order_rate = 250"},
+                                     {"\"20s\"", "\"4s\""},
+                                     {"min = 19500", "min = 450"}});
+}
+
 TEST_F(FaultScenarioTest, PausedSource) {
   expect_reduced_pass("paused_source", {{"count = 4000, order_rate = 10000", "count = 200, order_rate = 500"},
                                         {"count = 100, order_rate = 500", "count = 10, order_rate = 100"},

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/timers.h"
+#include "wire/packet_header.h"
+
+namespace hst::core {
+
+// What an endpoint's peer links show together. One late link means loss or a failed peer. Several mean that
+// the network or the machines are overloaded, which repetitions and replaced peers would make worse.
+class LinkLoad {
+ public:
+  void add_rtt_sample(Route link, Duration rtt, TimePoint now) {
+    if (std::exchange(latest_link_, link) != link) earlier_sample_ = latest_sample_;
+    latest_sample_ = {rtt, now};
+  }
+  // The lower RTT of the two links that were measured last. Zero if they were not measured recently.
+  Duration get_common_rtt(TimePoint now) const {
+    return now - earlier_sample_.time > kSampleLifetime ? 0s
+                                                        : std::min(latest_sample_.rtt, earlier_sample_.rtt);
+  }
+  // How long a live peer may take to answer. At 30% loss one exchange in a hundred needs seven attempts, and
+  // each takes about two RTTs.
+  Duration get_max_answer_time(TimePoint now, Duration link_rtt = 0s) const {
+    return std::min(14 * std::max(link_rtt, get_common_rtt(now)), kSampleLifetime);
+  }
+
+  int opening_link_count = 0;
+  int late_link_count = 0;  // Those whose probe has gone unanswered.
+
+ private:
+  struct Sample {
+    Duration rtt{};
+    TimePoint time;
+  };
+
+  // It bounds how much later than usual a failed peer is noticed.
+  static constexpr Duration kSampleLifetime = 10s;
+
+  Route latest_link_ = 0;
+  Sample latest_sample_;
+  Sample earlier_sample_;  // Of another link.
+};
+
+}  // namespace hst::core
