@@ -69,7 +69,7 @@ bool ClientHandshake::send_due_packets() {
 std::optional<Reason> ClientHandshake::get_failure() const {
   if (const auto* failure = std::get_if<Handshake::Failed>(&stream_.get_progress())) return failure->reason;
   if (resume_point_ && is_complete() && !get_server_parameters().resume)
-    return fmt::format("{} has no log group", to_string(address_));
+    return fmt::format("{} has no log group that can commit", to_string(address_));
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
   if (is_deferred_)
     return Reason(ReasonCode::kOverloaded, fmt::format("{} is overloaded", to_string(address_)));

@@ -110,7 +110,8 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
 Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePacket& identity)
     : stream(context.config.credentials->create_server_handshake(), identity,
              std::bind_front(&Exchange::answer_parameters, this)) {
-  if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets())
+  if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets() &&
+      context.recorder.get_replicated_store()->can_commit())
     offer_maker.emplace(context);
 }
 

@@ -41,8 +41,9 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
   if (log.get_table().is_sealed() || (log.is_orphaned() && !group.has_usable_quorum())) return 0s;
   const Peer& owner = group.get_member(kOwnerSlot);
   const bool is_needed = !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
-  // One timeout shows that the owner has failed, and the other is for the seal.
-  if (log.is_orphaned()) return is_needed ? 2 * context.config.member_timeout : 0s;
+  // The owner may only be paused, so the seal keeps its usual time.
+  if (log.is_orphaned())
+    return is_needed ? context.config.seal_timeout + 2 * context.config.member_timeout : 0s;
   if (owner.get_receive_time() <= start_time) return 2 * context.config.member_timeout;
   if (is_needed && owner.is_stopping() && group.has_usable_quorum()) {
     return context.config.seal_timeout;

@@ -23,13 +23,14 @@ void HeldLog::mark_recovered() {
 
 void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
 
-void HeldLog::force_seal(const std::vector<std::string>& running_nodes) {
+void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
   consensus_->get_group().force_quorum(running_nodes);
   context_.schedule.request_update();
 }
 
 bool HeldLog::is_seal_due() const {
-  return !table_.is_sealed() && (owner_monitor_.is_seal_due() || get_group().is_quorum_forced());
+  return !table_.is_sealed() &&
+         (owner_monitor_.is_seal_due() || (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
 DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
@@ -214,7 +215,7 @@ void HeldLog::start_generation(Replica replica) {
   applied_index_ = get_replica().get_begin_index() + 1;
   writer_.forget_synced_state();
   departure_timer_ = {};
-  if (!forced_members.empty()) force_seal(forced_members);
+  if (!forced_members.empty() && id_ != context_.incarnation) force_quorum(forced_members);
   context_.schedule.request_tick();
   if (!is_own() || !has_new_members) return;
   ++context_.member_change_count;

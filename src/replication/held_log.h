@@ -35,7 +35,7 @@ class HeldLog {
   void rewrite_entries();
   // Call it before the log is destroyed, unless the process ends.
   void release_storage(const CommitHistory& history);
-  void force_seal(const std::vector<std::string>& running_nodes);
+  void force_quorum(const std::vector<std::string>& running_nodes);
 
   // As in ReplicatedStore.
   DeliveryAnswer answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,

@@ -32,9 +32,11 @@ class OwnerMonitor {
     if (!is_tick) return;
     // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
     const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
-    // Without the owner and a member that stops, the log would have no quorum until an operator acts.
-    const bool is_quorum_ending =
-        !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+    // If all other members stop, not even a returning owner could commit, so its connections are lost anyway.
+    bool is_quorum_ending = true;
+    for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+      if (slot != kOwnerSlot && !group.get_member(slot).is_stopping()) is_quorum_ending = false;
+    }
     const Duration remaining_time =
         is_quorum_ending ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;

@@ -215,11 +215,13 @@ std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_
                                                        const std::vector<std::string>& running_nodes) {
   std::vector<Incarnation> forced_logs;
   for (auto& [id, log] : implementation_->registry.get_logs()) {
-    if (log.get_generation().get_owner_name() != owner_name || !log.is_orphaned() ||
+    const bool is_blocked =
+        id == get_incarnation() ? !log.get_group().has_usable_quorum() : log.is_orphaned();
+    if (log.get_generation().get_owner_name() != owner_name || !is_blocked ||
         !log.get_group().get_local_slot()) {
       continue;
     }
-    log.force_seal(running_nodes);
+    log.force_quorum(running_nodes);
     forced_logs.push_back(id);
   }
   return forced_logs;

@@ -140,8 +140,32 @@ TEST(MembershipTest, StoppingMemberFirstSealsTheLogOfADeadOwner) {
   GroupFixture group;
   group.cluster.kill_node(0);
   group.cluster.run_for(1ms);
-  EXPECT_TRUE(group.stop_node(1, 3s));
+  EXPECT_TRUE(group.stop_node(1, ReplicatedLogConfig{}.seal_timeout + 3s));
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(MembershipTest, StoppingMemberWaitsForAPausedOwner) {
+  GroupFixture group;
+  group.cluster.get_process(0).is_paused = true;
+  group.cluster.run_for(1ms);
+  group.cluster.get_log(1).start_close();
+  group.cluster.run_for(8s);
+  EXPECT_FALSE(group.cluster.get_log(1).is_closed());
+  group.cluster.get_process(0).is_paused = false;
+  group.cluster.run_for(100ms);
+  EXPECT_TRUE(group.commit_order());
+}
+
+TEST(MembershipTest, ForcedRecoveryLetsARunningOwnerContinue) {
+  GroupFixture group;
+  group.cluster.kill_node(1);
+  group.cluster.restart_node(2);
+  group.cluster.run_for(5s);
+  ASSERT_FALSE(group.cluster.get_log(0).can_commit());
+  EXPECT_EQ(group.cluster.get_log(0).force_recovery("0").size(), 1U);
+  group.cluster.run_for(3s);
+  EXPECT_TRUE(group.commit_order());
+  EXPECT_TRUE(group.cluster.get_log(2).can_commit());
 }
 
 TEST(MembershipTest, ShrinksOnlyWhenANodeLeavesTheDirectory) {
