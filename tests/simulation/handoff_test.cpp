@@ -174,7 +174,7 @@ TEST(HandoffTest, SourceSettlesAfterALostConfirmationAndARebinding) {
   testbed.expect_exact_streams(history);
 }
 
-TEST(HandoffTest, DeliversAFinThatOnlyTheFrozenSourceReceived) {
+void expect_delivery_of_a_late_fin(bool does_source_crash) {
   for (Duration fin_time = 200ms; fin_time < 1s; fin_time += 20ms) {
     SCOPED_TRACE(fin_time / 1ms);
     Testbed testbed({.server_link = {.delay = 50ms}});
@@ -186,8 +186,21 @@ TEST(HandoffTest, DeliversAFinThatOnlyTheFrozenSourceReceived) {
     // The forwarded FIN is lost, and the client learns the commit from the source.
     testbed.get_network().cut_link(testbed.source.get_index(), testbed.target.get_index(), 1s);
     testbed.get_network().cut_link(testbed.target.get_index(), testbed.client.get_index(), 1s);
+    if (does_source_crash) {
+      testbed.run_for(900ms);
+      testbed.source.crash_process(1s);
+    }
     testbed.expect_exact_streams(history);
   }
+}
+
+TEST(HandoffTest, DeliversAFinThatOnlyTheFrozenSourceReceived) {
+  expect_delivery_of_a_late_fin(/*does_source_crash=*/false);
+}
+
+// The peer link cannot repeat the forwarded FIN, so only the client still has it.
+TEST(HandoffTest, DeliversAFinThatOnlyACrashedSourceReceived) {
+  expect_delivery_of_a_late_fin(/*does_source_crash=*/true);
 }
 
 TEST(HandoffTest, OwnerCompletesAfterALostCloseAndARebinding) {
