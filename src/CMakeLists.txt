@@ -54,16 +54,15 @@ add_library(hst::hst ALIAS hst_static)
 # ipsec-mb protects a packet in a third of OpenSSL's time (journal/packet-cipher.md), but exists only for x86-64.
 string(COMPARE EQUAL "${CMAKE_SYSTEM_PROCESSOR}" x86_64 is_x86_64)
 option(HST_USE_IPSEC_MB "Protect packets with ipsec-mb instead of OpenSSL" ${is_x86_64})
-# A test replaces this object.
+target_sources(hst_crypto PRIVATE crypto/aes_gcm/openssl_evp.cpp)
 set_source_files_properties(crypto/aes_gcm/ipsec_mb.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(HST_USE_IPSEC_MB)
   find_library(HST_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_sources(hst_crypto PRIVATE crypto/aes_gcm/ipsec_mb.cpp)
+  target_compile_definitions(hst_crypto PRIVATE HST_USE_IPSEC_MB)
   foreach(target hst_crypto hst_static hst_shared)
     target_link_libraries(${target} PRIVATE ${HST_IPSEC_MB_LIBRARY})
   endforeach()
-else()
-  target_sources(hst_crypto PRIVATE crypto/aes_gcm/openssl_evp.cpp)
 endif()
 
 if(HST_BUILD_PROGRAM)

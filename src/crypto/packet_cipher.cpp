@@ -10,20 +10,27 @@
 namespace hst {
 namespace {
 
+std::unique_ptr<AesGcm> create_cipher(const AesGcm::Key& key) {
+#ifdef HST_USE_IPSEC_MB
+  if (std::unique_ptr<AesGcm> cipher = create_ipsec_mb_cipher(key)) return cipher;
+#endif
+  return create_openssl_cipher(key);
+}
+
 // Expands a key only when it differs from the previous packet's.
 class KeyCache {
  public:
   AesGcm& get_cipher(const AesGcm::Key& key) {
     if (CRYPTO_memcmp(key.data(), key_.data(), key_.size()) != 0) {
       key_ = key;
-      cipher_.set_key(key);
+      cipher_->set_key(key);
     }
-    return cipher_;
+    return *cipher_;
   }
 
  private:
   AesGcm::Key key_{};
-  AesGcm cipher_{key_};
+  std::unique_ptr<AesGcm> cipher_ = create_cipher(key_);
 };
 
 AesGcm::Nonce make_nonce(const PacketKey& key, std::uint64_t packet_number) {

@@ -33,43 +33,48 @@ std::array<OSSL_PARAM, 2> make_tag_parameters(AesGcm::Tag& tag) {
   return {{OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, tag.data(), tag.size()), OSSL_PARAM_END}};
 }
 
-}  // namespace
+class OpenSslCipher final : public AesGcm {
+ public:
+  explicit OpenSslCipher(const Key& key) {
+    const OpenSslPointer<EVP_CIPHER> algorithm{EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr)};
+    require_success(
+        context_ && algorithm &&
+            EVP_EncryptInit_ex2(context_.get(), algorithm.get(), key.data(), nullptr, nullptr) == 1,
+        "AES-128-GCM is unavailable");
+  }
 
-struct AesGcm::State {
-  OpenSslPointer<EVP_CIPHER_CTX> context{EVP_CIPHER_CTX_new()};
+  void set_key(const Key& key) override {
+    HST_CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, key.data(), nullptr, /*enc=*/-1, nullptr) == 1,
+              "cannot set the AES-128-GCM key: {}", take_openssl_error());
+  }
+
+  Tag encrypt_message(const Nonce& nonce, ByteView associated_data, ByteView input,
+                      std::uint8_t* output) override {
+    EVP_CIPHER_CTX* context = context_.get();
+    process_message(context, Operation::kEncrypt, nonce, associated_data, input, output);
+    Tag tag{};
+    HST_CHECK(
+        finish_message(context) && EVP_CIPHER_CTX_get_params(context, make_tag_parameters(tag).data()) == 1,
+        "AES-128-GCM produced no tag: {}", take_openssl_error());
+    return tag;
+  }
+
+  bool decrypt_message(const Nonce& nonce, ByteView associated_data, ByteView input, Tag tag,
+                       std::uint8_t* output) override {
+    EVP_CIPHER_CTX* context = context_.get();
+    process_message(context, Operation::kDecrypt, nonce, associated_data, input, output);
+    return EVP_CIPHER_CTX_set_params(context, make_tag_parameters(tag).data()) == 1 &&
+           finish_message(context);
+  }
+
+ private:
+  OpenSslPointer<EVP_CIPHER_CTX> context_{EVP_CIPHER_CTX_new()};
 };
 
-AesGcm::AesGcm(const Key& key) : state_(std::make_unique<State>()) {
-  const OpenSslPointer<EVP_CIPHER> algorithm{EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr)};
-  require_success(
-      state_->context && algorithm &&
-          EVP_EncryptInit_ex2(state_->context.get(), algorithm.get(), key.data(), nullptr, nullptr) == 1,
-      "AES-128-GCM is unavailable");
-}
+}  // namespace
 
-AesGcm::~AesGcm() = default;
-
-void AesGcm::set_key(const Key& key) {
-  HST_CHECK(EVP_CipherInit_ex2(state_->context.get(), nullptr, key.data(), nullptr, /*enc=*/-1, nullptr) == 1,
-            "cannot set the AES-128-GCM key: {}", take_openssl_error());
-}
-
-AesGcm::Tag AesGcm::encrypt_message(const Nonce& nonce, ByteView associated_data, ByteView input,
-                                    std::uint8_t* output) {
-  EVP_CIPHER_CTX* context = state_->context.get();
-  process_message(context, Operation::kEncrypt, nonce, associated_data, input, output);
-  Tag tag{};
-  HST_CHECK(
-      finish_message(context) && EVP_CIPHER_CTX_get_params(context, make_tag_parameters(tag).data()) == 1,
-      "AES-128-GCM produced no tag: {}", take_openssl_error());
-  return tag;
-}
-
-bool AesGcm::decrypt_message(const Nonce& nonce, ByteView associated_data, ByteView input, Tag tag,
-                             std::uint8_t* output) {
-  EVP_CIPHER_CTX* context = state_->context.get();
-  process_message(context, Operation::kDecrypt, nonce, associated_data, input, output);
-  return EVP_CIPHER_CTX_set_params(context, make_tag_parameters(tag).data()) == 1 && finish_message(context);
+std::unique_ptr<AesGcm> create_openssl_cipher(const AesGcm::Key& key) {
+  return std::make_unique<OpenSslCipher>(key);
 }
 
 }  // namespace hst
