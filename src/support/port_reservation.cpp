@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <algorithm>
+#include <fstream>
 #include <random>
 
 #include "support/errors.h"
@@ -10,10 +12,24 @@
 namespace hst {
 namespace {
 
-// The range ends below Linux's default ephemeral ports, which start at 32768.
-constexpr unsigned kFirstPort = 10'240;
+constexpr unsigned kFirstPort = 10'240;  // Most services have their default port below it.
+constexpr unsigned kEndPort = 65'536;
 constexpr unsigned kBlockSize = 32;
-constexpr unsigned kBlockCount = (32'768 - kFirstPort) / kBlockSize;
+
+// Returns the first port of each block, in random order. Blocks that overlap the kernel's ephemeral ports
+// come last, because any socket may take such a port before its node binds it.
+std::vector<unsigned> list_port_blocks() {
+  unsigned first_ephemeral_port = 32'768;
+  unsigned last_ephemeral_port = 60'999;
+  std::ifstream{"/proc/sys/net/ipv4/ip_local_port_range"} >> first_ephemeral_port >> last_ephemeral_port;
+  std::vector<unsigned> ports;
+  for (unsigned port = kFirstPort; port < kEndPort; port += kBlockSize) ports.push_back(port);
+  std::ranges::shuffle(ports, std::mt19937{std::random_device{}()});
+  std::ranges::partition(ports, [&](unsigned port) {
+    return port + kBlockSize <= first_ephemeral_port || port > last_ephemeral_port;
+  });
+  return ports;
+}
 
 OwnedDescriptor create_socket(int family, int type) {
   OwnedDescriptor descriptor{socket(family, type | SOCK_CLOEXEC, 0)};
@@ -42,9 +58,7 @@ SocketAddress PortReservation::reserve_address() {
 // releases it when the process ends.
 void PortReservation::reserve_block() {
   OwnedDescriptor lock = create_socket(AF_UNIX, SOCK_STREAM);
-  const unsigned first_block = std::random_device{}() % kBlockCount;
-  for (unsigned attempt = 0; attempt < kBlockCount; ++attempt) {
-    const unsigned port = kFirstPort + (first_block + attempt) % kBlockCount * kBlockSize;
+  for (const unsigned port : list_port_blocks()) {
     sockaddr_un name{.sun_family = AF_UNIX};
     fmt::format_to(name.sun_path + 1, "hst-ports-{}", port);
     if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) continue;
