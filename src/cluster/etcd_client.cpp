@@ -16,10 +16,12 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kRequestTimeout{2};
-// An idle watch is reopened after this long, because a silent network failure looks the same.
-constexpr std::chrono::seconds kWatchIdleTimeout{30};
+// An idle watch is reopened after this long, because a paused or unreachable member looks the same. The JSON
+// gateway cannot request progress on an open watch.
+constexpr std::chrono::seconds kWatchIdleTimeout{3};
 constexpr std::size_t kMaxTransactionSize = 128;
 constexpr int kHttpOk = 200;
+constexpr int kHttpNotFound = 404;
 constexpr int kHttpPort = 80;
 constexpr int kHttpsPort = 443;
 
@@ -98,6 +100,12 @@ std::unique_ptr<httplib::ClientImpl> create_http_client(const EtcdConfig& config
 }
 
 std::string describe_failure(const std::string& endpoint, const httplib::Result& result) {
+  if (result && result->status == kHttpNotFound) {
+    return fmt::format(
+        "{}: HTTP status 404: the v3 JSON gateway is disabled; add \"enable-grpc-gateway: true\" to etcd's "
+        "configuration file",
+        endpoint);
+  }
   if (result) return fmt::format("{}: HTTP status {}: {:.200}", endpoint, result->status, result->body);
   const char* tls_error =
       result.error() == httplib::Error::SSLConnection ? ERR_reason_error_string(ERR_peek_error()) : nullptr;

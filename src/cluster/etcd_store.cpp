@@ -48,6 +48,13 @@ void EtcdStore::save_members(const std::vector<ClusterNode>& members) {
 
 void EtcdStore::watch_state(const std::stop_token& stop, const StateCallback& callback) {
   bool is_failing = false;
+  // The delay counts from the start of the previous attempt, so one that timed out is repeated at once.
+  auto wait_for_next_attempt = [&stop, start_time = std::chrono::steady_clock::now()]() mutable {
+    const auto elapsed_time = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - start_time);
+    const bool is_stopped = wait_for_stop(stop, choose_retry_delay() - elapsed_time);
+    start_time = std::chrono::steady_clock::now();
+    return !is_stopped;
+  };
   do {
     try {
       EtcdSnapshot snapshot = client_.read_snapshot();
@@ -56,13 +63,13 @@ void EtcdStore::watch_state(const std::stop_token& stop, const StateCallback& ca
       if (std::exchange(is_failing, false)) log_info("directory is available again");
       do {
         client_.watch_changes(snapshot, stop, report_state);
-      } while (!wait_for_stop(stop, choose_retry_delay()));
+      } while (wait_for_next_attempt());
     } catch (const std::exception& error) {
       if (!std::exchange(is_failing, true)) {
         log_warning("directory is unavailable; keeping the last version", {{"error", error.what()}});
       }
     }
-  } while (!wait_for_stop(stop, choose_retry_delay()));
+  } while (wait_for_next_attempt());
 }
 
 }  // namespace hst
