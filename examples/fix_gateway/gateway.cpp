@@ -9,6 +9,8 @@
 namespace fix {
 
 constexpr std::uint64_t kHeartbeatTimer = 0;
+constexpr std::uint64_t kTestRequestTimer = 1;
+constexpr std::uint64_t kLogoutTimer = 2;
 
 class Gateway final : public hst::Application {
  public:
@@ -61,6 +63,7 @@ class GatewaySession final : public hst::Session {
     const std::optional<Response> response = session_.handle_input(hst::to_text(input), context_);
     if (!response) return 0;
     if (!response->is_order_accepted) replace_record({});  // A Logon may contain a password.
+    restart_silence_timer(kTestRequestTimer);
     if (!response->reply.empty()) send_message(response->reply);
     if (!response->error.empty()) {
       close({hst::ReasonCode::kProtocolViolation, response->error});
@@ -73,13 +76,30 @@ class GatewaySession final : public hst::Session {
   }
 
   void handle_end_of_input(hst::ByteView unread_input) override {
-    cancel_timer(kHeartbeatTimer);
+    for (const std::uint64_t key : {kHeartbeatTimer, kTestRequestTimer, kLogoutTimer}) cancel_timer(key);
     hst::Session::handle_end_of_input(unread_input);
   }
 
-  void handle_timer(std::uint64_t) override { send_message(session_.create_heartbeat()); }
+  void handle_timer(std::uint64_t key) override {
+    if (key == kHeartbeatTimer) return send_message(session_.create_heartbeat());
+    if (key == kTestRequestTimer) {
+      send_message(session_.create_test_request());
+      return restart_silence_timer(kLogoutTimer);
+    }
+    const std::string reason = "the client did not answer a TestRequest";
+    send_message(session_.create_logout(reason));
+    close({hst::ReasonCode::kProtocolViolation, reason});
+  }
 
  private:
+  // The client has its heartbeat interval, and a fifth of that for the transmission.
+  void restart_silence_timer(std::uint64_t key) {
+    cancel_timer(kTestRequestTimer);
+    cancel_timer(kLogoutTimer);
+    const hst::Duration interval = session_.get_heartbeat_interval();
+    if (interval.count() > 0) set_timer(key, interval + interval / 5);
+  }
+
   void send_message(std::string_view message) {
     write(message);
     if (const std::chrono::seconds interval = session_.get_heartbeat_interval(); interval.count() > 0) {

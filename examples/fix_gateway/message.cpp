@@ -88,6 +88,11 @@ const std::string& Message::get_text(Tag tag) const {
 
 std::uint32_t Message::get_integer(Tag tag) const { return parse_integer(get_text(tag)); }
 
+bool Message::has_flag(Tag tag) const {
+  return std::ranges::any_of(fields,
+                             [tag](const Field& field) { return field.tag == tag && field.value == "Y"; });
+}
+
 std::optional<Message> take_message(std::string_view& input) {
   if (!input.starts_with(kPrefix.substr(0, input.size())))
     throw ProtocolError("a message must start with BeginString=FIX.4.4 and BodyLength");

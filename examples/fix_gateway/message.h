@@ -16,14 +16,18 @@ inline constexpr std::size_t kMaxBodySize = 4096;
 enum class Tag : std::uint32_t {
   kAccount = 1,
   kAvgPx = 6,
+  kBeginSeqNo = 7,
   kClOrdId = 11,
   kCumQty = 14,
+  kEndSeqNo = 16,
   kExecId = 17,
   kMsgSeqNum = 34,
   kMsgType = 35,
+  kNewSeqNo = 36,
   kOrderId = 37,
   kOrderQty = 38,
   kOrdStatus = 39,
+  kPossDupFlag = 43,
   kRefSeqNum = 45,
   kSenderCompId = 49,
   kSendingTime = 52,
@@ -34,6 +38,8 @@ enum class Tag : std::uint32_t {
   kEncryptMethod = 98,
   kHeartBtInt = 108,
   kTestReqId = 112,
+  kOrigSendingTime = 122,
+  kGapFillFlag = 123,
   kResetSeqNumFlag = 141,
   kExecType = 150,
   kLeavesQty = 151,
@@ -55,6 +61,8 @@ struct Message {
   // Both throw ProtocolError if the field is absent, repeated or invalid.
   const std::string& get_text(Tag tag) const;
   std::uint32_t get_integer(Tag tag) const;
+  // Whether the field is present with the value Y.
+  bool has_flag(Tag tag) const;
 };
 
 // Removes the first message from `input`, unless it is incomplete. Throws ProtocolError.

@@ -13,13 +13,17 @@ constexpr const char* kVenueCompId = "VENUE";
 // Values of MsgType.
 constexpr const char* kHeartbeat = "0";
 constexpr const char* kTestRequest = "1";
+constexpr const char* kResendRequest = "2";
 constexpr const char* kReject = "3";
+constexpr const char* kSequenceReset = "4";
 constexpr const char* kLogout = "5";
 constexpr const char* kExecutionReport = "8";
 constexpr const char* kLogon = "A";
 constexpr const char* kNewOrderSingle = "D";
 
 constexpr const char* kStatusNew = "0";  // A value of ExecType and of OrdStatus.
+
+std::string format_current_time() { return fmt::format("{:%Y%m%d-%T}", fmt::gmtime(std::time(nullptr))); }
 
 const std::string& get_side(const Message& order) {
   constexpr std::string_view kSides = "123456789ABCDEFG";
@@ -41,13 +45,13 @@ const std::string& get_quantity(const Message& order) {
 
 hst::Bytes Session::encode_state() const {
   return hst::encode_state(client_comp_id_, phase_, heartbeat_interval_seconds_, next_incoming_number_,
-                           next_outgoing_number_);
+                           next_outgoing_number_, gap_end_number_);
 }
 
 Session Session::decode_state(hst::ByteView state) {
   Session session;
   hst::decode_state(state, session.client_comp_id_, session.phase_, session.heartbeat_interval_seconds_,
-                    session.next_incoming_number_, session.next_outgoing_number_);
+                    session.next_incoming_number_, session.next_outgoing_number_, session.gap_end_number_);
   if (session.phase_ > Phase::kLoggedOut)
     throw ProtocolError(fmt::format("the state has the undefined phase {}", fmt::underlying(session.phase_)));
   return session;
@@ -74,13 +78,69 @@ Response Session::handle_message(const Message& message, const ReportContext& co
       message.get_text(Tag::kTargetCompId) != kVenueCompId)
     throw ProtocolError(
         fmt::format("expected SenderCompID={} and TargetCompID={}", client_comp_id_, kVenueCompId));
-  // HST loses no byte, so a gap is the client's defect and a ResendRequest would only hide it.
-  if (const std::uint32_t number = message.get_integer(Tag::kMsgSeqNum); number != next_incoming_number_)
-    throw ProtocolError(fmt::format("expected MsgSeqNum={}, found {}", next_incoming_number_, number));
-  ++next_incoming_number_;
+  const std::string& type = message.get_text(Tag::kMsgType);
+  if (phase_ == Phase::kAwaitingLogon && type != kLogon)
+    throw ProtocolError("the first message must be a Logon");
+  const std::uint32_t number = message.get_integer(Tag::kMsgSeqNum);
+  // In reset mode, the message's own number is ignored.
+  if (type == kSequenceReset && !message.has_flag(Tag::kGapFillFlag))
+    return {.reply = handle_sequence_reset(message)};
+  if (number == next_incoming_number_) return handle_next_message(message, context);
+  // A gap before the Logon is fatal: the client would resend orders that an earlier session has placed.
+  if (phase_ == Phase::kLoggedOn) {
+    if (number > next_incoming_number_) return {.reply = handle_gap(message, number)};
+    if (message.has_flag(Tag::kPossDupFlag)) return {};
+  }
+  throw ProtocolError(fmt::format("expected MsgSeqNum={}, found {}", next_incoming_number_, number));
+}
 
+// Messages beyond a gap are not queued, because the ResendRequest has no upper limit and covers them too.
+std::string Session::handle_gap(const Message& message, std::uint32_t number) {
+  const std::string& type = message.get_text(Tag::kMsgType);
+  // The client would replace these two with a gap fill.
+  if (type == kLogout)
+    return create_logout(
+        fmt::format("messages from MsgSeqNum={} on were not processed", next_incoming_number_));
+  std::string reply = type == kResendRequest ? handle_resend_request(message) : "";
+  if (next_incoming_number_ <= gap_end_number_) return reply;
+  gap_end_number_ = number;
+  return reply + create_reply(kResendRequest, {{Tag::kBeginSeqNo, std::to_string(next_incoming_number_)},
+                                               {Tag::kEndSeqNo, "0"}});
+}
+
+// HST delivers every earlier message before this reply, so one gap fill replaces them all.
+std::string Session::handle_resend_request(const Message& request) try {
+  const std::uint32_t first_number = request.get_integer(Tag::kBeginSeqNo);
+  std::uint32_t last_number = request.get_integer(Tag::kEndSeqNo);
+  if (last_number == 0 || last_number >= next_outgoing_number_) last_number = next_outgoing_number_ - 1;
+  if (first_number == 0 || first_number > last_number)
+    throw ProtocolError(fmt::format("BeginSeqNo={} is not between 1 and {}", first_number, last_number));
+  return format_message(kSequenceReset, first_number,
+                        {{Tag::kPossDupFlag, "Y"},
+                         {Tag::kOrigSendingTime, format_current_time()},
+                         {Tag::kGapFillFlag, "Y"},
+                         {Tag::kNewSeqNo, std::to_string(last_number + 1)}});
+} catch (const ProtocolError& error) {
+  return create_reject(request, error.what());
+}
+
+std::string Session::handle_sequence_reset(const Message& reset) try {
+  const std::uint32_t number = reset.get_integer(Tag::kNewSeqNo);
+  if (number < next_incoming_number_)
+    throw ProtocolError(
+        fmt::format("NewSeqNo={} is less than the expected MsgSeqNum={}", number, next_incoming_number_));
+  next_incoming_number_ = number;
+  return {};
+} catch (const ProtocolError& error) {
+  return create_reject(reset, error.what());
+}
+
+Response Session::handle_next_message(const Message& message, const ReportContext& context) {
+  ++next_incoming_number_;
   if (phase_ == Phase::kAwaitingLogon) return {.reply = handle_logon(message)};
   const std::string& type = message.get_text(Tag::kMsgType);
+  if (type == kResendRequest) return {.reply = handle_resend_request(message)};
+  if (type == kSequenceReset) return {.reply = handle_sequence_reset(message)};
   if (type == kNewOrderSingle) return handle_order(message, context);
   if (type == kHeartbeat || type == kReject) return {};
   if (type == kTestRequest)
@@ -90,7 +150,6 @@ Response Session::handle_message(const Message& message, const ReportContext& co
 }
 
 std::string Session::handle_logon(const Message& logon) {
-  if (logon.get_text(Tag::kMsgType) != kLogon) throw ProtocolError("the first message must be a Logon");
   heartbeat_interval_seconds_ = logon.get_integer(Tag::kHeartBtInt);
   phase_ = Phase::kLoggedOn;
   std::vector<Field> fields{{Tag::kEncryptMethod, "0"}};
@@ -123,6 +182,10 @@ Response Session::handle_order(const Message& order, const ReportContext& contex
 
 std::string Session::create_heartbeat() { return create_reply(kHeartbeat, {}); }
 
+std::string Session::create_test_request() {
+  return create_reply(kTestRequest, {{Tag::kTestReqId, std::to_string(next_outgoing_number_)}});
+}
+
 std::string Session::create_reject(const Message& message, const std::string& text) {
   return create_reply(kReject, {{Tag::kRefSeqNum, message.get_text(Tag::kMsgSeqNum)}, {Tag::kText, text}});
 }
@@ -134,11 +197,16 @@ std::string Session::create_logout(const std::string& text) {
 }
 
 std::string Session::create_reply(const std::string& type, const std::vector<Field>& fields) {
+  return format_message(type, next_outgoing_number_++, fields);
+}
+
+std::string Session::format_message(const std::string& type, std::uint32_t number,
+                                    const std::vector<Field>& fields) const {
   Message message{{{Tag::kMsgType, type},
-                   {Tag::kMsgSeqNum, std::to_string(next_outgoing_number_++)},
+                   {Tag::kMsgSeqNum, std::to_string(number)},
                    {Tag::kSenderCompId, kVenueCompId},
                    {Tag::kTargetCompId, client_comp_id_},
-                   {Tag::kSendingTime, fmt::format("{:%Y%m%d-%T}", fmt::gmtime(std::time(nullptr)))}}};
+                   {Tag::kSendingTime, format_current_time()}}};
   message.fields.insert(message.fields.end(), fields.begin(), fields.end());
   return encode_message(message);
 }

@@ -33,6 +33,8 @@ class Session {
   // Handles the first message of `input`, unless that is incomplete.
   std::optional<Response> handle_input(std::string_view input, const ReportContext& context);
   std::string create_heartbeat();
+  std::string create_test_request();
+  std::string create_logout(const std::string& text);
 
   bool is_logged_out() const { return phase_ == Phase::kLoggedOut; }
   // Zero if no heartbeats are to be sent.
@@ -44,18 +46,26 @@ class Session {
   enum class Phase : std::uint8_t { kAwaitingLogon, kLoggedOn, kLoggedOut };
 
   Response handle_message(const Message& message, const ReportContext& context);
+  Response handle_next_message(const Message& message, const ReportContext& context);
+  std::string handle_gap(const Message& message, std::uint32_t number);
+  std::string handle_resend_request(const Message& request);
+  std::string handle_sequence_reset(const Message& reset);
   std::string handle_logon(const Message& logon);
   Response handle_order(const Message& order, const ReportContext& context);
   // Each takes the next outgoing sequence number.
   std::string create_reject(const Message& message, const std::string& text);
-  std::string create_logout(const std::string& text);
   std::string create_reply(const std::string& type, const std::vector<Field>& fields);
+
+  std::string format_message(const std::string& type, std::uint32_t number,
+                             const std::vector<Field>& fields) const;
 
   std::string client_comp_id_ = "UNKNOWN";
   Phase phase_ = Phase::kAwaitingLogon;
   std::uint32_t heartbeat_interval_seconds_ = 0;
   std::uint32_t next_incoming_number_ = 1;
   std::uint32_t next_outgoing_number_ = 1;
+  // The message that caused the last ResendRequest. No other is sent until the client has repeated it.
+  std::uint32_t gap_end_number_ = 0;
 };
 
 }  // namespace fix

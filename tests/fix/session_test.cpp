@@ -50,7 +50,7 @@ TEST(SessionTest, DecodedStateContinuesTheSession) {
 
 TEST(SessionTest, RefusesInvalidState) {
   const auto make_state = [](std::uint8_t phase) {
-    return hst::encode_state(std::string{"TRADER"}, phase, 30U, 1U, 1U);
+    return hst::encode_state(std::string{"TRADER"}, phase, 30U, 1U, 1U, 0U);
   };
   hst::Bytes state = make_state(2);
   EXPECT_TRUE(Session::decode_state(state).is_logged_out());
@@ -106,7 +106,13 @@ TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
       {"field between length and data", make_request("0", 2, "95=1|58=a|96=a|"), "35=5.*tag 95.*tag 96"},
       {"length too small", make_request("0", 2, "95=1|96=ab|"), "35=5.*length field"},
       {"length beyond the body", make_request("0", 2, "95=4294967295|96=a|"), "35=5.*length field"},
-      {"sequence gap", make_order(3), "35=5.*expected MsgSeqNum=2, found 3"},
+      {"sequence gap", make_order(3), "35=2.*7=2.16=0"},
+      {"possible duplicate", make_request("D", 1, "43=Y|11=x|55=ACME|54=1|38=1|"), "^$"},
+      {"resend request", make_request("2", 2, "7=1|16=0|"), "35=4.34=1.*43=Y.122=.*123=Y.36=2"},
+      {"resend request after a gap", make_request("2", 3, "7=1|16=9|"), "35=4.34=1.*36=2.*35=2.34=2"},
+      {"resend request for unsent messages", make_request("2", 2, "7=2|16=0|"), "35=3.*BeginSeqNo=2"},
+      {"decreasing reset", make_request("4", 9, "36=1|"), "35=3.*NewSeqNo=1"},
+      {"empty gap fill", make_request("4", 2, "123=Y|36=2|"), "35=3.*NewSeqNo=2"},
       {"repeated sequence number", make_order(1), "35=5.*expected MsgSeqNum=2, found 1"},
       {"incorrect checksum", absl::StrReplaceAll(make_order(2), {{"ACME", "ACMF"}}), "35=5.*CheckSum"},
       {"other sender", absl::StrReplaceAll(make_order(2), {{"TRADER", "RTADER"}}), "35=5.*SenderCompID"},
@@ -123,6 +129,32 @@ TEST(SessionTest, AnswersOtherInputWithoutAcceptingAnOrder) {
     EXPECT_EQ(response.error.empty(), !is_fatal) << name;
     EXPECT_EQ(response.consumed_size, is_fatal ? 0 : input.size()) << name;
   }
+}
+
+TEST(SessionTest, RecoveryFromAGapAcceptsEachOrderOnceAcrossHandoffs) {
+  const std::string repeated_order = make_request("D", 4, "43=Y|11=x|55=ACME|54=1|38=100|");
+  const std::pair<std::string, std::string> steps[] = {
+      {make_order(4), "35=2.34=2.*7=2.16=0"},
+      {make_request("0", 5), "^$"},
+      {make_request("4", 2, "43=Y|123=Y|36=4|"), "^$"},
+      {repeated_order, "35=8.34=3"},
+      {repeated_order, "^$"},
+      {make_request("4", 1, "36=20|"), "^$"},
+      {make_order(20), "35=8.34=4"},
+      {make_order(22), "35=2.34=5.*7=21"},
+  };
+  Session session = create_logged_on_session();
+  for (const auto& [input, expected_reply] : steps) {
+    session = Session::decode_state(session.encode_state());
+    const Response response = session.handle_input(input, kContext).value();
+    EXPECT_THAT(response.reply, ContainsRegex(expected_reply)) << input;
+    EXPECT_EQ(response.is_order_accepted, expected_reply.starts_with("35=8")) << input;
+  }
+}
+
+TEST(SessionTest, LogonCannotContinueAnEarlierSession) {
+  EXPECT_THAT(Session{}.handle_input(make_request("A", 7, "98=0|108=30|"), kContext).value().reply,
+              ContainsRegex("35=5.*expected MsgSeqNum=1, found 7"));
 }
 
 TEST(SessionTest, AcceptsNoOrderBeforeLogonOrAfterLogout) {
