@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+from typing import Any
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,7 +51,7 @@ class ConnectionFailedError(ConnectionError):
         reason: str,
         saved_offset: int,
         sent_offset: int,
-        final_offset: asyncio.Future[int | None],
+        final_offset: asyncio.Future[int | None] | int | None,
         reason_code: str = "unspecified",
         retry_delay: float = 0,
     ) -> None:
@@ -64,9 +65,19 @@ class ConnectionFailedError(ConnectionError):
         self.partial = b""
         self._final_offset = final_offset
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy has the final offset only if that is already resolved."""
+        offset = self._final_offset
+        if isinstance(offset, asyncio.Future):
+            offset = offset.result() if offset.done() else None
+        arguments = (self.cause, self.reason, self.saved_offset, self.sent_offset, offset)
+        return type(self), arguments, {**vars(self), "_final_offset": offset}
+
     async def resolve_final_offset(self) -> int | None:
         """Return the offset from which to resend: the servers have exactly the bytes before it.
 
         Returns None if that is unknown after Config.final_offset_timeout; resending may then duplicate bytes.
         """
-        return await asyncio.shield(self._final_offset)
+        if isinstance(self._final_offset, asyncio.Future):
+            return await asyncio.shield(self._final_offset)
+        return self._final_offset

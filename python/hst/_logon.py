@@ -5,16 +5,21 @@ import random
 from collections.abc import Sequence
 
 from . import _native
-from ._streams import Config, StreamWriter, convert_timeout, open_streams, resolve_address
+from ._streams import Config, StreamWriter, convert_timeout, open_streams, resolve_addresses
 from ._transport import ResumeCallback
 
 
 async def _resolve_servers(addresses: Sequence[tuple[str, int]]) -> list[_native.Server]:
     """Omit the addresses whose host name does not resolve, unless none does."""
     results = await asyncio.gather(
-        *(resolve_address(*address) for address in addresses), return_exceptions=True
+        *(resolve_addresses(*address) for address in addresses), return_exceptions=True
     )
-    servers = [_native.Server(result.encode()) for result in results if isinstance(result, str)]
+    servers = [
+        _native.Server(address.encode())
+        for result in results
+        if isinstance(result, list)
+        for address in result
+    ]
     if not servers and isinstance(results[0], BaseException):
         raise results[0]
     return servers

@@ -12,6 +12,7 @@ from ._errors import ConnectionFailedError
 from ._transport import ConnectionStarter, ResumeCallback, Transport
 
 _MAX_TIMEOUT = 30 * 24 * 3600
+_ATTEMPT_INTERVAL = 0.5  # Seconds until the handshake with a host's next address starts, as in log_on().
 
 
 @dataclasses.dataclass(frozen=True)
@@ -121,11 +122,30 @@ class StreamWriter(asyncio.StreamWriter):
         assert isinstance(self.transport, Transport)
         self.transport.reset_offsets()
 
+    async def wait_closed(self) -> None:
+        assert isinstance(self.transport, Transport)
+        await self.transport.wait_closed()
 
-async def resolve_address(host: str, port: int) -> str:
+
+def _has_route(family: int, address: Any) -> bool:
+    """Connecting a UDP socket consults the routing table and sends nothing."""
+    try:
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.connect(address)
+    except OSError:
+        return False
+    return True
+
+
+async def resolve_addresses(host: str, port: int) -> list[str]:
+    """Addresses to which this machine has a route come first, and among them IPv4."""
     results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_DGRAM)
-    family, _, _, _, address = min(results, key=lambda result: result[0] != socket.AF_INET)
-    return f"{address[0]}:{port}" if family == socket.AF_INET else f"[{address[0]}]:{port}"
+    if len(results) > 1:
+        results.sort(key=lambda result: (not _has_route(result[0], result[4]), result[0] != socket.AF_INET))
+    hosts = (
+        address[0] if family == socket.AF_INET else f"[{address[0]}]" for family, _, _, _, address in results
+    )
+    return [f"{numeric_host}:{port}" for numeric_host in dict.fromkeys(hosts)]
 
 
 async def open_streams(
@@ -141,6 +161,28 @@ async def open_streams(
     return reader, StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
 
 
+async def _select_first_connection(
+    attempts: list[asyncio.Task[tuple[asyncio.StreamReader, StreamWriter]]],
+) -> tuple[asyncio.StreamReader, StreamWriter]:
+    """Abort the other attempts. If all fail, raise the first one's error."""
+    pending = set(attempts)
+    selected = None
+    try:
+        while pending and selected is None:
+            finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            selected = next((attempt for attempt in finished if attempt.exception() is None), None)
+        return (selected or attempts[0]).result()
+    finally:
+        for attempt in attempts:
+            if (
+                attempt is not selected
+                and not attempt.cancel()
+                and not attempt.cancelled()
+                and attempt.exception() is None
+            ):
+                attempt.result()[1].transport.abort()
+
+
 async def open_connection(
     host: str, port: int, config: Config, *, server_name: str = "", limit: int = 2**16
 ) -> tuple[asyncio.StreamReader, StreamWriter]:
@@ -149,11 +191,21 @@ async def open_connection(
     `server_name` is the name required in the server's certificate; empty accepts any server of the authority.
     Raises ValueError for an invalid `config`, and ConnectionFailedError if the handshake fails.
     """
-    address = await resolve_address(host, port)
-    return await open_streams(
-        config,
-        lambda endpoint, connection: _native.connect(
-            endpoint, address.encode(), server_name.encode(), connection
-        ),
-        limit,
+
+    async def connect_to(address: str, delay: float) -> tuple[asyncio.StreamReader, StreamWriter]:
+        await asyncio.sleep(delay)
+        return await open_streams(
+            config,
+            lambda endpoint, connection: _native.connect(
+                endpoint, address.encode(), server_name.encode(), connection
+            ),
+            limit,
+        )
+
+    addresses = await resolve_addresses(host, port)
+    return await _select_first_connection(
+        [
+            asyncio.create_task(connect_to(address, index * _ATTEMPT_INTERVAL))
+            for index, address in enumerate(addresses)
+        ]
     )

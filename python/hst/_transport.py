@@ -11,6 +11,7 @@ from ._errors import ConnectionFailedError, Interruption, LogonRejectedError
 
 # A ctypes call costs more than a copy, so smaller writes share one call in each event loop iteration.
 _MAX_COALESCED_SIZE = 2**14
+_DEFAULT_HIGH_WATER_MARK = 2**16  # As in asyncio.
 
 # Receives the endpoint and the connection to set, and returns an hst_status.
 ConnectionStarter = Callable[[ctypes.c_void_p, ctypes.c_uint64], Any]
@@ -18,7 +19,7 @@ ResumeCallback = Callable[[Interruption], bool | None]
 
 
 class Transport(asyncio.Transport):
-    """Has its own endpoint and UDP socket. Writing is paused while the native send buffer is full."""
+    """Has its own endpoint and UDP socket. The native send buffer corresponds to a TCP socket's."""
 
     def __init__(
         self, config: _native.Config, protocol: asyncio.Protocol, resume_callback: ResumeCallback | None
@@ -28,6 +29,9 @@ class Transport(asyncio.Transport):
         self._protocol = protocol
         self._resume_callback = resume_callback
         self._handshake_ended = asyncio.Event()
+        self._closed = asyncio.Event()
+        self._last_extra_info: dict[str, Any] = {}
+        self._write_buffer_limits = (_DEFAULT_HIGH_WATER_MARK // 4, _DEFAULT_HIGH_WATER_MARK)
         self._final_offset: asyncio.Future[int | None] = self._loop.create_future()
         self._failure: ConnectionFailedError | None = None
         self._pending_failure: ConnectionFailedError | None = None  # Unreported while a resume may follow.
@@ -78,18 +82,43 @@ class Transport(asyncio.Transport):
         """Count reported offsets from the next written byte."""
         self._base_offset = self._written_offset
 
+    async def wait_closed(self) -> None:
+        """Cancelling one call does not affect another."""
+        await self._closed.wait()
+        if self._failure is not None:
+            raise self._failure
+
     # --- asyncio.Transport ---
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        if self._has_ended or (info := self._get_info()) is None:
-            return default
-        return {
-            "peername": _native.split_address(info.peer_address.decode()),
-            "sockname": _native.split_address(_native.get_local_address(self._endpoint).decode()),
-            "connection_id": info.id,
-            "epoch": info.epoch,
-            "saved_offset": self._to_relative_offset(info.saved_offset),
-        }.get(name, default)
+        if name == "saved_offset":
+            info = None if self._has_ended else self._get_info()
+            return default if info is None else self._to_relative_offset(info.saved_offset)
+        self._update_extra_info()
+        return self._last_extra_info.get(name, default)
+
+    def get_protocol(self) -> asyncio.BaseProtocol:
+        return self._protocol
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        if not isinstance(protocol, asyncio.Protocol):
+            raise TypeError(f"protocol must be an asyncio.Protocol, not {type(protocol).__name__}")
+        self._protocol = protocol
+
+    def get_write_buffer_limits(self) -> tuple[int, int]:
+        return self._write_buffer_limits
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        if high is None:
+            high = _DEFAULT_HIGH_WATER_MARK if low is None else 4 * low
+        if low is None:
+            low = high // 4
+        if not high >= low >= 0:
+            raise ValueError(f"{high=} must be at least {low=}, which must not be negative")
+        self._write_buffer_limits = (low, high)
+        if not self._has_ended:
+            self._write_backlog()
+            self._driver.request_run()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self._has_ended or self._is_eof_requested:
@@ -98,7 +127,7 @@ class Transport(asyncio.Transport):
             data = memoryview(data).tobytes()
         self._written_offset += len(data)
         self._backlog += data
-        if len(self._backlog) >= _MAX_COALESCED_SIZE:
+        if len(self._backlog) >= min(_MAX_COALESCED_SIZE, self._write_buffer_limits[1]):
             try:
                 self._write_backlog()
             except BaseException:
@@ -137,7 +166,8 @@ class Transport(asyncio.Transport):
         return self._is_reading and not self.is_closing()
 
     def pause_reading(self) -> None:
-        self._is_reading = False
+        if not self.is_closing():
+            self._is_reading = False
 
     def resume_reading(self) -> None:
         self._is_reading = True
@@ -155,6 +185,7 @@ class Transport(asyncio.Transport):
             case _native.HST_EVENT_CONNECTED:
                 self._is_connected = True
                 self._written_offset = info.written_offset if (info := self._get_info()) else 0
+                self._update_extra_info()
                 self._protocol.connection_made(self)
                 self._handshake_ended.set()
             case _native.HST_EVENT_CLOSED:
@@ -194,11 +225,13 @@ class Transport(asyncio.Transport):
         if status != _native.HST_ERROR_CLOSED:  # HST_EVENT_CLOSED reports that, with the offsets.
             _native.check_status(status)
         del self._backlog[: self._accepted_size.value]
-        if self._backlog and not self._is_writing_paused:
+        low, high = self._write_buffer_limits
+        if len(self._backlog) > high and not self._is_writing_paused:
+            self._is_writing_paused = True
             self._protocol.pause_writing()
-        elif not self._backlog and self._is_writing_paused:
+        elif len(self._backlog) <= low and self._is_writing_paused:
+            self._is_writing_paused = False
             self._protocol.resume_writing()
-        self._is_writing_paused = bool(self._backlog)
         if not self._backlog and self._is_eof_requested:
             self._end_output()
 
@@ -214,7 +247,7 @@ class Transport(asyncio.Transport):
             is_closed_locally and self._is_close_requested and is_saved
         ):
             self._has_ended = True
-            self._driver.destroy_when_quiescent(lambda: self._protocol.connection_lost(None))
+            self._driver.destroy_when_quiescent(self._report_close)
             return
         failure = ConnectionFailedError(
             _native.get_close_cause_name(event.cause).decode(),
@@ -275,7 +308,20 @@ class Transport(asyncio.Transport):
         self._failure = failure
         self._backlog.clear()
         self._handshake_ended.set()
-        self._protocol.connection_lost(failure)
+        self._report_close()
+
+    def _report_close(self) -> None:
+        self._closed.set()
+        self._protocol.connection_lost(self._failure)
+
+    def _update_extra_info(self) -> None:
+        if not self._has_ended and (info := self._get_info()) is not None:
+            self._last_extra_info = {
+                "peername": _native.split_address(info.peer_address.decode()),
+                "sockname": _native.split_address(_native.get_local_address(self._endpoint).decode()),
+                "connection_id": info.id,
+                "epoch": info.epoch,
+            }
 
     def _get_info(self) -> _native.ConnectionInfo | None:
         info = _native.ConnectionInfo()

@@ -43,7 +43,7 @@ def read_cluster_file(path: str | os.PathLike[str]) -> tuple[list[Address], Conf
     addresses = [
         split_address(node.get("public_address", node["address"]))
         for node in cluster.get("nodes", [])
-        if node["role"] == "admission"
+        if node["role"].lower() == "admission"
     ]
     return addresses, Config(
         path.parent / cluster.get("credentials_directory", "credentials") / "authority.pem"
