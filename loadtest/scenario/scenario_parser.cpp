@@ -86,7 +86,9 @@ void parse_message_size(const TomlValue& table, std::string_view key, Range<std:
       return static_cast<std::uint32_t>(bound.as_size(venue::kMinMessageSize, max_message_size));
     });
   } else if (size.max > max_message_size) {
-    table.fail(fmt::format("the default {} of up to {} bytes exceeds node.max_message_size", key, size.max));
+    table.fail(fmt::format(
+        "the default {} of up to {} bytes exceeds node.max_message_size or node.receive_buffer_size", key,
+        size.max));
   }
 }
 
@@ -196,7 +198,8 @@ Scenario load_scenario(const std::filesystem::path& path, const ReportFieldListe
     terminals.fail(fmt::format("expected 1 to {} [[terminals]] tables, found {}", kMaxClassCount, count));
   }
   for (const TomlValue& table : terminals.as_list()) {
-    scenario.classes.push_back(parse_terminal_class(table, scenario, settings.max_message_size));
+    scenario.classes.push_back(parse_terminal_class(
+        table, scenario, std::min(settings.max_message_size, settings.endpoint.receive_buffer_size)));
   }
   parse_optional_key(root, "trace", scenario.is_traced, parse_bool);
   if (const auto tables = root.find("events")) scenario.events = parse_events(*tables, scenario);

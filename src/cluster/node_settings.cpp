@@ -1,5 +1,12 @@
 #include "hst/node_settings.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <memory>
+
 #include "hst/endpoint.h"
 #include "hst/logon.h"
 
@@ -50,11 +57,23 @@ ServerSettings read_server_settings(const TomlValue& table) {
   return settings;
 }
 
+std::string read_key_exchange_group(const TomlValue& value) {
+  std::string group = value.as_string();
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  // OpenSSL 3.0 compares names exactly, and has some only in upper case and others only in lower case.
+  for (const std::string& name : {group, absl::AsciiStrToUpper(group), absl::AsciiStrToLower(group)}) {
+    if (context && SSL_CTX_set1_groups_list(context.get(), name.c_str()) == 1) return name;
+    ERR_clear_error();
+  }
+  value.fail(fmt::format(R"(expected a TLS group such as "X25519" or "P-256", found {:?})", group));
+}
+
 }  // namespace
 
 NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::path& base_directory) {
   NodeSettings settings{.endpoint = read_endpoint_settings(table), .server = read_server_settings(table)};
-  if (const auto value = table.find("key_exchange_group")) settings.key_exchange_group = value->as_string();
+  if (const auto value = table.find("key_exchange_group"))
+    settings.key_exchange_group = read_key_exchange_group(*value);
   read_size(table, "socket_buffer_size", settings.socket_buffer_size, 4096);
 
   if (const auto value = table.find("program")) {
@@ -65,6 +84,11 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
   read_size(table, "max_message_size", settings.max_message_size, kMaxLogonRequestSize);
+  if (const auto value = table.find("max_message_size");
+      value && settings.max_message_size > settings.endpoint.receive_buffer_size) {
+    value->fail(fmt::format("must be at most receive_buffer_size={}, which has to hold a whole order",
+                            settings.endpoint.receive_buffer_size));
+  }
   if (const auto value = table.find("verify_order_bodies"))
     settings.should_verify_order_bodies = value->as_bool();
 

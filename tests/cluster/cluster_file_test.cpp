@@ -46,6 +46,13 @@ TEST(ClusterFileTest, RoundTripKeepsEveryField) {
   EXPECT_EQ(cluster.settings.endpoint.send_buffer_size, 8 << 20);
 }
 
+TEST(ClusterFileTest, NamedValuesIgnoreLetterCase) {
+  const NodeSettings settings = read_node_settings(
+      TomlValue::parse_text("application = 'ECHO'\nkey_exchange_group = 'p-256'", "cluster.toml"));
+  EXPECT_EQ(settings.application, ApplicationKind::kEcho);
+  EXPECT_EQ(settings.key_exchange_group, "P-256");
+}
+
 TEST(ClusterFileTest, RejectsInvalidFiles) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"wieght = 2", R"(cluster.toml:5: nodes[0].wieght: unknown key; did you mean "weight"?)"},
@@ -54,6 +61,8 @@ TEST(ClusterFileTest, RejectsInvalidFiles) {
       {"peer_address = '127.0.0.1:0'", "nodes[0].peer_address: the port must not be 0"},
       {"peer_address = '127.0.0.1'", "cluster.toml:5: nodes[0].peer_address: "},
       {"[node]\nliveness_timeout = '0s'", "cluster.toml:6: node.liveness_timeout: must be at least"},
+      {"[node]\nkey_exchange_group = 'X0'", "cluster.toml:6: node.key_exchange_group: expected a TLS group"},
+      {"[node]\nmax_message_size = '32MiB'", "node.max_message_size: must be at most receive_buffer_size"},
       {"[etcd]\nendpoints = ['127.0.0.1:2379']", "etcd.endpoints[0]: expected a URL"},
       {"[etcd]\nendpoints = ['http://127.0.0.1:2379']\nauthority_file = 'ca.pem'", "require an https:// URL"},
       {"[[nodes]]\nname = '../a'", "nodes[1].name: expected a letter or digit"},

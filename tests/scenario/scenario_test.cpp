@@ -217,6 +217,23 @@ TEST(ScenarioTest, AcceptsByteOrderMarkCrlfAndUpperCaseUnits) {
   EXPECT_EQ(scenario.classes.at(0).reply_size.max, 1024);
 }
 
+TEST(ScenarioTest, AcceptsAnUpperCaseAction) {
+  EXPECT_EQ(load_text("duration = '2s'\nterminals = [{name = 'a', count = 1}]\n"
+                      "events = [{at = '1s', action = 'DRAIN', nodes = 'gateway-0'}]")
+                .events.size(),
+            1);
+}
+
+TEST(ScenarioTest, RejectsMessagesThatExceedTheReceiveBuffer) {
+  EXPECT_THAT(
+      [] {
+        load_text(
+            "duration = '2s'\nnode = {receive_buffer_size = '64KiB'}\n"
+            "terminals = [{name = 'a', count = 1, reply_size = '65KiB'}]");
+      },
+      testing::ThrowsMessage<Error>(HasSubstr("reply_size: must be at most")));
+}
+
 struct ErrorCase {
   const char* text;
   const char* expected_location;
