@@ -14,6 +14,23 @@ constexpr Duration kProgressLineInterval = std::chrono::milliseconds{500};
 constexpr std::uint64_t kLevelingAccountsPerGateway = 100;
 constexpr const char* kNoReplyProblem = "no node replied; check that the cluster is running";
 
+// Removes from `nodes` the former members that `directory` still refers to. Returns the change that deletes
+// their drain marks and overrides.
+DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<std::string>& nodes) {
+  DirectoryChange change;
+  for (const std::string& name : nodes) {
+    if (directory.find_node(name) != nullptr) continue;
+    if (directory.has_drain_mark(name)) change.drain_marks[name] = false;
+    for (const auto& [account, gateway] : directory.get_state().overrides) {
+      if (gateway != name) continue;
+      change.drain_marks[name] = false;
+      change.overrides[account] = "";
+    }
+  }
+  std::erase_if(nodes, [&](const std::string& name) { return change.drain_marks.contains(name); });
+  return change;
+}
+
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
@@ -49,7 +66,10 @@ int CtlSession::drain_nodes() {
 }
 
 int CtlSession::undrain_nodes() {
-  const NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  const DirectoryChange cleanup = extract_removed_nodes(controller_.get_directory(), nodes);
+  controller_.check_nodes(nodes);
+  if (cleanup != DirectoryChange{}) controller_.update_directory(cleanup);
   return finish_moves(run_operation([&](const Callback& callback) {
                         controller_.undrain_nodes(nodes, options_.policy, callback);
                       }),
