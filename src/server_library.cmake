@@ -14,9 +14,9 @@ target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
 hst_add_layer(server hst_support absl::btree absl::flat_hash_map)
 hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
-target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::Crypto)
+target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)
 hst_add_layer(runtime hst_cluster)
-target_link_libraries(hst_runtime PRIVATE PkgConfig::httplib PkgConfig::prometheus)
+target_link_libraries(hst_runtime PRIVATE PkgConfig::prometheus)
 add_library(hst::server ALIAS hst_runtime)
 
 # The installed hst::server is only a shared library, because Debian ships four of its dependencies only so.

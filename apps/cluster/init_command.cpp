@@ -22,15 +22,15 @@ struct InitOptions {
 };
 
 // Assigns nodes to the hosts in turn, with consecutive ports on each host.
-SocketAddress get_node_address(const std::vector<std::string>& hosts, std::uint64_t base_port,
-                               std::size_t node_index) {
+std::string get_node_address(const std::vector<std::string>& hosts, std::uint64_t base_port,
+                             std::size_t node_index) {
   const std::string& host = hosts[node_index % hosts.size()];
   const std::uint64_t port = base_port + node_index / hosts.size();
   if (port == 0 || port > kMaxPort) {
     throw_invalid_input("--base-port {} gives port {}, which is not from 1 to {}", base_port, port, kMaxPort);
   }
   const bool is_ipv6 = host.find(':') != std::string::npos;
-  return resolve_address(is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port));
+  return is_ipv6 ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
 }
 
 int run_init(const InitOptions& options) {
@@ -50,8 +50,15 @@ int run_init(const InitOptions& options) {
   std::size_t node_count = 0;
   const ClusterConfig cluster = options.cluster.load_or_create_cluster([&](NodeRole role, std::size_t index) {
     if (hosts.empty()) return make_node_with_metrics(role, index, ports.reserve_address());
-    return make_node_with_metrics(
-        role, index, get_node_address(hosts, options.base_port.value_or(kDefaultBasePort), node_count++));
+    const std::string address =
+        get_node_address(hosts, options.base_port.value_or(kDefaultBasePort), node_count++);
+    const std::vector<SocketAddress> addresses = resolve_addresses(address);
+    ClusterNode node = make_node_with_metrics(role, index, addresses.front());
+    if (!has_host_name(address)) return node;
+    for (const auto kind :
+         {AddressKind::kControl, AddressKind::kListen, AddressKind::kPublic, AddressKind::kPeer})
+      node.set_named_address(kind, {address, addresses});
+    return node;
   });
   create_missing_credentials(cluster, options.certificate_validity);
   if (options.should_rotate_certificates) rotate_certificates(cluster, options.certificate_validity);

@@ -36,6 +36,7 @@ Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, Callbacks callbacks)
       socket_(enable_reset_on_close(std::move(socket))),
       callbacks_(std::move(callbacks)),
       connector_(client.start_logon([this](const ConnectorEvent& event) { handle_event(event); })),
+      logon_servers_(client.get_logon_options().servers),
       written_offset_(client.get_logon_options().initial_offset),
       result_{.saved_offset = written_offset_, .sent_offset = written_offset_} {}
 
@@ -96,7 +97,7 @@ void Bridge::handle_close(const Closed& closed) {
         describe_close(connection_failure_.empty() ? "the connection" : "an attempt to resume", closed);
     log_info("connection ended; resolving the final offset", {{"cause", to_string(closed.cause)}});
   } else if (connection_failure_.empty()) {
-    const auto& [name, address] = options.servers[connector_.get_server_index()];
+    const auto& [name, address] = logon_servers_[connector_.get_server_index()];
     connection_failure_ = describe_close(
         fmt::format("cannot log on through {} at {}: the connection", name, to_string(address)), closed);
   }

@@ -65,6 +65,7 @@ class Bridge {
   OwnedDescriptor socket_;
   Callbacks callbacks_;
   Connector connector_;
+  const std::vector<ServerAddress> logon_servers_;
   Flow input_ = Flow::kAwaitingConnection;   // From the socket to the venue.
   Flow output_ = Flow::kAwaitingConnection;  // From the venue to the socket.
   Readiness watched_interest_;

@@ -1,6 +1,7 @@
 #include "apps/connect/venue_client.h"
 
 #include <algorithm>
+#include <random>
 
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
@@ -25,20 +26,36 @@ void log_socket_warning(std::string_view text) { log_warning("socket warning", {
 VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOptions logon_options,
                          TokenSource get_token)
     : loop_(loop),
+      admission_nodes_(cluster.get_nodes(NodeRole::kAdmission)),
       logon_options_(std::move(logon_options)),
       get_token_(std::move(get_token)),
       endpoint_(create_endpoint_config(cluster), read_clock()),
       driver_(loop, client_,
               {.buffer_size = cluster.settings.socket_buffer_size, .warning_callback = log_socket_warning}) {
-  for (const ClusterNode& node : cluster.get_nodes(NodeRole::kAdmission)) {
-    logon_options_.servers.push_back({node.name, node.public_address});
-  }
-  if (logon_options_.servers.empty())
-    throw_invalid_input("{} lists no admission node", cluster.path.string());
+  if (admission_nodes_.empty()) throw_invalid_input("{} lists no admission node", cluster.path.string());
+  addresses_.update_nodes(admission_nodes_);
   get_token_();  // Reports an invalid account or an unreadable file before the first connection.
 }
 
+// The nodes are in random order, and each one's preferred address precedes its others.
+void VenueClient::update_servers() {
+  addresses_.update_nodes(admission_nodes_);
+  std::ranges::shuffle(admission_nodes_, std::random_device{});
+  std::vector<ServerAddress> servers;
+  for (const ClusterNode& node : admission_nodes_) {
+    const auto entry = node.named_addresses.find(AddressKind::kPublic);
+    const bool is_numeric = entry == node.named_addresses.end();
+    for (const SocketAddress& address :
+         is_numeric ? std::vector{node.public_address} : entry->second.addresses)
+      servers.push_back({node.name, address});
+  }
+  if (servers.empty()) throw Error(ErrorKind::kSystem, "cannot resolve the host name of any admission node");
+  logon_options_.servers = std::move(servers);
+  logon_options_.first_server_index = 0;
+}
+
 Connector VenueClient::start_logon(Connector::EventHandler handler) {
+  update_servers();
   logon_options_.token = get_token_();
   return {client_, logon_options_, read_clock(), std::move(handler)};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "hst/address_watcher.h"
 #include "hst/client_driver.h"
 #include "hst/cluster_file.h"
 
@@ -17,13 +18,17 @@ class VenueClient {
 
   EventLoop& get_loop() { return loop_; }
   const LogonOptions& get_logon_options() const { return logon_options_; }
-  // Throws Error.
+  // Updates the servers of get_logon_options() to the admission nodes' current addresses. Throws Error.
   Connector start_logon(Connector::EventHandler handler);
   // Runs the loop briefly, so that servers receive the last packets of ended connections.
   void flush_packets();
 
  private:
+  void update_servers();
+
   EventLoop& loop_;
+  std::vector<ClusterNode> admission_nodes_;
+  AddressWatcher addresses_;
   LogonOptions logon_options_;
   TokenSource get_token_;
   Endpoint endpoint_;

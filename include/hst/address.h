@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace hst {
 
@@ -18,12 +19,19 @@ struct SocketAddress {
   bool is_ipv4() const;
   // In 127.0.0.0/8, or ::1.
   bool is_loopback() const;
+  // 0.0.0.0 or [::].
+  bool is_wildcard() const;
   auto operator<=>(const SocketAddress&) const = default;
 };
 
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Throws Error.
 SocketAddress parse_address(std::string_view text);
-// Like parse_address, but also accepts "host:7000" and blocks while it resolves the name. Prefers IPv4.
+// Whether the host of "HOST:PORT" is a name. Throws Error if `text` does not have that form.
+bool has_host_name(std::string_view text);
+// Like parse_address, but also accepts "host:7000" and blocks while it resolves the name. Addresses to which
+// this machine has a route come first, and among them IPv4. The result is never empty.
+std::vector<SocketAddress> resolve_addresses(std::string_view text);
+// The first of resolve_addresses().
 SocketAddress resolve_address(std::string_view text);
 std::string to_string(const SocketAddress& address);
 

@@ -22,6 +22,15 @@ bool is_valid_account(std::string_view account);
 enum class NodeRole : std::uint8_t { kAdmission, kGateway };
 std::string_view to_string(NodeRole role);
 
+enum class AddressKind : std::uint8_t { kControl, kListen, kPublic, kPeer, kMetrics };
+
+struct NamedAddress {
+  std::string text;                      // Such as "gateway-0.example.com:7000".
+  std::vector<SocketAddress> addresses;  // The result of resolve_addresses(), or empty if that has failed.
+
+  bool operator==(const NamedAddress&) const = default;
+};
+
 struct ClusterNode {
   std::string name;  // Also the name in its certificate.
   NodeRole role = NodeRole::kGateway;
@@ -34,7 +43,15 @@ struct ClusterNode {
   std::filesystem::path log_directory;
   // The members of a log group differ in it where the cluster allows. Empty is the host of `control_address`.
   std::string failure_domain;
+  // The addresses that have a host name. The field above has the first result, or else port 0, which makes
+  // the node unreachable.
+  std::map<AddressKind, NamedAddress> named_addresses;
 
+  SocketAddress get_address(AddressKind kind) const;
+  void set_address(AddressKind kind, const SocketAddress& address);
+  void set_named_address(AddressKind kind, NamedAddress address);
+  // If the host name has both IPv4 and IPv6 addresses: the first in the other family than get_address().
+  std::optional<SocketAddress> find_alternate_address(AddressKind kind) const;
   HandoffTarget to_handoff_target() const { return {name, peer_address, public_address}; }
   bool operator==(const ClusterNode&) const = default;
 };
@@ -71,6 +88,11 @@ class Directory {
   // override ranks first. To get a fallback, exclude the gateways that failed: every node computes the same.
   const ClusterNode* find_gateway(std::string_view account, const GatewayFilter& is_eligible = {}) const;
 
+  // Returns the address in the family of `client_address` of the member that has `public_address`. Without
+  // one, returns `public_address`.
+  SocketAddress select_public_address(const SocketAddress& public_address,
+                                      const SocketAddress& client_address) const;
+
  private:
   struct Candidate {
     std::uint64_t name_hash;
@@ -83,6 +105,7 @@ class Directory {
   DirectoryState state_;
   std::map<std::string, std::size_t, std::less<>> member_indexes_;
   std::vector<Candidate> candidates_;
+  std::map<SocketAddress, SocketAddress> alternate_public_addresses_;
 };
 
 }  // namespace hst

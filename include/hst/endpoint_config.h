@@ -83,6 +83,10 @@ struct EndpointConfig {
   std::function<std::optional<Reason>(ConnectionHandle, const HandoffActivated&)> state_validator;
   // Whether the server with this certificate name may have a peer link. By default all may.
   std::function<bool(const std::string& name)> peer_filter;
+  // Server: the address that a client is told in place of another server's `public_address`, such as one in
+  // the client's address family. By default it is unchanged.
+  std::function<SocketAddress(const SocketAddress& public_address, const SocketAddress& client_address)>
+      public_address_selector;
   // Whether a new client's connection uses `delivery_store`. By default all do. One that does not, such as
   // an operator's, never waits for the store, cannot be handed off, and has no final offset after a crash.
   std::function<bool(const PeerIdentity&)> recording_filter;

@@ -66,12 +66,13 @@ class EventLoop {
 };
 
 struct SocketConfig {
-  // Port 0 selects a free port. The default, [::], carries IPv4 and IPv6. With a wildcard, the routing table
-  // selects the source address of replies, so a server with several addresses must bind the one that its
-  // peers use.
+  // Port 0 selects a free port. The default, [::], carries IPv4 and IPv6. A wildcard with a fixed port
+  // answers each peer from the address that it contacted.
   SocketAddress bind_address;
   std::size_t buffer_size = std::size_t{4} << 20;          // Requested from the kernel for each direction.
   std::function<void(std::string_view)> warning_callback;  // Must not call the driver or the Endpoint.
+  // A second socket, which carries the other address family. If it cannot be bound, that is only a warning.
+  std::optional<SocketAddress> alternate_bind_address;
 };
 
 struct SocketStatistics {

@@ -2,9 +2,12 @@
 
 #include <arpa/inet.h>
 #include <netdb.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <map>
 #include <memory>
 
 #include "base/check.h"
@@ -47,6 +50,27 @@ HostAndPort split_address(std::string_view text) {
   return result;
 }
 
+// Connecting a UDP socket consults the routing table and sends nothing.
+bool has_route(const SocketAddress& address) {
+  sockaddr_storage storage{};
+  const unsigned size = to_sockaddr(address, storage);
+  const int descriptor = socket(storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return false;
+  const bool is_connected = connect(descriptor, reinterpret_cast<const sockaddr*>(&storage), size) == 0;
+  close(descriptor);
+  return is_connected;
+}
+
+// Keeps the resolver's order among equally preferred addresses.
+std::vector<SocketAddress> sort_by_preference(const std::vector<SocketAddress>& addresses) {
+  std::multimap<std::pair<bool, bool>, SocketAddress> ranked_addresses;
+  for (const SocketAddress& address : addresses)
+    ranked_addresses.insert({{!has_route(address), !address.is_ipv4()}, address});
+  std::vector<SocketAddress> result;
+  for (const auto& [rank, address] : ranked_addresses) result.push_back(address);
+  return result;
+}
+
 }  // namespace
 
 bool SocketAddress::is_ipv4() const { return std::memcmp(ip.data(), kIpv4Wildcard.data(), kIpv4Offset) == 0; }
@@ -55,6 +79,8 @@ bool SocketAddress::is_loopback() const {
   return is_ipv4() ? ip[kIpv4Offset] == IN_LOOPBACKNET
                    : std::memcmp(ip.data(), &in6addr_loopback, ip.size()) == 0;
 }
+
+bool SocketAddress::is_wildcard() const { return ip == kIpv4Wildcard || ip == SocketAddress{}.ip; }
 
 SocketAddress parse_address(std::string_view text) {
   const HostAndPort parts = split_address(text);
@@ -65,12 +91,15 @@ SocketAddress parse_address(std::string_view text) {
   return address;
 }
 
-SocketAddress resolve_address(std::string_view text) {
+bool has_host_name(std::string_view text) {
   const HostAndPort parts = split_address(text);
   // getaddrinfo would accept a truncated IPv4 address such as "10.1.2" as 10.1.0.2.
-  if (parts.is_bracketed || parts.host.find_first_not_of("0123456789.") == std::string::npos) {
-    return parse_address(text);
-  }
+  return !parts.is_bracketed && parts.host.find_first_not_of("0123456789.") != std::string::npos;
+}
+
+std::vector<SocketAddress> resolve_addresses(std::string_view text) {
+  if (!has_host_name(text)) return {parse_address(text)};
+  const HostAndPort parts = split_address(text);
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* first_entry = nullptr;
   if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &first_entry)) {
@@ -78,12 +107,15 @@ SocketAddress resolve_address(std::string_view text) {
                 fmt::format("cannot resolve host \"{}\": {}", parts.host, gai_strerror(error)));
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> entries(first_entry, freeaddrinfo);
-  const addrinfo* ipv4_entry = first_entry;
-  while (ipv4_entry && ipv4_entry->ai_family != AF_INET) ipv4_entry = ipv4_entry->ai_next;
-  SocketAddress address = from_sockaddr(*(ipv4_entry ? ipv4_entry : first_entry)->ai_addr);
-  address.port = parts.port;
-  return address;
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* entry = first_entry; entry != nullptr; entry = entry->ai_next) {
+    const SocketAddress address{from_sockaddr(*entry->ai_addr).ip, parts.port};
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses.size() == 1 ? addresses : sort_by_preference(addresses);
 }
+
+SocketAddress resolve_address(std::string_view text) { return resolve_addresses(text).front(); }
 
 std::string to_string(const SocketAddress& address) {
   char host[INET6_ADDRSTRLEN];

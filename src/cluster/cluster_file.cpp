@@ -8,6 +8,7 @@
 
 #include "support/errors.h"
 #include "support/files.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {
@@ -15,6 +16,13 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::size_t kMaxNodeNameSize = 63;
+
+// All but metrics_address default to the value of `address`.
+constexpr std::pair<AddressKind, const char*> kOptionalAddressKeys[] = {
+    {AddressKind::kListen, "listen_address"},
+    {AddressKind::kPublic, "public_address"},
+    {AddressKind::kPeer, "peer_address"},
+    {AddressKind::kMetrics, "metrics_address"}};
 
 Path get_default_log_directory(const std::string& name) { return Path{"logs"} / name; }
 
@@ -41,31 +49,48 @@ std::string read_node_name(const TomlValue& value) {
   return name;
 }
 
-SocketAddress read_bind_address(const TomlValue& value) {
-  const SocketAddress address = value.parse_with(resolve_address);
-  if (address.port == 0) value.fail("the port must not be 0");
-  return address;
+// A name that does not resolve makes one node unreachable for a time, and not the file invalid.
+std::vector<SocketAddress> try_resolve_addresses(const std::string& text) try {
+  return resolve_addresses(text);
+} catch (const Error& error) {
+  if (error.get_kind() != ErrorKind::kSystem) throw;
+  log_warning("a node's address is unknown", {{"error", error.what()}});
+  return {};
 }
 
-SocketAddress read_destination_address(const TomlValue& value) {
-  static const std::array kWildcards{parse_address("0.0.0.0:1").ip, parse_address("[::]:1").ip};
-  const SocketAddress address = read_bind_address(value);
-  if (std::ranges::count(kWildcards, address.ip) > 0) {
+void read_address(const TomlValue& value, AddressKind kind, ClusterNode& node) {
+  std::vector<SocketAddress> addresses = value.parse_with(try_resolve_addresses);
+  if (!addresses.empty() && addresses.front().port == 0) value.fail("the port must not be 0");
+  const bool is_destination = kind != AddressKind::kListen && kind != AddressKind::kMetrics;
+  if (is_destination && std::ranges::any_of(addresses, &SocketAddress::is_wildcard))
     value.fail("a wildcard address is not reachable; it is valid only as listen_address");
-  }
-  return address;
+  if (!has_host_name(value.as_string())) return node.set_address(kind, addresses.front());
+  node.set_named_address(kind, {value.as_string(), std::move(addresses)});
+}
+
+void copy_control_address(AddressKind kind, ClusterNode& node) {
+  const auto entry = node.named_addresses.find(AddressKind::kControl);
+  if (entry == node.named_addresses.end()) return node.set_address(kind, node.control_address);
+  node.set_named_address(kind, entry->second);
+}
+
+std::string format_address(const ClusterNode& node, AddressKind kind) {
+  const auto entry = node.named_addresses.find(kind);
+  return entry == node.named_addresses.end() ? to_string(node.get_address(kind)) : entry->second.text;
 }
 
 ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
   ClusterNode node{.name = read_node_name(table.get("name")),
                    .role = static_cast<NodeRole>(table.get("role").as_choice({"admission", "gateway"}))};
   if (const auto value = table.find("weight")) node.weight = value->as_number(1e-6, 1e6);
-  node.control_address = read_destination_address(table.get("address"));
-  node.listen_address = node.public_address = node.peer_address = node.control_address;
-  if (const auto value = table.find("listen_address")) node.listen_address = read_bind_address(*value);
-  if (const auto value = table.find("public_address")) node.public_address = read_destination_address(*value);
-  if (const auto value = table.find("peer_address")) node.peer_address = read_destination_address(*value);
-  if (const auto value = table.find("metrics_address")) node.metrics_address = read_bind_address(*value);
+  read_address(table.get("address"), AddressKind::kControl, node);
+  for (const auto& [kind, key] : kOptionalAddressKeys) {
+    if (const auto value = table.find(key)) {
+      read_address(*value, kind, node);
+    } else if (kind != AddressKind::kMetrics) {
+      copy_control_address(kind, node);
+    }
+  }
   const auto failure_domain = table.find("failure_domain");
   node.failure_domain = failure_domain ? failure_domain->as_string() : "";
   node.log_directory =
@@ -113,16 +138,15 @@ ClusterConfig read_cluster(const TomlValue& root, const Path& path) {
 }
 
 std::string format_node(const ClusterNode& node) {
-  std::string text =
-      fmt::format("\n[[nodes]]\nname = {}\nrole = \"{}\"\naddress = \"{}\"\n", quote_toml(node.name),
-                  to_string(node.role), to_string(node.control_address));
-  for (const auto& [key, address] :
-       {std::pair{"listen_address", node.listen_address}, std::pair{"public_address", node.public_address},
-        std::pair{"peer_address", node.peer_address}}) {
-    if (address != node.control_address) text += fmt::format("{} = \"{}\"\n", key, to_string(address));
+  const std::string control_address = format_address(node, AddressKind::kControl);
+  std::string text = fmt::format("\n[[nodes]]\nname = {}\nrole = \"{}\"\naddress = {}\n",
+                                 quote_toml(node.name), to_string(node.role), quote_toml(control_address));
+  for (const auto& [kind, key] : kOptionalAddressKeys) {
+    const std::string address = format_address(node, kind);
+    const bool is_default =
+        kind == AddressKind::kMetrics ? !node.metrics_address : address == control_address;
+    if (!is_default) text += fmt::format("{} = {}\n", key, quote_toml(address));
   }
-  if (node.metrics_address)
-    text += fmt::format("metrics_address = \"{}\"\n", to_string(*node.metrics_address));
   if (!node.failure_domain.empty())
     text += fmt::format("failure_domain = {}\n", quote_toml(node.failure_domain));
   if (node.weight != 1) text += fmt::format("weight = {}\n", node.weight);
@@ -181,15 +205,15 @@ std::string format_cluster_nodes(const std::vector<ClusterNode>& nodes) {
 std::vector<ClusterNode> read_cluster_nodes(const TomlValue& root, const Path& base_directory) {
   std::vector<ClusterNode> nodes;
   std::set<std::string> names;
-  std::map<SocketAddress, std::string> name_by_address;
+  std::map<std::string, std::string> name_by_address;
   for (const TomlValue& table : root.get("nodes").as_array()) {
     const ClusterNode& node = nodes.emplace_back(read_node(table, base_directory));
     if (!names.insert(node.name).second)
       table.get("name").fail(fmt::format("duplicate node name {:?}", node.name));
-    for (const SocketAddress& address : {node.control_address, node.public_address, node.peer_address}) {
+    for (const AddressKind kind : {AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer}) {
+      const std::string address = format_address(node, kind);
       const std::string& owner = name_by_address.try_emplace(address, node.name).first->second;
-      if (owner != node.name)
-        table.fail(fmt::format("{} is already an address of {}", to_string(address), owner));
+      if (owner != node.name) table.fail(fmt::format("{} is already an address of {}", address, owner));
     }
   }
   if (std::ranges::count(nodes, NodeRole::kGateway, &ClusterNode::role) == 0) {

@@ -22,8 +22,9 @@ EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster) {
 }
 
 SocketConfig make_operator_socket_config(const ClusterConfig& cluster) {
-  const bool is_ipv4 =
-      std::ranges::all_of(cluster.nodes, &SocketAddress::is_ipv4, &ClusterNode::control_address);
+  const bool is_ipv4 = std::ranges::all_of(cluster.nodes, [](const ClusterNode& node) {
+    return node.control_address.is_ipv4() && node.named_addresses.empty();
+  });
   return {.bind_address = parse_address(is_ipv4 ? "0.0.0.0:0" : "[::]:0")};
 }
 

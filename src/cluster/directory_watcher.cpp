@@ -41,6 +41,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     }
     merge_directory_file(std::move(state));
   }
+  update_view();
   change_callback_ = std::move(change_callback);
   watcher_ = std::jthread([this](const std::stop_token& stop) {
     store_->watch_state(stop, [this](DirectoryState state) {
@@ -105,7 +106,10 @@ void DirectoryWatcher::save_local_changes() {
 void DirectoryWatcher::update_view() {
   DirectoryState state = stored_state_;
   state.apply_change(local_changes_.get_change());
+  addresses_.update_nodes(state.members);
   if (state == directory_.get_state()) return;
+  // A drain needs its targets' current addresses, and a node that returns to service may have a new one.
+  if (change_callback_ && state.drain_marks != directory_.get_state().drain_marks) refresh_addresses();
   directory_ = Directory{std::move(state)};
   if (change_callback_) change_callback_();
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/local_changes.h"
+#include "hst/address_watcher.h"
 #include "hst/directory_store.h"
 #include "hst/event_loop.h"
 #include "support/background_worker.h"
@@ -30,6 +31,8 @@ class DirectoryWatcher {
   // Adds a local change. With etcd, which every node shares, it lasts only until a mark or override changes
   // there. `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
+  // Resolves the members' host names now, in the background.
+  void refresh_addresses() { addresses_.request_refresh(); }
 
  private:
   // Thread-safe. `task` does not run after this object's destruction.
@@ -53,6 +56,7 @@ class DirectoryWatcher {
   Directory directory_{stored_state_};
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   std::unique_ptr<DirectoryStore> store_;
+  AddressWatcher addresses_{[this] { post_to_loop([this] { update_view(); }); }};
   BackgroundWorker worker_;
   std::jthread watcher_;
 };

@@ -1,5 +1,7 @@
 #include "connection/log_reporter.h"
 
+#include "handoff/public_address.h"
+
 namespace hst::core {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration kMinReportedStall = 20ms;
 }  // namespace
 
 void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
-                                bool has_welcome, Writer& frames) {
+                                const SocketAddress& client_address, bool has_welcome, Writer& frames) {
   const bool is_report_due =
       context.now - report_time_ >= kReportInterval && frames.get_size() <= kMaxAccompanyingSize;
   if (is_report_due) {
@@ -29,7 +31,8 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   }
   if (!is_report_due && !has_welcome) return;
   const LogGroup& group = *context.find_local_group();
-  if (has_welcome || group.version != first_group_version_) frames.write_tagged(LogGroupFrame{epoch, group});
+  if (has_welcome || group.version != first_group_version_)
+    frames.write_tagged(LogGroupFrame{epoch, select_member_addresses(context.config, group, client_address)});
 }
 
 }  // namespace hst::core

@@ -17,7 +17,7 @@ class LogReporter {
   std::uint64_t get_first_position() const { return first_position_; }
   // Adds to a packet that is sent for another reason. `has_welcome` says that it carries the ticket.
   void attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
-                     bool has_welcome, Writer& frames);
+                     const SocketAddress& client_address, bool has_welcome, Writer& frames);
 
  private:
   TimePoint report_time_;

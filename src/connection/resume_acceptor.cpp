@@ -1,6 +1,7 @@
 #include "connection/resume_acceptor.h"
 
 #include "crypto/key_schedule.h"
+#include "handoff/public_address.h"
 
 namespace hst::core {
 namespace {
@@ -11,11 +12,11 @@ constexpr std::uint64_t kMinEpochGap = std::uint64_t{1} << 32;
 }  // namespace
 
 // The client has proved nothing yet. The random gap keeps it from obtaining another ownership's ticket.
-ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context)
+ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context, const SocketAddress& client_address)
     : epoch_gap_(kMinEpochGap +
                  std::bit_cast<std::uint32_t>(context.generate_random<std::array<std::uint8_t, 4>>())),
       ticket_issuer_(context.get_ticket_issuer(/*is_recorded=*/true)),
-      group_(*context.find_local_group()),
+      group_(select_member_addresses(context.config, *context.find_local_group(), client_address)),
       window_size_(std::min(context.config.receive_buffer_size, BufferQuota::kGuaranteedSize)) {}
 
 std::optional<ResumeOffer> ResumeOfferMaker::make_offer(const ResumePoint& point) const {

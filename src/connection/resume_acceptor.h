@@ -10,7 +10,7 @@ namespace hst::core {
 class ResumeOfferMaker {
  public:
   // Requires a replicated store.
-  explicit ResumeOfferMaker(const EndpointContext& context);
+  ResumeOfferMaker(const EndpointContext& context, const SocketAddress& client_address);
   std::optional<ResumeOffer> make_offer(const ResumePoint& point) const;
 
  private:

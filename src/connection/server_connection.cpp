@@ -239,7 +239,8 @@ void ServerConnection::attach_frames(Writer& frames) {
   const bool has_welcome = welcome_timer_.is_running() && is_activation_committed();
   if (has_welcome) frames.write_tagged(WelcomeFrame{make_ticket()});
   if (is_recorded())
-    log_reporter_.attach_frames(context_, channel_->get_epoch(), peer_capabilities_, has_welcome, frames);
+    log_reporter_.attach_frames(context_, channel_->get_epoch(), peer_capabilities_,
+                                channel_->get_peer_address(), has_welcome, frames);
 }
 
 OwnerTicket ServerConnection::make_ticket() const {
@@ -338,7 +339,8 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Soc
       .application_protocol = context_.config.application_protocol,
       .state_version = context_.config.state_version,
   };
-  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target_address, offer);
+  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target_address,
+                                           channel_->get_peer_address(), offer);
 }
 
 Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {

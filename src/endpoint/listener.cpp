@@ -102,17 +102,18 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
-  handshakes_.push_back({std::make_shared<Exchange>(context_, identity), handle,
+  handshakes_.push_back({std::make_shared<Exchange>(context_, identity, source), handle,
                          context_.now + context_.config.liveness_timeout, host});
   return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
 }
 
-Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePacket& identity)
+Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePacket& identity,
+                             const SocketAddress& source)
     : stream(context.config.credentials->create_server_handshake(), identity,
              std::bind_front(&Exchange::answer_parameters, this)) {
   if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets() &&
       context.recorder.get_replicated_store()->can_commit())
-    offer_maker.emplace(context);
+    offer_maker.emplace(context, source);
 }
 
 Bytes Listener::Exchange::answer_parameters(ByteView client_parameters) {

@@ -23,7 +23,7 @@ class Listener {
  private:
   // The part of a handshake that EndpointConfig::handshake_runner may use on another thread.
   struct Exchange {
-    Exchange(const EndpointContext& context, const HandshakePacket& identity);
+    Exchange(const EndpointContext& context, const HandshakePacket& identity, const SocketAddress& source);
     Bytes answer_parameters(ByteView client_parameters);
 
     std::optional<ResumeOfferMaker> offer_maker;

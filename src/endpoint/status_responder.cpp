@@ -1,6 +1,7 @@
 #include "endpoint/status_responder.h"
 
 #include "connection/cleartext_mac.h"
+#include "handoff/public_address.h"
 
 namespace hst::core {
 namespace {
@@ -99,7 +100,8 @@ void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnsw
   GroupReplyPacket reply{query.question, query.group_version, query.member_index, answer.state,
                          answer.end_offset};
   const LogGroup* group = context_.recorder.get_replicated_store()->find_group(query.question.incarnation);
-  if (group != nullptr && group->version > query.group_version) reply.newer_group = *group;
+  if (group != nullptr && group->version > query.group_version)
+    reply.newer_group = select_member_addresses(context_.config, *group, pending.source);
   context_.send_cleartext(pending.source, encode_with_mac(pending.key, reply));
   ++context_.statistics.status_queries_answered;
 }

@@ -1,15 +1,20 @@
 #include "handoff/source.h"
 
+#include "handoff/public_address.h"
+
 namespace hst::core {
 
 SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
-                             const SocketAddress& target_address, const OfferMessage& offer)
+                             const SocketAddress& target_address, const SocketAddress& client_address,
+                             const OfferMessage& offer)
     : host_(host),
       peer_(std::move(peer)),
       machine_(epoch),
       sender_(*peer_, host.get_stream()),
-      prepare_{.epoch = epoch, .target_address = target_address},
-      client_capabilities_(offer.client.capabilities) {
+      prepare_{.epoch = epoch,
+               .target_address = select_public_address(host.get_config(), target_address, client_address)},
+      client_capabilities_(offer.client.capabilities),
+      client_address_(client_address) {
   host_.trace_transition({.epoch = epoch,
                           .machine = SourceTable::kName,
                           .from_state = "idle",
@@ -24,7 +29,8 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     prepare_.target_route = accept->target_route;
     prepare_.target_ticket = accept->target_ticket;
     if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
-      target_group_ = {prepare_.epoch, accept->target_group};
+      target_group_ = {prepare_.epoch,
+                       select_member_addresses(host_.get_config(), accept->target_group, client_address_)};
     host_.get_stream().set_handoff_queue_delay(accept->queue_delay);
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {

@@ -11,7 +11,8 @@ class SourceHandoff {
   using enum SourceTable::State;
 
   SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
-                const SocketAddress& target_address, const OfferMessage& offer);
+                const SocketAddress& target_address, const SocketAddress& client_address,
+                const OfferMessage& offer);
 
   void handle_target_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
@@ -57,6 +58,7 @@ class SourceHandoff {
   PrepareFrame prepare_;
   std::optional<LogGroupFrame> target_group_;
   const Capabilities client_capabilities_;
+  const SocketAddress client_address_;
   RepeatTimer prepare_timer_;
   bool is_client_involved_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;

@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <bit>
 #include <cstring>
 
 #include "io/descriptor.h"
@@ -9,12 +10,33 @@
 namespace hst::io {
 namespace {
 
-std::size_t get_segment_size(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (!control || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) return message.msg_len;
-  int segment_size = 0;
-  std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
-  return static_cast<std::size_t>(segment_size);
+struct MessageMetadata {
+  std::size_t segment_size = 0;
+  std::optional<IpAddress> local_ip;
+};
+
+template <typename Value>
+Value read_control_value(const cmsghdr* control) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(control), sizeof value);
+  return value;
+}
+
+MessageMetadata read_metadata(mmsghdr& message) {
+  MessageMetadata metadata{.segment_size = message.msg_len};
+  msghdr* header = &message.msg_hdr;
+  for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      metadata.segment_size = read_control_value<int>(control);
+    } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+      metadata.local_ip = std::bit_cast<IpAddress>(read_control_value<in6_pktinfo>(control).ipi6_addr);
+    } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
+      const sockaddr_in address{.sin_family = AF_INET,
+                                .sin_addr = read_control_value<in_pktinfo>(control).ipi_spec_dst};
+      metadata.local_ip = from_sockaddr(std::bit_cast<sockaddr>(address)).ip;
+    }
+  }
+  return metadata;
 }
 
 }  // namespace
@@ -46,9 +68,9 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor
   for (int index = 0; index < message_count_; ++index) {
     const SocketAddress source = from_sockaddr(reinterpret_cast<const sockaddr&>(storage_[index].address));
     ByteView remainder{&buffer_[index * kMessageCapacity], messages_[index].msg_len};
-    const std::size_t segment_size = get_segment_size(messages_[index]);
+    const auto [segment_size, local_ip] = read_metadata(messages_[index]);
     do {  // An empty datagram is returned too, so that it counts toward the caller's work limit.
-      datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size()))});
+      datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size())), local_ip});
       remainder = remainder.subspan(datagrams_.back().payload.size());
     } while (!remainder.empty());
     reset_message(index);

@@ -1,22 +1,25 @@
 // Buffers for recvmmsg and sendmmsg. All sockets of a loop share one of each.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "hst/endpoint.h"
+#include "io/source_address_table.h"
 
 namespace hst::io {
 
-// What one mmsghdr points to. Each direction has at most one control message: the segment size.
+// What one mmsghdr points to. The control messages are the segment size and the local address.
 struct MessageStorage {
   sockaddr_storage address;
   iovec payload;
-  alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(int))];
+  alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
 };
 
 struct ReceivedDatagram {
   SocketAddress source;
   ByteView payload;
+  std::optional<IpAddress> local_ip;  // Only from a socket with a wildcard address and a fixed port.
 };
 
 class ReceiveBatch {

@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <bit>
 #include <cstring>
 #include <system_error>
 #include <utility>
@@ -30,36 +31,61 @@ std::size_t count_segments(std::span<const Transmit> transmits) {
   return count;
 }
 
-msghdr build_message(DatagramSequence segments, MessageStorage& storage) {
+void append_control_value(msghdr& message, MessageStorage& storage, int level, int type, const auto& value) {
+  const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  const std::size_t offset = CMSG_ALIGN(message.msg_controllen);
+  std::memcpy(storage.control + offset, &header, sizeof header);
+  std::memcpy(storage.control + offset + CMSG_LEN(0), &value, sizeof value);
+  message.msg_control = storage.control;
+  message.msg_controllen = offset + header.cmsg_len;
+}
+
+void append_source_address(msghdr& message, MessageStorage& storage, const IpAddress& source) {
+  const auto address = std::bit_cast<in6_addr>(source);
+  if (SocketAddress{source}.is_ipv4()) {
+    append_control_value(message, storage, SOL_IP, IP_PKTINFO,
+                         in_pktinfo{.ipi_spec_dst = {address.s6_addr32[3]}});
+  } else {
+    append_control_value(message, storage, SOL_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = address});
+  }
+}
+
+msghdr build_message(DatagramSequence segments, const SourceAddressTable& sources, MessageStorage& storage) {
   const Transmit& first = segments.transmits.front();
   storage.payload = {const_cast<std::uint8_t*>(segments.payloads.data()), segments.payloads.size()};
   msghdr message{.msg_name = &storage.address,
                  .msg_namelen = to_sockaddr(first.destination, storage.address),
                  .msg_iov = &storage.payload,
                  .msg_iovlen = 1};
-  if (segments.transmits.size() > 1) {
-    const auto segment_size = static_cast<std::uint16_t>(first.size);
-    const cmsghdr header{
-        .cmsg_len = CMSG_LEN(sizeof segment_size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    std::memcpy(storage.control, &header, sizeof header);
-    std::memcpy(storage.control + CMSG_LEN(0), &segment_size, sizeof segment_size);
-    message.msg_control = storage.control;
-    message.msg_controllen = header.cmsg_len;
-  }
+  if (segments.transmits.size() > 1)
+    append_control_value(message, storage, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(first.size));
+  if (const auto source = sources.find_source(first.destination))
+    append_source_address(message, storage, *source);
   return message;
+}
+
+}  // namespace
+
+// Applies to the first of `datagrams`.
+bool DatagramSender::uses_alternate_socket(const DatagramSequence& datagrams) const {
+  return alternate_socket_ && alternate_socket_->is_ipv4 == datagrams.transmits.front().destination.is_ipv4();
 }
 
 // Calls sendmmsg once and removes what was sent from `datagrams`. Returns the first message's error, or zero.
 // The kernel discards the error of a later message, which is the first of the next call.
-int send_messages(int descriptor, DatagramSequence& datagrams, bool is_offload_enabled) {
+int DatagramSender::send_messages(int descriptor, DatagramSequence& datagrams,
+                                  bool is_offload_enabled) const {
+  const bool is_alternate = uses_alternate_socket(datagrams);
+  if (is_alternate) descriptor = alternate_socket_->descriptor;
   std::array<mmsghdr, SendBatch::kMaxDatagramCount> messages;
   std::array<MessageStorage, SendBatch::kMaxDatagramCount> storage;
   std::array<std::size_t, SendBatch::kMaxDatagramCount> end_indices;
   unsigned message_count = 0;
-  for (DatagramSequence remainder = datagrams; !remainder.is_empty(); ++message_count) {
+  for (DatagramSequence remainder = datagrams;
+       !remainder.is_empty() && uses_alternate_socket(remainder) == is_alternate; ++message_count) {
     const std::size_t segment_count = is_offload_enabled ? count_segments(remainder.transmits) : 1;
     messages[message_count].msg_hdr =
-        build_message(remainder.take_prefix(segment_count), storage[message_count]);
+        build_message(remainder.take_prefix(segment_count), sources_, storage[message_count]);
     end_indices[message_count] = datagrams.transmits.size() - remainder.transmits.size();
   }
   const int sent_count = sendmmsg(descriptor, messages.data(), message_count, MSG_DONTWAIT);
@@ -67,8 +93,6 @@ int send_messages(int descriptor, DatagramSequence& datagrams, bool is_offload_e
   datagrams.take_prefix(end_indices[sent_count - 1]);
   return 0;
 }
-
-}  // namespace
 
 void DatagramSender::send_datagrams(int descriptor, DatagramSequence datagrams) {
   HST_CHECK(!is_blocked() && datagrams.transmits.size() <= SendBatch::kMaxDatagramCount,
@@ -82,7 +106,7 @@ void DatagramSender::send_datagrams(int descriptor, DatagramSequence datagrams) 
       const int offload_error = std::exchange(error, send_messages(descriptor, datagrams, false));
       if (error == 0) disable_offload(offload_error);
     }
-    if (error == EAGAIN) {
+    if (error == EAGAIN && !uses_alternate_socket(datagrams)) {
       backlog_ = {{datagrams.transmits.begin(), datagrams.transmits.end()},
                   {datagrams.payloads.begin(), datagrams.payloads.end()}};
       return;
@@ -99,6 +123,8 @@ void DatagramSender::send_backlog(int descriptor) {
 
 void DatagramSender::drop_datagram(const Transmit& transmit, int error) {
   ++error_count_;
+  // The kernel reports a source address that the machine no longer has in these ways.
+  if (error == EINVAL || error == ENETUNREACH) sources_.remove_source(transmit.destination);
   // EMSGSIZE is the normal result of an MTU probe that exceeds the local interface's MTU.
   if (error == EMSGSIZE || std::exchange(has_reported_error_, true) || !warning_callback_) return;
   warning_callback_(fmt::format("cannot send a datagram to {}: {}; further send errors are only counted",

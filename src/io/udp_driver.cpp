@@ -37,6 +37,7 @@ class UdpDriver::Implementation final : public io::Task {
     // A client, which binds no fixed port, rarely uses more than a few pages.
     if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
     watch_socket(socket_);
+    if (config.alternate_bind_address) open_alternate_socket(config);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
     endpoint_.set_commit_callback([&loop, driver = std::weak_ptr(self_)] {
       loop.post_callback([driver] {
@@ -50,6 +51,7 @@ class UdpDriver::Implementation final : public io::Task {
     endpoint_.set_wakeup_callback([] {});
     endpoint_.set_commit_callback({});
     loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    if (alternate_socket_) loop_.poller.unwatch_descriptor(alternate_socket_->get_descriptor());
     loop_.timers.remove_timer(timer_);
     loop_.tasks.remove_task(*this);
   }
@@ -57,7 +59,8 @@ class UdpDriver::Implementation final : public io::Task {
   const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
 
   SocketStatistics get_statistics() const {
-    return {.receive_drops = replaced_socket_drops_ + socket_.read_drop_count(),
+    return {.receive_drops = replaced_socket_drops_ + socket_.read_drop_count() +
+                             (alternate_socket_ ? alternate_socket_->read_drop_count() : 0),
             .send_errors = sender_.get_error_count()};
   }
 
@@ -129,21 +132,36 @@ class UdpDriver::Implementation final : public io::Task {
     const Readiness interest{.is_readable = true, .is_writable = is_watching_writable_};
     loop_.poller.watch_descriptor(socket.get_descriptor(), interest, [this](Readiness readiness) {
       loop_.tasks.add_task(*this);
-      if (readiness.is_readable) receive_datagrams();
+      if (readiness.is_readable) receive_datagrams(socket_);
     });
   }
 
-  void receive_datagrams() {
+  void open_alternate_socket(const SocketConfig& config) try {
+    const io::UdpSocket& socket =
+        alternate_socket_.emplace(config.alternate_bind_address.value(), buffer_size_);
+    loop_.poller.watch_descriptor(socket.get_descriptor(), {.is_readable = true}, [this, &socket](Readiness) {
+      loop_.tasks.add_task(*this);
+      receive_datagrams(socket);
+    });
+    sender_.set_alternate_socket(socket.get_descriptor(), socket.get_local_address());
+  } catch (const Error& error) {
+    if (config.warning_callback) config.warning_callback(error.what());
+  }
+
+  void receive_datagrams(const io::UdpSocket& socket) {
     std::size_t count = 0;
     TimePoint now;
     TimePoint deadline = kNever;
     do {
-      const auto datagrams = loop_.receive_batch.receive_datagrams(socket_.get_descriptor());
+      const auto datagrams = loop_.receive_batch.receive_datagrams(socket.get_descriptor());
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
       now = read_clock();
       deadline = std::min(deadline, now + kMaxIoTime);
       endpoint_.advance_time(now);
-      for (const auto& [source, payload] : datagrams) endpoint_.queue_datagram(source, payload, now);
+      for (const auto& [source, payload, local_ip] : datagrams) {
+        if (local_ip) sender_.set_source_address(source, *local_ip);
+        endpoint_.queue_datagram(source, payload, now);
+      }
       count += datagrams.size();
     } while (loop_.receive_batch.is_full() && count < kReceiveLimit && now < deadline);
     is_socket_backlogged_ = loop_.receive_batch.is_full();
@@ -173,6 +191,7 @@ class UdpDriver::Implementation final : public io::Task {
   const std::shared_ptr<Implementation*> self_ = std::make_shared<Implementation*>(this);
   std::size_t buffer_size_;
   io::UdpSocket socket_;
+  std::optional<io::UdpSocket> alternate_socket_;
   io::DatagramSender sender_;
   bool is_watching_writable_ = false;
   bool is_socket_backlogged_ = false;  // In this iteration.

@@ -1,76 +1,77 @@
 #include "runtime/metrics_server.h"
 
-#include <httplib.h>
+#include <ctime>
 
-#include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst::runtime {
 namespace {
 
-constexpr std::chrono::seconds kRequestTimeout{2};
-constexpr int kStatusOk = 200;
-constexpr int kStatusUnavailable = 503;
+// The pause after a rendering, as a multiple of its CPU time.
+constexpr int kRenderPauseFactor = 100;
 
-struct Page {
-  int status = kStatusOk;
-  std::string text;
-};
-
-httplib::Server::Handler make_handler(EventLoop& loop, const std::function<Page()>& render_page) {
-  return [&loop, render_page](const httplib::Request&, httplib::Response& response) {
-    const auto task = std::make_shared<std::packaged_task<Page()>>(render_page);
-    std::future<Page> result = task->get_future();
-    loop.post([task] { (*task)(); });
-    const Page page = result.wait_for(kRequestTimeout) == std::future_status::ready
-                          ? result.get()
-                          : Page{kStatusUnavailable, "the event loop is stalled\n"};
-    response.status = page.status;
-    response.set_content(page.text, "text/plain; version=0.0.4");
-  };
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::ceil<Duration>(std::chrono::seconds{time.tv_sec} +
+                                     std::chrono::nanoseconds{time.tv_nsec});
 }
 
-std::string format_host(const SocketAddress& address) {
-  const std::string text = to_string(address);
-  return address.is_ipv4() ? text.substr(0, text.rfind(':')) : text.substr(1, text.rfind(']') - 1);
+HttpResponse render_readiness(const Server& server) {
+  const NodeState state = server.get_state();
+  if (state == NodeState::kServing && !server.can_commit())
+    return HttpResponse{kHttpUnavailable, "no_quorum\n"};
+  return HttpResponse{state == NodeState::kServing ? kHttpOk : kHttpUnavailable,
+                      fmt::format("{}\n", to_string(state))};
 }
 
 }  // namespace
 
-MetricsServer::MetricsServer(EventLoop& loop, const SocketAddress& address,
+MetricsServer::MetricsServer(EventLoop& node_loop, std::string address,
                              const std::function<std::string()>& get_metrics, const Server& server)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(1); };
-  server_->set_keep_alive_max_count(1);
-  server_->set_keep_alive_timeout(kRequestTimeout.count());
-  server_->set_read_timeout(kRequestTimeout);
-  server_->set_write_timeout(kRequestTimeout);
-  server_->set_payload_max_length(0);
-  // The library's default, SO_REUSEPORT, would let two nodes share a port without an error.
-  server_->set_socket_options([](int socket) {
-    const int is_enabled = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  const auto render_readiness = [&server] {
-    const NodeState state = server.get_state();
-    if (state == NodeState::kServing && !server.can_commit()) return Page{kStatusUnavailable, "no_quorum\n"};
-    return Page{state == NodeState::kServing ? kStatusOk : kStatusUnavailable,
-                fmt::format("{}\n", to_string(state))};
-  };
-  server_->Get("/metrics", make_handler(loop, [get_metrics] { return Page{kStatusOk, get_metrics()}; }));
-  server_->Get("/healthz", make_handler(loop, [] { return Page{kStatusOk, "ok\n"}; }));
-  server_->Get("/readyz", make_handler(loop, render_readiness));
-  if (!server_->bind_to_port(format_host(address), address.port)) {
-    throw_from_errno(fmt::format("cannot listen on metrics_address {}", to_string(address)));
-  }
-  listener_ = std::async(std::launch::async, [this] { return server_->listen_after_bind(); });
+    : node_loop_(node_loop),
+      listener_(loop_, std::move(address), std::bind_front(&MetricsServer::schedule_page, this)) {
+  pages_["/metrics"].render_response = [get_metrics] { return HttpResponse{kHttpOk, get_metrics()}; };
+  pages_["/healthz"].render_response = [] { return HttpResponse{kHttpOk, "ok\n"}; };
+  pages_["/readyz"].render_response = [&server] { return render_readiness(server); };
+  thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
 }
 
-MetricsServer::~MetricsServer() {
-  // stop() has no effect until the listener thread has started.
-  while (!server_->is_running() &&
-         listener_.wait_for(std::chrono::milliseconds{1}) != std::future_status::ready) {
+void MetricsServer::run_loop(const std::stop_token& stop) try {
+  const std::stop_callback interruption{stop, [this] { loop_.stop(); }};
+  loop_.run();
+} catch (const std::exception& error) {
+  log_error("the metrics server has failed; the node continues without it", {{"error", error.what()}});
+}
+
+bool MetricsServer::schedule_page(const std::string& path) {
+  const auto entry = pages_.find(path);
+  if (entry == pages_.end()) return false;
+  Page& page = entry->second;
+  if (std::exchange(page.is_scheduled, true)) return true;
+  loop_.add_timer(page.earliest_render_time, [this, path, &page] {
+    node_loop_.post([this, path, &page, number = listener_.get_last_request_number()] {
+      render_page(path, page, number);
+    });
+  });
+  return true;
+}
+
+void MetricsServer::render_page(const std::string& path, Page& page,
+                                HttpListener::RequestNumber last_number) {
+  const Duration start_time = read_thread_cpu_time();
+  HttpResponse response{"500 Internal Server Error"};
+  try {
+    response = page.render_response();
+  } catch (const std::exception& error) {  // An application's collect_metrics() may throw.
+    log_error("cannot render a page of the metrics server", {{"path", path}, {"error", error.what()}});
   }
-  server_->stop();
+  const Duration pause = (read_thread_cpu_time() - start_time) * kRenderPauseFactor;
+  loop_.post([this, path, &page, last_number, pause, response = std::move(response)] {
+    page.is_scheduled = false;
+    page.earliest_render_time = read_clock() + pause;
+    if (listener_.send_responses(path, last_number, response)) schedule_page(path);
+  });
 }
 
 }  // namespace hst::runtime

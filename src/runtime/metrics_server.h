@@ -1,28 +1,38 @@
 #pragma once
 
-#include <future>
+#include <thread>
 
-#include "hst/event_loop.h"
 #include "hst/server.h"
-
-namespace httplib {
-class Server;
-}
+#include "runtime/http_listener.h"
 
 namespace hst::runtime {
 
-// Serves /metrics, /healthz and /readyz on two threads. The callbacks run on `loop`, so every path fails
-// while the loop is stalled.
+// Serves /metrics, /healthz and /readyz on a thread of its own. The pages are rendered on `node_loop`, so
+// every path fails while that is stalled. Concurrent requests share a rendering, and each page takes at most
+// 1% of that loop's time at any request rate.
 class MetricsServer {
  public:
-  // Throws Error if `address` cannot be bound.
-  MetricsServer(EventLoop& loop, const SocketAddress& address,
-                const std::function<std::string()>& get_metrics, const Server& server);
-  ~MetricsServer();
+  // `address` is "HOST:PORT". `node_loop` must not run after this object's destruction.
+  MetricsServer(EventLoop& node_loop, std::string address, const std::function<std::string()>& get_metrics,
+                const Server& server);
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<bool> listener_;
+  struct Page {
+    std::function<HttpResponse()> render_response;
+    bool is_scheduled = false;
+    TimePoint earliest_render_time;
+  };
+
+  void run_loop(const std::stop_token& stop);
+  bool schedule_page(const std::string& path);
+  // Runs on `node_loop_`, as no other method does.
+  void render_page(const std::string& path, Page& page, HttpListener::RequestNumber last_number);
+
+  EventLoop& node_loop_;
+  EventLoop loop_;
+  std::map<std::string, Page> pages_;
+  HttpListener listener_;
+  std::jthread thread_;
 };
 
 }  // namespace hst::runtime

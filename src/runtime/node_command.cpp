@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "runtime/node_process.h"
+#include "runtime/service_manager.h"
 #include "support/command_line.h"
 #include "support/logging.h"
 
@@ -14,6 +15,7 @@ int run_node(const runtime::NodeOptions& options, const ApplicationFactory& fact
   const BackgroundLogging background_logging;
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then gives an error message, as a full disk does.
   std::optional<runtime::NodeProcess> node{std::in_place, options, factory};
+  runtime::notify_readiness();
   std::cout << "ready" << std::endl;
   while (!node->run_until_stopped()) node.emplace(options, factory);
   return kExitSuccess;

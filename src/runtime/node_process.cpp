@@ -33,11 +33,21 @@ void collect_process_metrics(MetricWriter& writer) {
   writer.write_value("hst_peak_resident_memory_bytes", "Peak resident set size.", usage.ru_maxrss * 1024);
 }
 
+// The error is not one of the configuration, so the service manager starts the node again.
+const ClusterNode& require_resolved_addresses(const ClusterNode& node) {
+  for (const auto& [kind, address] : node.named_addresses) {
+    if (address.addresses.empty() && kind != AddressKind::kMetrics)
+      throw Error(ErrorKind::kSystem,
+                  fmt::format("cannot resolve {:?}, an address of {}", address.text, node.name));
+  }
+  return node;
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory)
     : cluster_(load_cluster_file(options.cluster_file)),
-      self_(cluster_.get_node(options.name)),
+      self_(require_resolved_addresses(cluster_.get_node(options.name))),
       directory_(loop_, cluster_, self_.log_directory / "directory-view.toml",
                  [this] { server_->set_directory(directory_.get_directory().get_state()); }) {
   application_ = factory(*this);
@@ -125,15 +135,20 @@ void NodeProcess::bind_sockets() {
   const SocketConfig config{
       .bind_address = self_.listen_address,
       .buffer_size = cluster_.settings.socket_buffer_size,
-      .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); }};
+      .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
+      .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)};
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { server_->handle_event(event); });
   if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
-    metrics_server_.emplace(loop_, *self_.metrics_address, [this] { return format_metrics(); }, *server_);
+    const auto name = self_.named_addresses.find(AddressKind::kMetrics);
+    metrics_server_.emplace(
+        loop_, name == self_.named_addresses.end() ? to_string(*self_.metrics_address) : name->second.text,
+        [this] { return format_metrics(); }, *server_);
   }
 }
 
 void NodeProcess::handle_signal(int signal) {
+  if (signal != SIGINT) directory_.refresh_addresses();
   if (signal == SIGHUP) return credentials_worker_.post_task([this] { reload_credentials(); });
   is_stopping_ = true;
   if (signal == SIGINT) return server_->close_connections();

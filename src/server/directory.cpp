@@ -18,6 +18,10 @@ std::uint64_t hash_text(std::string_view text) {
   return mix_bits(hash);
 }
 
+// By AddressKind, except kMetrics.
+constexpr std::array kAddressFields{&ClusterNode::control_address, &ClusterNode::listen_address,
+                                    &ClusterNode::public_address, &ClusterNode::peer_address};
+
 }  // namespace
 
 std::string_view to_string(NodeRole role) { return role == NodeRole::kAdmission ? "admission" : "gateway"; }
@@ -25,6 +29,33 @@ std::string_view to_string(NodeRole role) { return role == NodeRole::kAdmission 
 bool is_valid_account(std::string_view account) {
   return !account.empty() && account.size() <= kMaxAccountSize &&
          std::ranges::none_of(account, absl::ascii_iscntrl);
+}
+
+SocketAddress ClusterNode::get_address(AddressKind kind) const {
+  if (kind == AddressKind::kMetrics) return metrics_address.value_or(SocketAddress{});
+  return this->*kAddressFields.at(static_cast<std::size_t>(kind));
+}
+
+void ClusterNode::set_address(AddressKind kind, const SocketAddress& address) {
+  if (kind == AddressKind::kMetrics) {
+    metrics_address = address;
+  } else {
+    this->*kAddressFields.at(static_cast<std::size_t>(kind)) = address;
+  }
+}
+
+void ClusterNode::set_named_address(AddressKind kind, NamedAddress address) {
+  set_address(kind, address.addresses.empty() ? SocketAddress{} : address.addresses.front());
+  named_addresses[kind] = std::move(address);
+}
+
+std::optional<SocketAddress> ClusterNode::find_alternate_address(AddressKind kind) const {
+  const auto entry = named_addresses.find(kind);
+  if (entry == named_addresses.end()) return std::nullopt;
+  for (const SocketAddress& address : entry->second.addresses) {
+    if (address.is_ipv4() != get_address(kind).is_ipv4()) return address;
+  }
+  return std::nullopt;
 }
 
 void DirectoryState::apply_change(const DirectoryChange& change) {
@@ -49,7 +80,17 @@ Directory::Directory(DirectoryState state) : state_(std::move(state)) {
     const ClusterNode& node = state_.members[index];
     member_indexes_.emplace(node.name, index);
     if (is_candidate(node)) candidates_.push_back({hash_text(node.name), 1 / node.weight, index});
+    if (const auto alternate = node.find_alternate_address(AddressKind::kPublic))
+      alternate_public_addresses_.insert(
+          {{node.public_address, *alternate}, {*alternate, node.public_address}});
   }
+}
+
+SocketAddress Directory::select_public_address(const SocketAddress& public_address,
+                                               const SocketAddress& client_address) const {
+  if (public_address.is_ipv4() == client_address.is_ipv4()) return public_address;
+  const auto entry = alternate_public_addresses_.find(public_address);
+  return entry == alternate_public_addresses_.end() ? public_address : entry->second;
 }
 
 bool Directory::is_candidate(const ClusterNode& node) const {

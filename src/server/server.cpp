@@ -67,6 +67,7 @@ class Server::Implementation {
       return router.validate_state(handle, activated);
     };
     result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
+    result.public_address_selector = std::bind_front(&Directory::select_public_address, &directory);
     result.recording_filter = [](const PeerIdentity& peer) { return !is_operator(peer); };
     return result;
   }
