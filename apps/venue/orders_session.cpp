@@ -85,7 +85,13 @@ void OrdersSession::handle_end_of_input(ByteView unread_input) {
 void OrdersSession::handle_timer(std::uint64_t) {
   const TimePoint now = get_time();
   next_report_time_ = std::max(next_report_time_, now - kMaxReportLag);
-  for (; next_report_time_ <= now; next_report_time_ += draw_report_interval()) ++pending_.report_count;
+  // One draw covers all overdue reports, so a late turn takes no longer than a punctual one.
+  const double overdue_mean = report_rate_ * std::chrono::duration<double>(now - next_report_time_).count();
+  ++pending_.report_count;
+  if (overdue_mean > 0)
+    pending_.report_count +=
+        std::poisson_distribution<std::uint32_t>{overdue_mean}(context_.random_generator);
+  next_report_time_ = now + draw_report_interval();
   set_timer(kReportTimerKey, next_report_time_ - now);
   write_pending_output();
 }
