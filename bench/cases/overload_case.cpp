@@ -1,4 +1,5 @@
 // Goodput and latency while orders or logons arrive faster than one core serves them, and afterwards.
+#include <algorithm>
 #include <numeric>
 
 #include "bench/cases/analysis.h"
