@@ -16,3 +16,10 @@ of the documented commands had one logon, 10,020 orders, as many reports and 1,1
 ResendRequest, the gateway's Reject and the gap. A permanent test kills the gateways and requires the checker to report the second logon.
 
 **Pitfall.** QuickFIX logs a Logon even when the TCP connection is then refused, so the initiator must start after the bridge.
+
+**Data fields.** The parser first split every field at SOH, so XmlData that contained `<SOH>38=9` became the order's quantity. It now has
+a table of the 24 length and data pairs, and a test derives the same pairs from QuickFIX's headers. A user-defined data field cannot be
+recognized, so a repeated tag is rejected instead of being read at its first occurrence.
+
+**Server API.** The gateway no longer parses the cluster file or an admission node's state, because admission nodes run the same program.
+That removed a second defect: after a garbled message it had consumed all further input, which HST then reported as saved.
