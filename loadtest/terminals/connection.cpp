@@ -173,7 +173,10 @@ void Connection::handle_handoff(const HandoffFinished& handoff) {
 }
 
 void Connection::record_close(const Closed& closed) {
-  if (is_interrupted_ && closed.cause != CloseCause::kCompleted) return;  // An attempt to resume has failed.
+  if (is_interrupted_ && closed.cause != CloseCause::kCompleted) {
+    return log_info("a resume attempt failed",
+                    {{"cause", to_string(closed.cause)}, {"reason", closed.reason}});
+  }
   is_interrupted_ = false;
   if (closed.cause == CloseCause::kCompleted) {
     phase_ = Phase::kCompleted;

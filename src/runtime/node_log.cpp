@@ -7,8 +7,8 @@ namespace hst::runtime {
 namespace {
 
 // Until it is committed, a record is also queued for each member and for the disk, so a backlog that is
-// delivered at once takes several times its size. A peer link has no more than this in flight anyway.
-constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{4} << 20;
+// delivered at once takes several times its size. This sustains 1 Gbit/s with commits of 16 ms.
+constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{2} << 20;
 // A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;

@@ -66,8 +66,9 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
 void Shutdown::stop_application() {
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
-    runner_.end_session(host, was_frozen,
-                        {was_frozen ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally});
+    const CloseCause cause = was_frozen ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
+    scheduler_.handle_close(host, cause);
+    runner_.end_session(host, was_frozen, {cause});
   }
   context_.application.handle_stop();
 }

@@ -8,7 +8,7 @@ namespace hst::server {
 // Takes a node from serving to the point at which its process can exit.
 class Shutdown {
  public:
-  Shutdown(const Context& context, const TargetSelector& targets, const HandoffScheduler& scheduler,
+  Shutdown(const Context& context, const TargetSelector& targets, HandoffScheduler& scheduler,
            Drainer& drainer, ControlService& control, SessionRunner& runner)
       : context_(context),
         targets_(targets),
@@ -36,7 +36,7 @@ class Shutdown {
 
   const Context& context_;
   const TargetSelector& targets_;
-  const HandoffScheduler& scheduler_;
+  HandoffScheduler& scheduler_;
   Drainer& drainer_;
   ControlService& control_;
   SessionRunner& runner_;

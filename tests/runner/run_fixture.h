@@ -18,12 +18,13 @@ class RunFixture : public testing::Test {
 
   // The scenario's [expect] table holds the assertions.
   ProgramResult expect_pass(const std::string& scenario) const {
-    ProgramResult result = run_program(make_arguments(scenario));
+    ProgramResult result = RunningProgram(make_arguments(scenario)).wait_for_result(timeout_);
     EXPECT_EQ(result.exit_status, 0) << result.errors << result.output;
     return result;
   }
 
   TemporaryDirectory directory_;
+  Duration timeout_ = kTestTimeout;
 };
 
 }  // namespace hst::runner
