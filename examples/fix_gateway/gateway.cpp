@@ -11,6 +11,8 @@ namespace fix {
 constexpr std::uint64_t kHeartbeatTimer = 0;
 constexpr std::uint64_t kTestRequestTimer = 1;
 constexpr std::uint64_t kLogoutTimer = 2;
+// A handoff under loss or a failover can delay a live client's answer by some seconds.
+constexpr hst::Duration kMinTestRequestTimeout = std::chrono::seconds{10};
 
 class Gateway final : public hst::Application {
  public:
@@ -84,7 +86,7 @@ class GatewaySession final : public hst::Session {
     if (key == kHeartbeatTimer) return send_message(session_.create_heartbeat());
     if (key == kTestRequestTimer) {
       send_message(session_.create_test_request());
-      return restart_silence_timer(kLogoutTimer);
+      return restart_silence_timer(kLogoutTimer, kMinTestRequestTimeout);
     }
     const std::string reason = "the client did not answer a TestRequest";
     send_message(session_.create_logout(reason));
@@ -93,11 +95,11 @@ class GatewaySession final : public hst::Session {
 
  private:
   // The client has its heartbeat interval, and a fifth of that for the transmission.
-  void restart_silence_timer(std::uint64_t key) {
+  void restart_silence_timer(std::uint64_t key, hst::Duration min_delay = {}) {
     cancel_timer(kTestRequestTimer);
     cancel_timer(kLogoutTimer);
     const hst::Duration interval = session_.get_heartbeat_interval();
-    if (interval.count() > 0) set_timer(key, interval + interval / 5);
+    if (interval.count() > 0) set_timer(key, std::max(interval + interval / 5, min_delay));
   }
 
   void send_message(std::string_view message) {
