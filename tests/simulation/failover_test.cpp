@@ -121,6 +121,17 @@ TEST(FailoverTest, StreamsContinueAfterAPowerLossOfAllServersWithOneEmptyDisk) {
   }
 }
 
+// Entries arrive during each of the replicas' syncs, and only the replicas' disks survive.
+TEST(FailoverTest, ReplicasConfirmOnlyWhatTheyHaveSynced) {
+  Testbed testbed(make_replicated_config());
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(500, 2ms));
+  for (Host* replica : {&testbed.target, &testbed.third_server}) replica->get_config().min_sync_delay = 20ms;
+  testbed.wait_until([&] { return history.get_stream(Side::kClient).committed_offset >= 100 * kOrderSize; });
+  for (Host* server : testbed.get_servers())
+    server->crash_process(1s, server == &testbed.source ? DiskFault::kErased : DiskFault::kPowerLoss);
+  testbed.expect_exact_streams(history);
+}
+
 TEST(FailoverTest, SecondResumeReplacesOneWhoseServerIsPausedAtAnyTime) {
   for (Duration delay = 0ms; delay < 2 * kRtt; delay += 500us) {
     SCOPED_TRACE(fmt::format("{} us after the final offset", delay / 1us));
