@@ -87,6 +87,8 @@ void Venue::wait_for_replies() {
 }
 
 void Venue::set_directory(DirectoryState directory) {
+  // A needless call would make each node check its placements, and hide one that it had forgotten.
+  if (directory == directory_) return;
   directory_ = std::move(directory);
   for (Host* node : simulation_.get_servers()) {
     if (directory_.drain_marks.contains(node->get_name())) history_.record_self_drain(node->get_index());

@@ -1,6 +1,7 @@
 #include "server/control_service.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "support/logging.h"
@@ -30,17 +31,19 @@ std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, Tim
   return accounts;
 }
 
-// Another request may have moved a connection since its move failed, or it may have ended.
-MoveProgress remove_departed_connections(MoveProgress progress, const SessionTable& sessions) {
-  if (progress.unmoved_count == 0) return progress;
-  std::set<ConnectionId> owned_ids;
+// Since a drain's moves failed, a connection may have left or ended, and another may have arrived by a
+// resume.
+MoveProgress list_remaining_connections(const MoveProgress& progress, const SessionTable& sessions) {
+  MoveProgress remaining;
+  if (progress.unmoved_count == 0) return remaining;
+  std::map<ConnectionId, std::string> reasons;
+  for (const UnmovedConnection& connection : progress.unmoved) reasons[connection.id] = connection.reason;
   for (const SessionHost& host : sessions.get_hosts()) {
-    if (host.is_owned()) owned_ids.insert(host.connection_id);
+    if (!host.is_owned() || remaining.unmoved_count++ >= MoveProgress::kMaxListSize) continue;
+    const auto reason = reasons.try_emplace(host.connection_id, "it has not moved yet").first;
+    remaining.unmoved.push_back({host.connection_id, host.state.account, reason->second});
   }
-  progress.unmoved_count -= std::erase_if(
-      progress.unmoved, [&](const UnmovedConnection& entry) { return !owned_ids.contains(entry.id); });
-  progress.unmoved_count = std::min<std::uint64_t>(progress.unmoved_count, owned_ids.size());
-  return progress;
+  return remaining;
 }
 
 }  // namespace
@@ -143,7 +146,7 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (get_node_state() == NodeState::kDrained) return drainer_.take_result();
   const MoveOperation& operation = drainer_.get_operation();
   if (!operation.is_finished()) return std::nullopt;
-  if (MoveProgress progress = remove_departed_connections(operation.get_progress(), context_.sessions);
+  if (MoveProgress progress = list_remaining_connections(operation.get_progress(), context_.sessions);
       progress.unmoved_count > 0) {
     MoveProgress result = drainer_.take_result();
     result.unmoved_count = progress.unmoved_count;
