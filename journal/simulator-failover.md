@@ -54,3 +54,13 @@ combinations. Each frequency is from the sweep that found the fault.
 - An owner sends WELCOME before the first activation is committed. If it fails then, the final offset is 0 and the client must connect again.
 
 A replicated seed costs about 45 ms of CPU in a `-O1` build, against 8 ms with one copy. No function has more than 5% of the profile.
+
+## Planted bugs that escaped
+
+The first run of the 39 mutations missed two, and caught a third for the wrong reason.
+
+| Mutation | Why | Change |
+|---|---|---|
+| Acknowledging FIN while frozen | Forwarded bytes had become reliable, so the target got the FIN anyway | A scripted case in which the source crashes |
+| Confirming entries before their sync | It needs a power loss of both replicas during a sync, and the loss of the owner's disk | A scripted case |
+| Leaving an account on another gateway | The run ended by giving every node the unchanged directory, which checks all placements. The seed that failed had found a real fault: a failed drain did not list a session that had arrived by a resume | Both are fixed; 22 of 100 seeds now catch it |
