@@ -156,11 +156,14 @@ Status EndpointMonitor::acknowledge(ConnectionHandle handle, StreamOffset offset
 }
 
 Status EndpointMonitor::finish(ConnectionHandle handle) {
-  return check_call("finish", handle, 0, endpoint_->finish(handle), [this](HandleState& state) {
+  const bool was_writable = endpoint_->write(handle, {}).status == Status::kOk;
+  return check_call("finish", handle, 0, endpoint_->finish(handle), [this, was_writable](HandleState& state) {
     if (state.is_superseded() || state.history->get_stream(state.side).is_finished) return;
     if (record_call_if_frozen(state)) return state.history->record_finish_request();
     state.history->record_finish(state.side);
-    record_stream_change(state);
+    // Otherwise the finish() of a frozen source has ended the stream before.
+    if (was_writable || !state.history->get_stream(state.side).is_finish_requested)
+      record_stream_change(state);
   });
 }
 

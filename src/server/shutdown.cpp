@@ -46,7 +46,10 @@ void Shutdown::advance_phase() {
   if (phase_ == Phase::kDraining && (is_expired() || is_drain_finished())) close_connections();
   if (phase_ == Phase::kClosingConnections && (is_expired() || context_.endpoint.is_quiescent())) {
     if (log != nullptr) log->start_close();
-    enter_phase(Phase::kClosingLog, is_prompt_ ? kCloseTimeout : context_.endpoint_config.liveness_timeout);
+    // The log may wait for the seal of a failed owner, which has no quorum after this node's exit.
+    const Duration seal_timeout =
+        context_.endpoint_config.liveness_timeout + 2 * ReplicatedLogConfig{}.member_timeout;
+    enter_phase(Phase::kClosingLog, is_prompt_ ? kCloseTimeout : seal_timeout);
   }
   if (phase_ == Phase::kClosingLog && (is_expired() || log == nullptr || log->is_closed())) {
     phase_ = Phase::kFinished;
