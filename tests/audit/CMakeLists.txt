@@ -8,4 +8,12 @@ foreach(application IN ITEMS echo orders)
            COMMAND Python3::Interpreter -m tests.audit run ${application} --program $<TARGET_FILE:hst_program>
                    --duration 20 --liveness-timeout 10 --replica-count 1
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  hst_add_consumer_test(audit_replicated_${application}_test
+                        ${HST_PYTHON_COMMAND} -m tests.audit run ${application} --program $<TARGET_FILE:hst_program>
+                        --duration 20 --liveness-timeout 10
+                        WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()
+
+add_test(NAME audit_caveats_test
+         COMMAND Python3::Interpreter -m tests.audit.caveats_runner --within-budget --program $<TARGET_FILE:hst_program>
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

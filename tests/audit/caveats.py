@@ -7,8 +7,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
-from .disk_faults import back_up_log, erase_log, restore_as_new_files
-from .lagging_group import ELECTION_DELAY_S, LaggingGroup
+from .disk_faults import back_up_log, erase_log, find_active_segment, restore_as_new_files
+from .lagging_group import BLOCK_SIZE, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import send_signal, stop_process
 from .relay import CLIENTS
 
@@ -115,6 +115,16 @@ async def recover_after_refill(group: LaggingGroup) -> None:
     await recover_after_loss(group, destroyed="", holder="keep")
 
 
+async def recover_with_corrupt_holder(group: LaggingGroup) -> None:
+    """One byte of the commit's only remaining copy changes, which the holder's checksums reveal."""
+    await group.kill_nodes({group.owner: "empty", group.holder: "keep"})
+    segment = find_active_segment(group.injectors[group.holder].disk)
+    offset = segment.content.index(INPUT[BLOCK_SIZE:COMMITTED_SIZE])
+    segment.overwrite(offset, bytes([segment.content[offset] ^ 1]))
+    await group.start_nodes(group.holder)
+    await recover_after_loss(group, destroyed="")
+
+
 async def recover_before_owner_returns(group: LaggingGroup) -> None:
     """The operator was wrong: the owner was only paused."""
     group.signal_node(group.owner, signal.SIGSTOP)
@@ -209,9 +219,7 @@ CASES = {
     "recover_with_empty_owner": Case(
         partial(recover_after_loss, destroyed="holder", owner="empty"), is_within_budget=False
     ),
-    "recover_with_corrupt_holder": Case(
-        partial(recover_after_loss, destroyed="owner", holder="corrupt"), is_within_budget=False
-    ),
+    "recover_with_corrupt_holder": Case(recover_with_corrupt_holder, is_within_budget=False),
     "recover_after_refill": Case(recover_after_refill, is_within_budget=False),
     "recover_before_owner_returns": Case(recover_before_owner_returns),
     "two_empty_disks": Case(restart_with_two_empty_disks, is_within_budget=False),

@@ -65,6 +65,7 @@ async def run_cases(arguments: argparse.Namespace, directory: Path) -> int:
         return len(violations)
 
     names = arguments.case or [name for name, case in CASES.items() if not case.is_slow]
+    names = [name for name in names if CASES[name].is_within_budget or not arguments.within_budget]
     return sum(await asyncio.gather(*(report_case(index, name) for index, name in enumerate(names))))
 
 
@@ -77,6 +78,7 @@ def main() -> int:
         "--block-devices", action="store_true", help="put each log on a loop device (needs root)"
     )
     parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="run only these cases")
+    parser.add_argument("--within-budget", action="store_true", help="omit the cases with two bad disks")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="hst-audit-"))
     violation_count = asyncio.run(run_cases(arguments, directory))
