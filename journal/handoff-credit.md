@@ -55,6 +55,9 @@ One run each on an 8-vCPU AMD EPYC VM, with three log copies. "A third" has a th
 | And a minimum send rate for links (much steal time) | A third | 7.7 | 3.0 | 216 |
 | The same without batching (much steal time) | A third | Unfinished after 16 | | |
 | Batching of at most 20 ms, and the minimal schedule from 5 ms of queue | Full | 18.6, incomplete | 6.3 | 294 |
+| `0a18e7e`: copies in a short queue, with the endpoint's other overload changes | Full | 13.8 | 3.5 | 255 |
+
+At `0a18e7e`, `unpaced_drain` moved 2,516 connections in 27 s, where the released commit had moved 6,000 in 31 s with one copy on another VM. Its 10,000 orders/s overload the machine without a drain.
 
 **Limit.** The machine sends about 260,000 UDP datagrams per second, counting the proxies' second send. Orders, keepalives and replication need most of that before the drain starts.
 A drain also ends 2 to 3 s after its last handoff; we suspect the copying of the drained nodes' logs, and did not trace it.

@@ -25,6 +25,7 @@ retries the same target.
 | Opening links share one rate of repetitions; faster probe backoff without earlier loss | The cluster starts, with 25 links per node, and collapses 3 s into the logons |
 | Late links share one rate of probes; no substitutes for members that may be starting; repair rounds follow the reply time | 5 links per node after the start. The logons still collapse, at 155,000 datagrams/s, mostly handshakes and status queries |
 | The common RTT scales handshakes, silence and `member_timeout`; a late handshake shrinks the window at once | Socket drops fall to about a tenth at first, but only 5,255 logons complete in 80 s, and others are rejected after 30 s |
+| `0a18e7e`: slower heartbeats and repetitions, batching only above 6 ms, and the endpoint's other overload changes | Worse: 85 confirmed logons in four minutes. We did not find out which change caused that |
 
 The profile is flat. With 640 processes every wake-up finds cold caches, and a node spends over 100 us per datagram that it sends, so the machine carries about 45,000 of them per
 second. The eight proxies compete with all those processes and get one core in total, so the queue forms in the emulated network, where no node can prioritize it. In the last run, links sent 25,000 datagrams
