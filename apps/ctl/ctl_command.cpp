@@ -18,12 +18,15 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                                "Without --rate, spread the moves over this time"};
   const CommandOption timeout{"--timeout", &options->policy.timeout,
                               "How long to retry after the last move is due"};
+  const std::vector<CommandOption> revocation{
+      {"ACCOUNT", &options->account, "Account name"},
+      {"--certificate", &options->certificate_path, "A node's, operator's or terminal's PEM certificate"}};
   return {
       {.name = "status",
        .summary = "Show each node's state, connections, load and log group",
        .run = bind_method(&CtlSession::show_status)},
       {.name = "locate",
-       .summary = "Show an account's placement and connections",
+       .summary = "Show an account's placement, connections and recent handoffs",
        .options = {account},
        .run = bind_method(&CtlSession::locate_account)},
       {.name = "drain",
@@ -63,6 +66,18 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
        .options = {{"ACCOUNT", &options->account, "Account name"},
                    {"--all", &options->should_clear_all, "Clear every override"}},
        .run = bind_method(&CtlSession::clear_overrides)},
+      {.name = "disconnect",
+       .summary = "End an account's connections",
+       .options = {account},
+       .run = bind_method(&CtlSession::disconnect_account)},
+      {.name = "revoke",
+       .summary = "End and reject the connections of an account or a certificate",
+       .options = revocation,
+       .run = bind_method(&CtlSession::add_revocation)},
+      {.name = "unrevoke",
+       .summary = "Admit a revoked account or certificate again",
+       .options = revocation,
+       .run = bind_method(&CtlSession::remove_revocation)},
       {.name = "call",
        .summary = "Send a request to the application of your own node program",
        .options = {{"NODE", &options->node, "Node name or range", Presence::kRequired},

@@ -37,6 +37,31 @@ struct Output {
 
 std::string format_id(auto id) { return fmt::format("{:016x}", id.get_value()); }
 
+double count_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+void add_attempt(Output& output, const std::string& name, const PastAttempt& attempt) {
+  const double wait_ms = count_milliseconds(attempt.wait_duration);
+  const double prepare_ms = count_milliseconds(attempt.prepare_duration);
+  const double freeze_ms = count_milliseconds(attempt.freeze_duration);
+  output.add_row(
+      "attempts",
+      {{"node", name},
+       {"connection_id", format_id(attempt.connection)},
+       {"target", attempt.target},
+       {"outcome", attempt.outcome},
+       {"reason", attempt.reason},
+       {"wait_ms", wait_ms},
+       {"prepare_ms", prepare_ms},
+       {"freeze_ms", freeze_ms},
+       {"age_ms", count_milliseconds(attempt.age)}},
+      fmt::format(
+          "{:.1f}s ago: {} {} from={} to={} wait={:.1f}ms prepare={:.1f}ms freeze={:.1f}ms reason={:?}",
+          count_milliseconds(attempt.age) / 1000, format_id(attempt.connection), attempt.outcome, name,
+          attempt.target, wait_ms, prepare_ms, freeze_ms, attempt.reason));
+}
+
 void add_connections(Output& output, const char* list_name, std::string_view label, const std::string& name,
                      const std::vector<UnmovedConnection>& connections, std::uint64_t count) {
   for (const auto& [id, account, reason] : connections) {
@@ -127,21 +152,32 @@ void print_location(OutputFormat format, const Directory& placement, const std::
   Output output{.json = {{"account", account},
                          {"placement", gateway != nullptr ? Json(gateway->name) : Json()},
                          {"override", has_override ? Json(overrides.at(account)) : Json()},
-                         {"connections", Json::array()}},
+                         {"is_revoked", placement.is_account_revoked(account)},
+                         {"connections", Json::array()},
+                         {"attempts", Json::array()}},
                 .text = fmt::format("placement={} override={}\n", gateway != nullptr ? gateway->name : "none",
                                     has_override ? overrides.at(account) : "none")};
+  if (placement.is_account_revoked(account)) output.text += "the account is revoked\n";
+  std::multimap<Duration, std::pair<std::string, PastAttempt>, std::greater<>> attempts_by_age;
   for (const auto& [name, reply] : result.replies) {
-    for (const auto& [id, epoch, address] : std::get<AccountLocation>(reply).connections) {
-      output.add_row("connections",
-                     {{"node", name},
-                      {"connection_id", format_id(id)},
-                      {"epoch", epoch.get_value()},
-                      {"client_address", address}},
-                     fmt::format("node={} connection={} epoch={} client={}", name, format_id(id),
-                                 epoch.get_value(), address));
+    const auto& location = std::get<AccountLocation>(reply);
+    for (const auto& [id, epoch, address, rtt, loss_rate] : location.connections) {
+      output.add_row(
+          "connections",
+          {{"node", name},
+           {"connection_id", format_id(id)},
+           {"epoch", epoch.get_value()},
+           {"client_address", address},
+           {"rtt_ms", count_milliseconds(rtt)},
+           {"loss_rate", loss_rate}},
+          fmt::format("node={} connection={} epoch={} client={} rtt={:.1f}ms loss={:.1f}%", name,
+                      format_id(id), epoch.get_value(), address, count_milliseconds(rtt), 100 * loss_rate));
     }
+    for (const PastAttempt& attempt : location.attempts)
+      attempts_by_age.insert({attempt.age, {name, attempt}});
   }
   if (output.json["connections"].empty()) output.text += "no connection found\n";
+  for (const auto& [age, entry] : attempts_by_age) add_attempt(output, entry.first, entry.second);
   output.add_failures(result);
   output.print_as(format);
 }

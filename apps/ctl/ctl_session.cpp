@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "hst/cluster_credentials.h"
 #include "hst/token.h"
 #include "support/command.h"
 #include "support/errors.h"
+#include "support/files.h"
 #include "support/node_range.h"
 
 namespace hst {
@@ -51,8 +53,7 @@ int CtlSession::show_status() {
 }
 
 int CtlSession::locate_account() {
-  const OperationResult result =
-      query_nodes(controller_.get_node_names(NodeRole::kGateway), LocateRequest{get_account()});
+  const OperationResult result = query_nodes(controller_.get_node_names(), LocateRequest{get_account()});
   print_location(format_, controller_.get_directory(), get_account(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
 }
@@ -141,6 +142,42 @@ int CtlSession::clear_overrides() {
   controller_.update_directory(change);
   print_count(format_, "remaining_override_count", controller_.get_directory().get_state().overrides.size());
   return finish_command();
+}
+
+int CtlSession::disconnect_account() {
+  std::uint64_t connection_count = 0;
+  std::string problem;
+  // The second round finds a connection that was between two nodes during the first.
+  for (int round = 0; round < 2; ++round) {
+    const OperationResult result =
+        query_nodes(controller_.get_node_names(), DisconnectRequest{get_account()});
+    for (const auto& [name, reply] : result.replies)
+      connection_count += std::get<Disconnected>(reply).connection_count;
+    for (const auto& [name, reason] : result.failures) problem = fmt::format("{}: {}", name, reason);
+  }
+  print_count(format_, "disconnected_count", connection_count);
+  return finish_command(problem);
+}
+
+int CtlSession::set_revocation(bool is_revoked) {
+  if (options_.certificate_path.empty() == options_.account.empty())
+    throw_invalid_input("give either ACCOUNT or --certificate");
+  const std::string entry =
+      options_.account.empty()
+          ? make_key_revocation(
+                read_certificate_identity(read_file(options_.certificate_path)).key_fingerprint)
+          : make_account_revocation(get_account());
+  if (is_revoked &&
+      entry == make_key_revocation(load_operator_credentials(cluster_)->get_identity().key_fingerprint))
+    throw_invalid_input("this command uses that certificate; replace operator.pem first");
+  const DirectoryChange change{.revocations = {{entry, is_revoked}}};
+  controller_.update_directory(change);
+  // Unlike other changes, it has failed unless every node confirms it.
+  const OperationResult result = query_nodes(controller_.get_node_names(), UpdateDirectoryRequest{change});
+  print_count(format_, "revocation_count", controller_.get_directory().get_state().revocations.size());
+  if (result.failures.empty()) return finish_command();
+  return finish_command(fmt::format("{} applies the change only when it reads it from the directory: {}",
+                                    result.failures.begin()->first, result.failures.begin()->second));
 }
 
 int CtlSession::publish_members() {

@@ -14,6 +14,7 @@ struct CtlOptions {
   std::string account;
   std::string node;
   std::string request_text;
+  std::filesystem::path certificate_path;
   MovePolicy policy;  // Its targets may be ranges.
   bool is_dry_run = false;
   bool is_by_load = false;
@@ -34,6 +35,9 @@ class CtlSession {
   int move_account();
   int rebalance_connections();
   int clear_overrides();
+  int disconnect_account();
+  int add_revocation() { return set_revocation(true); }
+  int remove_revocation() { return set_revocation(false); }
   int publish_members();
   int call_application();
   int recover_logs();
@@ -42,6 +46,7 @@ class CtlSession {
   using Callback = ClusterController::Callback;
   using NodeNames = ClusterController::NodeNames;
 
+  int set_revocation(bool is_revoked);
   OperationResult run_operation(const std::function<void(const Callback&)>& start_operation);
   OperationResult query_nodes(const NodeNames& nodes, const ControlRequest::Body& request);
   const std::string& get_account() const;

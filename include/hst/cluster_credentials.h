@@ -23,10 +23,11 @@ std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cl
 std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster);
 // Anonymous: needs only the authority certificate.
 std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster);
-std::chrono::sys_seconds load_certificate_expiry(const ClusterConfig& cluster, std::string_view name);
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);
 // The first key signs logon tokens. A token is valid under any of them.
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster);
+// The identity provider's public keys, as PEM.
+std::string load_jwt_keys(const ClusterConfig& cluster);
 std::string issue_token(const ClusterConfig& cluster, std::string_view account, Duration validity);
 
 }  // namespace hst

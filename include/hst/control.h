@@ -1,5 +1,5 @@
 // The control protocol: one JSON object per line, on an HST connection to a node's own port whose client
-// holds the operator certificate. A node starts requests in order, and several may be in progress at once.
+// holds an operator's certificate. A node starts requests in order, and several may be in progress at once.
 #pragma once
 
 #include <string>
@@ -11,8 +11,6 @@
 
 namespace hst {
 
-// The name in the kClient certificate that may issue control requests.
-inline constexpr std::string_view kOperatorName = "operator";
 inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{250};
 
 // --- Requests that are answered with MoveProgress: at once, every kControlProgressInterval, and at the end.
@@ -65,6 +63,11 @@ struct LocateRequest {
   std::string account;
 };
 
+// Answered with Disconnected.
+struct DisconnectRequest {
+  std::string account;
+};
+
 // Calls ReplicatedLog::force_recovery(). Answered with RecoveredLogs.
 struct RecoverRequest {
   std::string owner_name;
@@ -72,8 +75,9 @@ struct RecoverRequest {
 };
 
 struct ControlRequest {
-  using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
-                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest>;
+  using Body =
+      std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
+                   UpdateDirectoryRequest, RecoverRequest, ApplicationRequest, DisconnectRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -108,10 +112,29 @@ struct LocatedConnection {
   ConnectionId id;
   Epoch epoch;
   std::string client_address;
+  Duration rtt{};
+  double loss_rate = 0;
+};
+
+// A handoff attempt from the node, or a resume at it.
+struct PastAttempt {
+  ConnectionId connection;
+  std::string target;
+  std::string outcome;  // A HandoffOutcome, or "resumed".
+  std::string reason;
+  Duration wait_duration{};     // Since the move was requested, earlier attempts included.
+  Duration prepare_duration{};  // Until the freeze, or the resume's activation.
+  Duration freeze_duration{};
+  Duration age{};
+};
+
+struct Disconnected {
+  std::uint64_t connection_count = 0;
 };
 
 struct AccountLocation {
   std::vector<LocatedConnection> connections;
+  std::vector<PastAttempt> attempts;
 };
 
 struct RecoveredLogs {
@@ -120,14 +143,14 @@ struct RecoveredLogs {
 
 struct ControlReply {
   using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress,
-                            ApplicationReply, RecoveredLogs>;
+                            ApplicationReply, RecoveredLogs, Disconnected>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };
 
 // Whether every member of the node's log group is current. True without replication.
 bool has_complete_log_group(const NodeStatus& status);
-bool is_operator(const PeerIdentity& peer);
+bool is_operator(const PeerIdentity& peer, const ServerSettings& settings = {});
 // Throws Error if a value is out of range.
 void check_move_policy(const MovePolicy& policy);
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "hst/types.h"
 
@@ -16,8 +17,14 @@ enum class PeerRole : std::uint8_t {
 };
 
 struct PeerIdentity {
+  // `name`, and then the alternative names.
+  std::vector<std::string> get_names() const;
+  bool has_name(std::string_view expected_name) const;
+
   PeerRole role = PeerRole::kAnonymous;
-  std::string name;
+  std::string name;                            // The common name, or else the first alternative name.
+  std::vector<std::string> alternative_names;  // DNS names and email addresses.
+  std::string key_fingerprint;                 // SHA-256 of the public key, in hexadecimal.
 };
 
 class Handshake;
@@ -30,19 +37,24 @@ class Credentials {
   virtual std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const = 0;
   virtual std::unique_ptr<Handshake> create_server_handshake() const = 0;
   virtual PeerIdentity get_identity() const = 0;
+  // The earliest expiry in the certificate's chain, the authority included.
+  virtual std::chrono::sys_seconds get_expiry() const { return std::chrono::sys_seconds::max(); }
   // An EndpointConfig::status_secret for an endpoint whose private key no other endpoint uses.
   virtual Secret derive_status_secret() const = 0;
 };
 
 struct TlsConfig {
-  std::string authority_pem;    // One or more trusted authority certificates.
+  std::string authority_pem;    // One or more trusted authorities, root or intermediate.
   std::string certificate_pem;  // Then any intermediate certificates. Empty for an anonymous client.
-  std::string private_key_pem;  // ECDSA P-256, unencrypted.
+  std::string private_key_pem;  // ECDSA P-256 or P-384, Ed25519 or RSA, unencrypted.
   std::string key_exchange_group = "X25519";
 };
 
 // Throws Error if a PEM is malformed, the key does not match, or the certificate is expired or untrusted.
 std::shared_ptr<const Credentials> create_tls_credentials(const TlsConfig& config);
+
+// The identity in the first certificate, which is not verified. Throws Error.
+PeerIdentity read_certificate_identity(std::string_view certificate_pem);
 
 struct CertifiedKey {
   std::string certificate_pem;

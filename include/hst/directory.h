@@ -56,10 +56,17 @@ struct ClusterNode {
   bool operator==(const ClusterNode&) const = default;
 };
 
+// The entries of the revocation list.
+inline std::string make_account_revocation(const std::string& account) { return "account:" + account; }
+inline std::string make_key_revocation(const std::string& key_fingerprint) {
+  return "key:" + key_fingerprint;
+}
+
 struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
   // Account to gateway name. An empty name removes the override.
   std::map<std::string, std::string> overrides;
+  std::map<std::string, bool> revocations;  // Entry to whether it is in the revocation list.
 
   bool operator==(const DirectoryChange&) const = default;
 };
@@ -68,6 +75,7 @@ struct DirectoryState {
   std::vector<ClusterNode> members;
   std::set<std::string, std::less<>> drain_marks;
   std::map<std::string, std::string, std::less<>> overrides;
+  std::set<std::string, std::less<>> revocations;
 
   void apply_change(const DirectoryChange& change);
   bool operator==(const DirectoryState&) const = default;
@@ -83,6 +91,12 @@ class Directory {
   const DirectoryState& get_state() const { return state_; }
   const ClusterNode* find_node(std::string_view name) const;
   bool has_drain_mark(std::string_view name) const { return state_.drain_marks.contains(name); }
+  bool is_account_revoked(const std::string& account) const {
+    return state_.revocations.contains(make_account_revocation(account));
+  }
+  bool is_key_revoked(const std::string& key_fingerprint) const {
+    return state_.revocations.contains(make_key_revocation(key_fingerprint));
+  }
 
   // The highest-ranked gateway for `account` that has no drain mark and passes `is_eligible`, or null. The
   // override ranks first. To get a fallback, exclude the gateways that failed: every node computes the same.

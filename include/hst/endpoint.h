@@ -60,6 +60,7 @@ struct ConnectionInfo {
   // Server: the client has a failover_timeout and the store is replicated, so the state must be recorded.
   bool is_resumable = false;
   bool is_handshake_deferred = false;  // Client: an overloaded server has told it to wait.
+  double loss_rate = 0;                // Over the last few thousand packets, in both directions.
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.
@@ -185,7 +186,7 @@ class Endpoint {
 
   // Replaces the credentials for later handshakes. The status secret stays.
   void set_credentials(std::shared_ptr<const Credentials> credentials);
-  // Applies EndpointConfig::peer_filter to the open peer links, and aborts those that it rejects.
+  // Applies peer_filter and peer_key_filter to the open peer links, and aborts those that they reject.
   void apply_peer_filter();
   // Whether peek() is empty for all recorded connections, because the store is behind or cannot commit.
   bool is_delivery_stalled() const;

@@ -14,7 +14,9 @@
 namespace hst {
 
 // Client: the handshake, or the resume, is complete.
-struct Connected {};
+struct Connected {
+  PeerIdentity peer;
+};
 
 // Server: a client has completed its handshake. The first event of its handle.
 struct Accepted {

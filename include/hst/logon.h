@@ -14,7 +14,7 @@ namespace hst {
 
 inline constexpr std::size_t kLogonHeaderSize = 24;
 // Both limits include the header.
-inline constexpr std::size_t kMaxLogonRequestSize = 512;
+inline constexpr std::size_t kMaxLogonRequestSize = 4096;
 inline constexpr std::size_t kMaxLogonReplySize = 4096;
 
 // The gateway's application defines their meaning.

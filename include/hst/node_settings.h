@@ -12,11 +12,19 @@ namespace hst {
 
 enum class ApplicationKind : std::uint8_t { kOrders, kEcho };
 
+// The [node.jwt] table.
+struct JwtSettings {
+  std::string issuer;
+  std::string audience;
+  std::string account_claim = "sub";
+};
+
 struct NodeSettings {
   // Only the timeouts and limits are set, under the names of their fields.
   EndpointConfig endpoint;
   ServerSettings server;
   std::string key_exchange_group = "X25519";
+  std::optional<JwtSettings> jwt;  // If set, logon tokens come from an identity provider.
   std::size_t socket_buffer_size = std::size_t{4} << 20;
 
   // What `hst up` and `hst run` start instead of `hst node`. A name without a slash is searched for in PATH.

@@ -16,6 +16,9 @@
 
 namespace hst {
 
+// The name in the operator's certificate that `hst init` issues.
+inline constexpr std::string_view kOperatorName = "operator";
+
 // The values of the cluster file's [node] table that a Server uses.
 struct ServerSettings {
   // How long an admission node waits for a logon request, and then for the Authenticator.
@@ -30,6 +33,8 @@ struct ServerSettings {
   std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
+  // The names in the kClient certificates that may issue control requests and read the feed.
+  std::vector<std::string> operators{std::string{kOperatorName}};
 };
 
 struct ServerConfig {
@@ -38,7 +43,7 @@ struct ServerConfig {
   std::string name;  // Must be a member of `directory`, which gives the node's role.
   DirectoryState directory;
   ServerSettings settings;
-  // The Server sets application_protocol, state_version, state_validator and the two filters.
+  // The Server sets application_protocol, state_version, state_validator and the filters.
   EndpointConfig endpoint;
   // Required on an admission node. It must outlive the Server.
   Authenticator* authenticator = nullptr;

@@ -27,7 +27,7 @@ struct LogonFormat {
 
 constexpr LogonFormat kRequestFormat{LogonType::kRequest, kMaxLogonRequestSize,
                                      "the stream does not start with a logon request",
-                                     "the logon request exceeds 512 bytes"};
+                                     "the logon request exceeds 4096 bytes"};
 constexpr LogonFormat kReplyFormat{LogonType::kReply, kMaxLogonReplySize,
                                    "the stream does not start with a logon reply",
                                    "the logon reply exceeds 4096 bytes"};

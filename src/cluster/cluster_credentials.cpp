@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <openssl/pem.h>
 
 #include <algorithm>
 
@@ -144,27 +143,33 @@ void rotate_token_keys(const ClusterConfig& cluster) {
 
 std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster,
                                                          std::string_view name) {
-  return load_credentials(cluster, {PeerRole::kServer, std::string{name}});
+  const PeerIdentity expected{PeerRole::kServer, std::string{name}};
+  auto credentials = load_credentials(cluster, expected);
+  if (const PeerIdentity identity = credentials->get_identity();
+      identity.role != expected.role || !identity.has_name(name)) {
+    throw Error(ErrorKind::kCredentials, fmt::format("{}: the certificate must have the extended key usage "
+                                                     "serverAuth, and {:?} as its common name or an "
+                                                     "alternative name",
+                                                     get_identity_path(cluster, expected).string(), name));
+  }
+  return credentials;
 }
 
 std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster) {
-  return load_credentials(cluster, get_operator_identity());
+  auto credentials = load_credentials(cluster, get_operator_identity());
+  if (const PeerIdentity identity = credentials->get_identity();
+      !is_operator(identity, cluster.settings.server)) {
+    throw_invalid_input("{}: {:?} is not an operator; {}",
+                        get_identity_path(cluster, get_operator_identity()).string(), identity.name,
+                        identity.role == PeerRole::kServer
+                            ? "use a certificate without the extended key usage serverAuth"
+                            : "add that name to [node] operators, and restart the nodes");
+  }
+  return credentials;
 }
 
 std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster) {
   return load_credentials(cluster, {});
-}
-
-std::chrono::sys_seconds load_certificate_expiry(const ClusterConfig& cluster, std::string_view name) {
-  const Path path = get_identity_path(cluster, {PeerRole::kServer, std::string{name}});
-  const std::string pem = read_credential_file(path);
-  const std::unique_ptr<BIO, decltype(&BIO_free)> input{BIO_new_mem_buf(pem.c_str(), -1), BIO_free};
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate{
-      input ? PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr) : nullptr, X509_free};
-  std::tm expiry{};
-  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
-    throw_invalid_input("{}: expected a PEM certificate", path.string());
-  return std::chrono::sys_seconds{std::chrono::seconds{timegm(&expiry)}};
 }
 
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {
@@ -175,7 +180,13 @@ std::vector<Secret> load_token_keys(const ClusterConfig& cluster) {
   return read_secrets(cluster.credentials_directory / kTokenKeysFile);
 }
 
+std::string load_jwt_keys(const ClusterConfig& cluster) {
+  return read_file(cluster.credentials_directory / "jwt-keys.pem");
+}
+
 std::string issue_token(const ClusterConfig& cluster, std::string_view account, Duration validity) {
+  if (cluster.settings.jwt)
+    throw_invalid_input("{} sets [node.jwt]; use a token from the identity provider", cluster.path.string());
   return sign_token(load_token_keys(cluster).front(), account, std::chrono::system_clock::now() + validity);
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr const char* kMembersKey = "members";
 constexpr std::string_view kDrainMarkPrefix = "drained/";
 constexpr std::string_view kOverridePrefix = "overrides/";
+constexpr std::string_view kRevocationPrefix = "revoked/";
 
 // Random, so that the nodes do not all reconnect at once.
 Duration choose_retry_delay() { return std::chrono::milliseconds{500 + std::random_device{}() % 1000}; }
@@ -23,6 +24,8 @@ DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) const {
       state.members = read_cluster_nodes(TomlValue::parse_text(value, "etcd key members"), {});
     } else if (key.starts_with(kDrainMarkPrefix)) {
       state.drain_marks.insert(key.substr(kDrainMarkPrefix.size()));
+    } else if (key.starts_with(kRevocationPrefix)) {
+      state.revocations.insert(key.substr(kRevocationPrefix.size()));
     } else if (key.starts_with(kOverridePrefix)) {
       state.overrides[key.substr(kOverridePrefix.size())] = value;
     }
@@ -39,6 +42,8 @@ void EtcdStore::save_change(const DirectoryChange& change) {
   }
   for (const auto& [account, gateway] : change.overrides)
     values[std::string{kOverridePrefix} + account] = gateway;
+  for (const auto& [entry, is_revoked] : change.revocations)
+    values[std::string{kRevocationPrefix} + entry] = is_revoked ? "true" : "";
   client_.write_values(values);
 }
 

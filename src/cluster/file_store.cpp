@@ -32,6 +32,13 @@ DirectoryState read_directory(const TomlValue& root) {
       state.drain_marks.insert(names.begin(), names.end());
     }
   }
+  if (const auto entries = root.find("revoked")) {
+    for (const TomlValue& value : entries->as_list()) {
+      const std::string& entry = *state.revocations.insert(value.as_string()).first;
+      if (!entry.starts_with(make_account_revocation("")) && !entry.starts_with(make_key_revocation("")))
+        value.fail(R"(must start with "account:" or "key:")");
+    }
+  }
   if (const auto table = root.find("overrides")) {
     for (const std::string& account : table->get_keys())
       state.overrides[account] = table->get(account).as_string();
@@ -43,6 +50,8 @@ DirectoryState read_directory(const TomlValue& root) {
 std::string format_directory(const DirectoryState& state) {
   std::string text = "# \"hst ctl\" rewrites this file and does not keep comments.\ndrained = [\n";
   for (const std::string& name : state.drain_marks) text += fmt::format("  {},\n", quote_toml(name));
+  if (!state.revocations.empty()) text += "]\nrevoked = [\n";
+  for (const std::string& entry : state.revocations) text += fmt::format("  {},\n", quote_toml(entry));
   text += "]\n\n[overrides]\n";
   for (const auto& [account, gateway] : state.overrides) {
     text += fmt::format("{} = {}\n", quote_toml(account), quote_toml(gateway));

@@ -10,7 +10,16 @@ namespace {
 
 using OverrideMap = std::map<std::string, std::string>;
 
-constexpr std::pair<const char*, bool> kMarkLists[] = {{"drained", true}, {"undrained", false}};
+struct MarkList {
+  const char* key;
+  std::map<std::string, bool> DirectoryChange::* marks;
+  bool is_marked;
+};
+
+constexpr MarkList kMarkLists[] = {{"drained", &DirectoryChange::drain_marks, true},
+                                   {"undrained", &DirectoryChange::drain_marks, false},
+                                   {"revoked", &DirectoryChange::revocations, true},
+                                   {"unrevoked", &DirectoryChange::revocations, false}};
 
 void read_override_table(const TomlValue& root, std::string_view key, OverrideMap& overrides) {
   const auto table = root.find(key);
@@ -39,10 +48,10 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
     for (const std::string& name : stored.drain_marks) changes.change_.drain_marks[name] = false;
     for (const auto& [account, gateway] : stored.overrides) changes.change_.overrides[account] = "";
   }
-  for (const auto& [key, is_marked] : kMarkLists) {
+  for (const auto& [key, marks, is_marked] : kMarkLists) {
     if (!root.find(key)) continue;
     for (const TomlValue& name : root.get(key).as_list())
-      changes.change_.drain_marks[name.as_string()] = is_marked;
+      (changes.change_.*marks)[name.as_string()] = is_marked;
   }
   read_override_table(root, "overrides", changes.change_.overrides);
   read_override_table(root, "replaced_overrides", changes.replaced_overrides_);
@@ -53,9 +62,9 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
 void LocalChanges::save_file(const std::filesystem::path& path) const {
   if (*this == LocalChanges{} && !exists(path)) return;
   std::string text;
-  for (const auto& [key, is_listed_if_marked] : kMarkLists) {
+  for (const auto& [key, marks, is_listed_if_marked] : kMarkLists) {
     text += fmt::format("{} = [\n", key);
-    for (const auto& [name, is_marked] : change_.drain_marks) {
+    for (const auto& [name, is_marked] : change_.*marks) {
       if (is_marked == is_listed_if_marked) text += fmt::format("  {},\n", quote_toml(name));
     }
     text += "]\n";
@@ -66,6 +75,7 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
 
 void LocalChanges::add_change(const DirectoryChange& change) {
   for (const auto& [name, is_marked] : change.drain_marks) change_.drain_marks[name] = is_marked;
+  for (const auto& [entry, is_revoked] : change.revocations) change_.revocations[entry] = is_revoked;
   for (const auto& [account, gateway] : change.overrides) {
     change_.overrides[account] = gateway;
     replaced_overrides_.erase(account);
@@ -75,6 +85,8 @@ void LocalChanges::add_change(const DirectoryChange& change) {
 void LocalChanges::remove_superseded(const DirectoryState& stored) {
   std::erase_if(change_.drain_marks,
                 [&](const auto& mark) { return stored.drain_marks.contains(mark.first) == mark.second; });
+  std::erase_if(change_.revocations,
+                [&](const auto& mark) { return stored.revocations.contains(mark.first) == mark.second; });
   std::erase_if(change_.overrides, [&](const auto& entry) {
     const auto& [account, gateway] = entry;
     const std::string stored_gateway = stored.overrides.contains(account) ? stored.overrides.at(account) : "";

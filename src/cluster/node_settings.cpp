@@ -8,7 +8,6 @@
 #include <memory>
 
 #include "hst/endpoint.h"
-#include "hst/logon.h"
 
 namespace hst {
 namespace {
@@ -54,6 +53,10 @@ ServerSettings read_server_settings(const TomlValue& table) {
     settings.max_account_connections = value->as_integer(1, 2'000'000);
   read_size(table, "max_account_buffered_bytes", settings.max_account_buffered_bytes, 4096, 1024 * kGibibyte);
   read_timeout(table, "convergence_delay", settings.convergence_delay);
+  if (const auto value = table.find("operators")) {
+    settings.operators.clear();
+    for (const TomlValue& name : value->as_list()) settings.operators.push_back(name.as_string());
+  }
   return settings;
 }
 
@@ -74,6 +77,10 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   NodeSettings settings{.endpoint = read_endpoint_settings(table), .server = read_server_settings(table)};
   if (const auto value = table.find("key_exchange_group"))
     settings.key_exchange_group = read_key_exchange_group(*value);
+  if (const auto jwt = table.find("jwt")) {
+    settings.jwt = JwtSettings{jwt->get("issuer").as_string(), jwt->get("audience").as_string()};
+    if (const auto value = jwt->find("account_claim")) settings.jwt->account_claim = value->as_string();
+  }
   read_size(table, "socket_buffer_size", settings.socket_buffer_size, 4096);
 
   if (const auto value = table.find("program")) {
@@ -83,7 +90,7 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   if (const auto value = table.find("application")) {
     settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
   }
-  read_size(table, "max_message_size", settings.max_message_size, kMaxLogonRequestSize);
+  read_size(table, "max_message_size", settings.max_message_size, 512);
   if (const auto value = table.find("max_message_size");
       value && settings.max_message_size > settings.endpoint.receive_buffer_size) {
     value->fail(fmt::format("must be at most receive_buffer_size={}, which has to hold a whole order",

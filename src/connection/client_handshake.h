@@ -23,7 +23,8 @@ class ClientHandshake {
   std::optional<Reason> get_failure() const;
   bool is_deferred() const { return is_deferred_; }
   bool is_complete() const { return stream_.is_complete(); }
-  // Both require is_complete().
+  // These three require is_complete().
+  const PeerIdentity& get_peer() const { return stream_.get_result().peer; }
   ServerParameters get_server_parameters() const;
   KeyLogRecord derive_keys() const;
   const SocketAddress& get_address() const { return address_; }

@@ -139,6 +139,7 @@ ConnectionInfo Connection::get_info() const {
       .written_offset = send_buffer.get_written_offset(),
       .acknowledged_offset = stream_.get_receive_buffer().get_acknowledged_offset(),
       .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
+      .loss_rate = stream_.get_long_term_loss_rate(),
   };
 }
 

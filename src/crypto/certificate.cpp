@@ -1,10 +1,12 @@
 #include "crypto/certificate.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <bit>
 
+#include "base/check.h"
 #include "hst/error.h"
 
 namespace hst {
@@ -90,16 +92,40 @@ std::optional<PeerRole> read_role(X509& certificate) {
   return std::nullopt;
 }
 
-std::optional<std::string> read_name(const X509& certificate) {
+std::string read_text(const ASN1_STRING* value) {
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, value);
+  std::string result(text, text + std::max(size, 0));
+  OPENSSL_free(text);
+  return result;
+}
+
+// Empty unless the subject has exactly one.
+std::string read_common_name(const X509& certificate) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return std::nullopt;
-  unsigned char* text = nullptr;
-  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
-  std::optional<std::string> name;
-  if (size > 0) name.emplace(text, text + size);
-  OPENSSL_free(text);
-  return name;
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return {};
+  return read_text(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+}
+
+std::vector<std::string> read_alternative_names(const X509& certificate) {
+  const OpenSslPointer<GENERAL_NAMES> entries{
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr))};
+  std::vector<std::string> names;
+  for (int index = 0; index < sk_GENERAL_NAME_num(entries.get()); ++index) {
+    const GENERAL_NAME& entry = *sk_GENERAL_NAME_value(entries.get(), index);
+    if (entry.type == GEN_DNS || entry.type == GEN_EMAIL) names.push_back(read_text(entry.d.ia5));
+  }
+  std::erase(names, "");
+  return names;
+}
+
+// A digest of the whole certificate would not do: its holder can re-encode an ECDSA signature.
+std::string compute_key_fingerprint(const X509& certificate) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  HST_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr) == 1,
+            "cannot hash a public key: {}", take_openssl_error());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 }  // namespace
@@ -130,9 +156,30 @@ OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem, std::string_vie
 
 std::optional<PeerIdentity> read_identity(X509& certificate) {
   const std::optional<PeerRole> role = read_role(certificate);
-  std::optional<std::string> name = read_name(certificate);
-  if (!role || !name) return std::nullopt;
-  return PeerIdentity{*role, std::move(*name)};
+  std::string name = read_common_name(certificate);
+  std::vector<std::string> alternative_names = read_alternative_names(certificate);
+  if (name.empty() && !alternative_names.empty()) name = alternative_names.front();
+  if (!role || name.empty()) return std::nullopt;
+  return PeerIdentity{*role, std::move(name), std::move(alternative_names),
+                      compute_key_fingerprint(certificate)};
+}
+
+PeerIdentity read_certificate_identity(std::string_view certificate_pem) {
+  const auto certificates = parse_certificates(certificate_pem, "certificate_pem");
+  if (auto identity = read_identity(*sk_X509_value(certificates.get(), 0))) return *std::move(identity);
+  throw Error(ErrorKind::kCredentials,
+              "certificate_pem must have one common name or an alternative name, and the extended key usage "
+              "clientAuth, plus serverAuth for a server");
+}
+
+std::vector<std::string> PeerIdentity::get_names() const {
+  std::vector<std::string> names = alternative_names;
+  names.insert(names.begin(), name);
+  return names;
+}
+
+bool PeerIdentity::has_name(std::string_view expected_name) const {
+  return std::ranges::count(get_names(), expected_name) > 0;
 }
 
 CertifiedKey create_authority(const std::string& name, std::chrono::seconds validity) {

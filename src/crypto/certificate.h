@@ -1,5 +1,5 @@
-// X.509 certificates. The subject's common name is the holder's name. The extended key usage is its role:
-// serverAuth means kServer, and clientAuth alone means kClient.
+// X.509 certificates. The extended key usage is the holder's role: serverAuth means kServer, and clientAuth
+// alone means kClient.
 #pragma once
 
 #include <optional>
@@ -13,7 +13,7 @@ namespace hst {
 OpenSslPointer<STACK_OF(X509)> parse_certificates(std::string_view pem, std::string_view parameter_name);
 OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem, std::string_view parameter_name);
 
-// Empty if `certificate` has no role or not exactly one name. Does not verify the certificate.
+// Empty if `certificate` has no role or no name. Does not verify the certificate.
 std::optional<PeerIdentity> read_identity(X509& certificate);
 
 }  // namespace hst

@@ -18,6 +18,7 @@ struct OpenSslDeleter {
   void operator()(EVP_MAC* object) const { EVP_MAC_free(object); }
   void operator()(EVP_MAC_CTX* object) const { EVP_MAC_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
+  void operator()(GENERAL_NAMES* object) const { GENERAL_NAMES_free(object); }
   void operator()(SSL* object) const { SSL_free(object); }
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
   void operator()(X509* object) const { X509_free(object); }

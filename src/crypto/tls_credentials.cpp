@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 #include <openssl/core_names.h>
 
+#include <algorithm>
+
 #include "crypto/certificate.h"
 #include "crypto/key_schedule.h"
 #include "crypto/tls_handshake.h"
@@ -9,32 +11,63 @@
 namespace hst {
 namespace {
 
-Secret read_private_scalar(const EVP_PKEY& key) {
+// Depends only on the key, not on its encoding. Throws Error for a type that no handshake can use.
+Secret read_key_material(const EVP_PKEY& key) {
   char group_name[64] = "";
   EVP_PKEY_get_group_name(&key, group_name, sizeof group_name, nullptr);
-  if (std::string_view{group_name} != SN_X9_62_prime256v1) {
-    throw Error(ErrorKind::kCredentials, "private_key_pem must be an ECDSA P-256 key");
+  const bool is_p256 = std::string_view{group_name} == SN_X9_62_prime256v1;
+  const bool is_rsa = EVP_PKEY_is_a(&key, "RSA") == 1;
+  Secret material{};
+  if (std::size_t size = material.size(); EVP_PKEY_is_a(&key, "ED25519") == 1) {
+    require_success(EVP_PKEY_get_raw_private_key(&key, material.data(), &size),
+                    "cannot read private_key_pem");
+    return material;
   }
+  if (!is_p256 && !is_rsa && std::string_view{group_name} != SN_secp384r1)
+    throw Error(ErrorKind::kCredentials,
+                "private_key_pem must be an ECDSA P-256 or P-384, Ed25519 or RSA key");
   BIGNUM* number = nullptr;
-  EVP_PKEY_get_bn_param(&key, OSSL_PKEY_PARAM_PRIV_KEY, &number);
+  EVP_PKEY_get_bn_param(&key, is_rsa ? OSSL_PKEY_PARAM_RSA_D : OSSL_PKEY_PARAM_PRIV_KEY, &number);
   const OpenSslPointer<BIGNUM> owned_number{number};
-  Secret scalar;
-  require_success(number && BN_bn2binpad(number, scalar.data(), scalar.size()) > 0,
-                  "cannot read the scalar of private_key_pem");
-  return scalar;
+  Bytes scalar((EVP_PKEY_get_bits(&key) + 7) / 8);
+  require_success(number && BN_bn2binpad(number, scalar.data(), static_cast<int>(scalar.size())) > 0,
+                  "cannot read private_key_pem");
+  if (is_p256) {
+    std::copy_n(scalar.begin(), material.size(), material.begin());
+  } else {
+    SHA256(scalar.data(), scalar.size(), material.data());
+  }
+  return material;
 }
 
 // Fails at start-up with the cause, instead of in every handshake with only an alert from the peer.
-void verify_local_certificate(X509_STORE& authorities, X509& certificate, STACK_OF(X509) & intermediates,
-                              const std::string& name) {
-  const OpenSslPointer<X509_STORE_CTX> chain{X509_STORE_CTX_new()};
-  require_success(chain && X509_STORE_CTX_init(chain.get(), &authorities, &certificate, &intermediates),
+// Returns the earliest expiry in the chain.
+std::chrono::sys_seconds verify_local_certificate(X509_STORE& authorities, X509& certificate,
+                                                  STACK_OF(X509) & intermediates, const std::string& name,
+                                                  int purpose) {
+  const OpenSslPointer<X509_STORE_CTX> context{X509_STORE_CTX_new()};
+  require_success(context && X509_STORE_CTX_init(context.get(), &authorities, &certificate, &intermediates) &&
+                      X509_STORE_CTX_set_purpose(context.get(), purpose),
                   "cannot start certificate verification");
-  if (X509_verify_cert(chain.get()) == 1) return;
-  throw Error(
-      ErrorKind::kCredentials,
-      fmt::format("the certificate of \"{}\" is invalid: {}; use a current one from the configured authority",
-                  name, X509_verify_cert_error_string(X509_STORE_CTX_get_error(chain.get()))));
+  if (X509_verify_cert(context.get()) != 1) {
+    const int error = X509_STORE_CTX_get_error(context.get());
+    throw Error(
+        ErrorKind::kCredentials,
+        fmt::format(
+            "the certificate of \"{}\" is invalid: {}; {}", name, X509_verify_cert_error_string(error),
+            error == X509_V_ERR_INVALID_PURPOSE
+                ? "it and its authorities must permit signatures and clientAuth, plus serverAuth for a server"
+                : "use a current one from the configured authority"));
+  }
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
+  auto expiry = std::chrono::sys_seconds::max();
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    std::tm time{};
+    require_success(ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &time),
+                    "cannot read a certificate's expiry");
+    expiry = std::min(expiry, std::chrono::sys_seconds{std::chrono::seconds{timegm(&time)}});
+  }
+  return expiry;
 }
 
 class TlsCredentials final : public Credentials {
@@ -55,12 +88,14 @@ class TlsCredentials final : public Credentials {
     return create_tls_server_handshake(*context_);
   }
   PeerIdentity get_identity() const override { return identity_; }
+  std::chrono::sys_seconds get_expiry() const override { return expiry_; }
   Secret derive_status_secret() const override { return status_secret_; }
 
  private:
   X509_STORE& get_authorities() const { return *SSL_CTX_get_cert_store(context_.get()); }
 
   void load_authorities(const TlsConfig& config) {
+    X509_STORE_set_flags(&get_authorities(), X509_V_FLAG_PARTIAL_CHAIN);
     const auto certificates = parse_certificates(config.authority_pem, "authority_pem");
     for (int index = 0; index < sk_X509_num(certificates.get()); ++index) {
       require_success(X509_STORE_add_cert(&get_authorities(), sk_X509_value(certificates.get(), index)),
@@ -71,17 +106,16 @@ class TlsCredentials final : public Credentials {
   void load_certificate(const TlsConfig& config) {
     const auto chain = parse_certificates(config.certificate_pem, "certificate_pem");
     const OpenSslPointer<X509> certificate{sk_X509_shift(chain.get())};
-    std::optional<PeerIdentity> identity = read_identity(*certificate);
-    if (!identity) {
-      throw Error(ErrorKind::kCredentials,
-                  "certificate_pem must have one common name and the extended key usage clientAuth, plus "
-                  "serverAuth for a server");
-    }
-    identity_ = std::move(*identity);
-    verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name);
+    identity_ = read_certificate_identity(config.certificate_pem);
+    // A server is the TLS client of the peer links that it opens.
+    expiry_ = verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name,
+                                       X509_PURPOSE_SSL_CLIENT);
+    if (identity_.role == PeerRole::kServer)
+      verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name,
+                               X509_PURPOSE_SSL_SERVER);
 
     const auto key = parse_private_key(config.private_key_pem, "private_key_pem");
-    status_secret_ = hst::derive_status_secret(read_private_scalar(*key));
+    status_secret_ = hst::derive_status_secret(read_key_material(*key));
     require_success(
         SSL_CTX_use_cert_and_key(context_.get(), certificate.get(), key.get(), chain.get(), 1) == 1,
         "cannot use private_key_pem with certificate_pem");
@@ -89,6 +123,7 @@ class TlsCredentials final : public Credentials {
 
   OpenSslPointer<SSL_CTX> context_;
   PeerIdentity identity_;
+  std::chrono::sys_seconds expiry_ = std::chrono::sys_seconds::max();
   Secret status_secret_{};
 };
 

@@ -87,10 +87,9 @@ class TlsHandshake final : public Handshake {
     }
     std::optional<PeerIdentity> identity = read_identity(*X509_STORE_CTX_get0_cert(&chain));
     if (!identity || (server_name_ && identity->role != PeerRole::kServer)) {
-      return reject_peer(X509_V_ERR_INVALID_PURPOSE,
-                         "it lacks the required extended key usage or common name");
+      return reject_peer(X509_V_ERR_INVALID_PURPOSE, "it lacks the required extended key usage or name");
     }
-    if (server_name_ && !server_name_->empty() && identity->name != *server_name_) {
+    if (server_name_ && !server_name_->empty() && !identity->has_name(*server_name_)) {
       return reject_peer(X509_V_ERR_HOSTNAME_MISMATCH,
                          fmt::format("its name is \"{}\", expected \"{}\"", identity->name, *server_name_));
     }
@@ -119,12 +118,14 @@ class TlsHandshake final : public Handshake {
 OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group) {
   OpenSslPointer<SSL_CTX> result{SSL_CTX_new(TLS_method())};
   SSL_CTX* context = result.get();
-  // One version, cipher suite and signature algorithm keep each flight within one datagram.
-  require_success(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
-                      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) &&
-                      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
-                      SSL_CTX_set1_sigalgs_list(context, "ecdsa_secp256r1_sha256"),
-                  "cannot configure TLS 1.3");
+  // One version and cipher suite keep each flight within one datagram, with P-256 keys.
+  require_success(
+      context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+          SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) &&
+          SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+          SSL_CTX_set1_sigalgs_list(
+              context, "ecdsa_secp256r1_sha256:ed25519:ecdsa_secp384r1_sha384:rsa_pss_rsae_sha256"),
+      "cannot configure TLS 1.3");
   require_success(SSL_CTX_set1_groups_list(context, key_exchange_group.c_str()),
                   fmt::format("key_exchange_group=\"{}\" is not a TLS group such as X25519 or P-256",
                               key_exchange_group));

@@ -28,11 +28,14 @@ Duration PeerLink::get_silence() const {
       connection_.get_silence() - context_.link_load.get_max_answer_time(context_.now, rtt), 0s);
 }
 
-void PeerLink::verify_peer(const std::string& name) {
+void PeerLink::verify_peer(const std::string& name, const std::string& key_fingerprint) {
+  const auto& key_filter = context_.config.peer_key_filter;
   const auto& filter = context_.config.peer_filter;
   const bool is_established = connection_.get_info().id != ConnectionId{};
   if (filter && !name.empty() && !filter(name)) {
     abort({ReasonCode::kUnauthorized, fmt::format("{} is not a member of the cluster", name)});
+  } else if (key_filter && !key_fingerprint.empty() && !key_filter(key_fingerprint)) {
+    abort({ReasonCode::kUnauthorized, fmt::format("the certificate of {} is revoked", name)});
   } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
     abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});
   }

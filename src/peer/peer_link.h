@@ -17,7 +17,7 @@ class PeerLink {
   // Calls `handler` for each complete message that has arrived.
   void read_messages(const std::function<void(const PeerMessage&)>& handler);
   // Fails the link unless the server `name` is a compatible member of the cluster.
-  void verify_peer(const std::string& name);
+  void verify_peer(const std::string& name, const std::string& key_fingerprint);
   // See Connection.
   void set_dormant(bool is_dormant) { use_connection().set_dormant(is_dormant); }
   void abort(const Reason& reason) { use_connection().abort(reason); }

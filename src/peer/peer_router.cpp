@@ -9,6 +9,7 @@ struct PeerRouter::Peer {
   bool is_target = false;
   bool is_kept_alive = false;  // Otherwise a link without an attempt sends nothing.
   PeerKey key;
+  absl::btree_map<ConnectionHandle, std::string> key_fingerprints;  // By link.
   // They fail together, and are empty from then on.
   std::optional<PeerLink> control_link;
   std::optional<PeerLink> bulk_link;
@@ -140,9 +141,16 @@ ConnectionHandle PeerRouter::connect_link(const std::shared_ptr<Peer>& peer, std
   return handle;
 }
 
+std::string PeerRouter::select_member_name(const PeerIdentity& identity) const {
+  for (const std::string& name : identity.get_names()) {
+    if (!context_.config.peer_filter || context_.config.peer_filter(name)) return name;
+  }
+  return identity.name;
+}
+
 void PeerRouter::apply_peer_filter() {
   for (const auto& [handle, peer] : peers_by_link_) {
-    if (peer->control_link) peer->control_link->verify_peer(peer->key.name);
+    PeerLink(context_, *table_.find(handle)).verify_peer(peer->key.name, peer->key_fingerprints[handle]);
   }
 }
 
@@ -196,13 +204,17 @@ void PeerRouter::handle_event(const Event& event) {
   context_.schedule(event.handle);
   connection.handle_polled_event(event);
   PeerLink link(context_, connection);
-  if (const auto* accepted = std::get_if<Accepted>(&event.details)) {
+  const auto* accepted = std::get_if<Accepted>(&event.details);
+  const auto* connected = std::get_if<Connected>(&event.details);
+  if (accepted != nullptr) {
     peers_by_link_[event.handle] =
-        std::make_shared<Peer>(Peer{.key = {{}, accepted->peer.name}, .control_link = link});
+        std::make_shared<Peer>(Peer{.key = {{}, select_member_name(accepted->peer)}, .control_link = link});
   }
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
-  if (std::holds_alternative<Accepted>(event.details) || std::holds_alternative<Connected>(event.details)) {
-    link.verify_peer(peer->key.name);
+  if (accepted != nullptr || connected != nullptr) {
+    const PeerIdentity& identity = accepted != nullptr ? accepted->peer : connected->peer;
+    peer->key_fingerprints[event.handle] = identity.key_fingerprint;
+    link.verify_peer(peer->key.name, identity.key_fingerprint);
     peer->update_dormancy();
   } else if (std::holds_alternative<Readable>(event.details)) {
     link.read_messages([&](const PeerMessage& message) { dispatch_message(event.handle, peer, message); });

@@ -52,6 +52,7 @@ class PeerRouter final : public PeerNetwork {
   ConnectionHandle connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link);
   // Returns null if the link has failed.
   PeerLink* find_link(PeerLinkId link) const;
+  std::string select_member_name(const PeerIdentity& identity) const;
   ServerConnection& schedule_party(ConnectionHandle handle);
 
   void dispatch_all();

@@ -2,6 +2,7 @@
 
 #include "hst/authenticator.h"
 #include "hst/cluster_file.h"
+#include "runtime/jwt_verifier.h"
 
 namespace hst::runtime {
 
@@ -10,9 +11,10 @@ struct NodeCredentials {
   // Reads the credentials directory. Throws Error.
   NodeCredentials(const ClusterConfig& cluster, const ClusterNode& node);
 
-  std::vector<Secret> token_keys;  // Empty on a gateway.
   std::shared_ptr<const Credentials> tls;
-  std::chrono::sys_seconds certificate_expiry;
+  // An admission node has one of the two.
+  std::vector<Secret> token_keys;
+  std::optional<JwtVerifier> jwt_verifier;
 };
 
 class TokenAuthenticator final : public Authenticator {

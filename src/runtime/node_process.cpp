@@ -177,7 +177,7 @@ std::string NodeProcess::format_metrics() {
                      is_disk_space_low_ ? 1 : 0);
   writer.write_value("hst_certificate_expiry_timestamp_seconds",
                      "Unix time at which the loaded certificate expires.",
-                     credentials_.certificate_expiry.time_since_epoch().count());
+                     credentials_.tls->get_expiry().time_since_epoch().count());
   collect_process_metrics(writer);
   return writer.format_text();
 }

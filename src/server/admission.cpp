@@ -1,6 +1,7 @@
 #include "server/admission.h"
 
 #include "hst/logon.h"
+#include "server/disconnector.h"
 #include "server/session_log.h"
 
 namespace hst::server {
@@ -100,6 +101,7 @@ void Admission::apply_result(SessionHost& host, Result& result) {
 
 std::optional<Reason> Admission::check_logon(const SessionHost& host, const Logon& logon) const try {
   if (!is_valid_account(logon.account)) return "the authenticator returned an invalid account name";
+  if (context_.directory.is_account_revoked(logon.account)) return Disconnector::get_revocation_reason();
   return context_.application.check_logon(logon);
 } catch (const std::exception& error) {
   log_session_problem(context_, host, "check_logon failed", error.what());

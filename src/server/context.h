@@ -3,6 +3,7 @@
 #include <random>
 
 #include "hst/server.h"
+#include "server/attempt_history.h"
 #include "server/server_metrics.h"
 #include "server/session_table.h"
 #include "server/timer.h"
@@ -24,6 +25,7 @@ struct Context {
   TimerQueue& timers;
   SessionTable& sessions;
   ServerMetrics& metrics;
+  AttemptHistory& attempts;
   std::mt19937_64& random_generator;
   ReplicatedLog* replicated_log;  // May be null.
 };

@@ -40,7 +40,7 @@ struct nlohmann::adl_serializer<std::optional<std::string>> {
 namespace hst {
 
 // Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, sets_drain_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, policy)
@@ -61,8 +61,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generati
                                                 under_replicated_logs, election_count, member_change_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
                                                 busiest_accounts, replication)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address, rtt, loss_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PastAttempt, connection, target, outcome, reason,
+                                                wait_duration, prepare_duration, freeze_duration, age)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DisconnectRequest, account)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Disconnected, connection_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections, attempts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnmovedConnection, id, account, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveProgress, is_finished, selected_count, moved_count,
                                                 unmoved_count, unmoved, lost_count, lost)
@@ -73,11 +77,11 @@ using Json = nlohmann::json;
 using TypeNames = std::span<const std::string_view>;
 
 // In the order of the variants' alternatives.
-constexpr std::string_view kRequestTypes[] = {"status",           "locate",  "drain",
-                                              "undrain",          "move",    "rebalance",
-                                              "update_directory", "recover", "application"};
-constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",   "location",
-                                            "progress",     "application", "recovered"};
+constexpr std::string_view kRequestTypes[] = {
+    "status",    "locate",           "drain",   "undrain",     "move",
+    "rebalance", "update_directory", "recover", "application", "disconnect"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",    "location",
+                                            "progress",     "application", "recovered", "disconnected"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
 static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
 
@@ -164,8 +168,10 @@ bool has_complete_log_group(const NodeStatus& status) {
          (replication.can_commit && current_count == std::ssize(replication.members));
 }
 
-bool is_operator(const PeerIdentity& peer) {
-  return peer.role == PeerRole::kClient && peer.name == kOperatorName;
+bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
+  return peer.role == PeerRole::kClient &&
+         std::ranges::any_of(settings.operators,
+                             [&](const std::string& name) { return peer.has_name(name); });
 }
 
 std::string encode_control_request(const ControlRequest& request) {

@@ -48,8 +48,16 @@ MoveProgress list_remaining_connections(const MoveProgress& progress, const Sess
 
 }  // namespace
 
-void ControlService::add_connection(ConnectionHandle handle) {
+void ControlService::add_connection(ConnectionHandle handle, const PeerIdentity& client) {
   channels_.try_emplace(handle, context_.endpoint, handle);
+  operators_[handle] = client;
+}
+
+void ControlService::close_revoked_connections() {
+  for (const auto& [handle, client] : operators_) {
+    if (context_.directory.is_key_revoked(client.key_fingerprint))
+      context_.endpoint.abort(handle, get_revocation_reason());
+  }
 }
 
 void ControlService::handle_event(const Event& event) {
@@ -57,6 +65,7 @@ void ControlService::handle_event(const Event& event) {
   if (entry == channels_.end() || (feed_ && feed_->handle_event(event))) return;
   if (std::holds_alternative<Closed>(event.details)) {
     channels_.erase(entry);
+    operators_.erase(event.handle);
     return;
   }
   entry->second.flush_output();
@@ -95,7 +104,15 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
     context_.endpoint.close(handle, error.what());
     return;
   }
-  log_debug("control request", {{"request", line.substr(0, kMaxLoggedRequestSize)}});
+  const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
+                        std::holds_alternative<LocateRequest>(request.body);
+  if (const LogLevel level = is_query ? LogLevel::kDebug : LogLevel::kInfo; is_log_enabled(level)) {
+    const PeerIdentity& client = operators_.at(handle);
+    write_log(level, "control request",
+              {{"operator", client.name},
+               {"key", client.key_fingerprint},
+               {"request", line.substr(0, kMaxLoggedRequestSize)}});
+  }
   const Requester requester{handle, request.id};
   send_reply(requester,
              std::visit([&](const auto& body) { return handle_request(requester, body); }, request.body));
@@ -184,14 +201,19 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {
-  AccountLocation location;
+  AccountLocation location{.attempts = context_.attempts.find_attempts(request.account, context_.get_time())};
   for (const SessionHost* host : context_.sessions.find_hosts(request.account)) {
     if (!host->is_owned()) continue;
     if (const auto info = context_.endpoint.get_info(host->handle)) {
-      location.connections.push_back({info->id, info->epoch, to_string(info->peer_address)});
+      location.connections.push_back(
+          {info->id, info->epoch, to_string(info->peer_address), info->smoothed_rtt, info->loss_rate});
     }
   }
   return location;
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const DisconnectRequest& request) {
+  return Disconnected{disconnector_.disconnect_account(request.account)};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {

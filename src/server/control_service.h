@@ -4,6 +4,7 @@
 
 #include "hst/control.h"
 #include "hst/feed_service.h"
+#include "server/disconnector.h"
 #include "server/drainer.h"
 #include "server/line_channel.h"
 
@@ -13,18 +14,25 @@ namespace hst::server {
 class ControlService {
  public:
   ControlService(const Context& context, const ServerConfig& config, const TargetSelector& targets,
-                 const HandoffScheduler& scheduler, Drainer& drainer, MoveOperations& operations)
+                 const HandoffScheduler& scheduler, Drainer& drainer, MoveOperations& operations,
+                 const Disconnector& disconnector)
       : context_(context),
         config_(config),
         targets_(targets),
         scheduler_(scheduler),
         drainer_(drainer),
-        operations_(operations) {
+        operations_(operations),
+        disconnector_(disconnector) {
     if (config.log_source != nullptr) feed_.emplace(context.endpoint, *config.log_source);
   }
 
-  // The client of `handle` must hold the operator certificate.
-  void add_connection(ConnectionHandle handle);
+  static Reason get_revocation_reason() {
+    return {ReasonCode::kUnauthorized, "the client's certificate is revoked"};
+  }
+
+  // `client` must be an operator.
+  void add_connection(ConnectionHandle handle, const PeerIdentity& client);
+  void close_revoked_connections();
   // Ignores the events of other handles.
   void handle_event(const Event& event);
   // Call it once in each loop iteration.
@@ -56,6 +64,7 @@ class ControlService {
   // Each returns the first reply.
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const LocateRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const DisconnectRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const UndrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const MoveRequest& request);
@@ -70,8 +79,10 @@ class ControlService {
   const HandoffScheduler& scheduler_;
   Drainer& drainer_;
   MoveOperations& operations_;
+  const Disconnector& disconnector_;
   std::optional<FeedService> feed_;
   std::map<ConnectionHandle, LineChannel> channels_;
+  std::map<ConnectionHandle, PeerIdentity> operators_;
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
   std::vector<Requester> drain_requesters_;
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);

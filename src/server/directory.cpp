@@ -22,6 +22,16 @@ std::uint64_t hash_text(std::string_view text) {
 constexpr std::array kAddressFields{&ClusterNode::control_address, &ClusterNode::listen_address,
                                     &ClusterNode::public_address, &ClusterNode::peer_address};
 
+void apply_marks(std::set<std::string, std::less<>>& marks, const std::map<std::string, bool>& changes) {
+  for (const auto& [name, is_marked] : changes) {
+    if (is_marked) {
+      marks.insert(name);
+    } else {
+      marks.erase(name);
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view to_string(NodeRole role) { return role == NodeRole::kAdmission ? "admission" : "gateway"; }
@@ -59,13 +69,8 @@ std::optional<SocketAddress> ClusterNode::find_alternate_address(AddressKind kin
 }
 
 void DirectoryState::apply_change(const DirectoryChange& change) {
-  for (const auto& [name, is_marked] : change.drain_marks) {
-    if (is_marked) {
-      drain_marks.insert(name);
-    } else {
-      drain_marks.erase(name);
-    }
-  }
+  apply_marks(drain_marks, change.drain_marks);
+  apply_marks(revocations, change.revocations);
   for (const auto& [account, gateway] : change.overrides) {
     if (gateway.empty()) {
       overrides.erase(account);

@@ -34,6 +34,8 @@ std::optional<Reason> EventRouter::validate_state(ConnectionHandle handle,
     return Reason{ReasonCode::kNotResumable, "the connection had not logged on; log on at an admission node"};
   }
   DecodedState decoded = decode_session_state(activated, context.get_time());
+  if (is_resume && context.directory.is_account_revoked(decoded.state.account))
+    return Disconnector::get_revocation_reason();
   if (!decoded.state.logon) {
     host->session = restore_session(decoded, activated.state_version);
   } else if (is_gateway) {
@@ -74,8 +76,10 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
 }
 
 void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
-  if (is_operator(peer)) {
-    control.add_connection(handle);
+  if (context.directory.is_key_revoked(peer.key_fingerprint)) {
+    context.endpoint.abort(handle, ControlService::get_revocation_reason());
+  } else if (is_operator(peer, context.settings)) {
+    control.add_connection(handle, peer);
   } else if (context.self.role == NodeRole::kGateway) {
     context.endpoint.abort(handle,
                            {ReasonCode::kWrongRole, "this node is a gateway; log on at an admission node"});
@@ -91,8 +95,9 @@ void EventRouter::handle_offer(ConnectionHandle handle, const HandoffOffered& of
     context.endpoint.refuse_handoff(handle, *refusal);
     return;
   }
-  add_host(handle, SessionPhase::kOffered).activation_cause =
-      offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
+  SessionHost& host = add_host(handle, SessionPhase::kOffered);
+  host.activation_time = context.get_time();
+  host.activation_cause = offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
   context.endpoint.accept_handoff(handle);
 }
 
@@ -119,7 +124,14 @@ void EventRouter::serve_host(SessionHost& host) const {
 }
 
 void EventRouter::handle_activation(SessionHost& host) const {
-  if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
+  if (host.activation_cause == ActivationCause::kResume) {
+    ++context.metrics.resume_count;
+    context.attempts.add_attempt(host.state.account, context.get_time(),
+                                 {.connection = host.connection_id,
+                                  .target = context.self.name,
+                                  .outcome = "resumed",
+                                  .prepare_duration = context.get_time() - host.activation_time});
+  }
   if (host.state.account.empty()) return admission.wait_for_logon(host, {});
   if (host.session && host.state.logon &&
       context.sessions.count_hosts(host.state.account) >= context.settings.max_account_connections)
@@ -131,6 +143,7 @@ void EventRouter::handle_activation(SessionHost& host) const {
   host.phase = SessionPhase::kActive;
   host.activation_time = context.get_time();
   context.sessions.index_account(host);
+  disconnector.check_revocation(host);
   if (!host.session) return admission.move_to_gateway(host);
   reconciler.check_placement(host);
   drainer.handle_arrival();

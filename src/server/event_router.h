@@ -20,6 +20,7 @@ struct EventRouter {
   Drainer& drainer;
   PlacementReconciler& reconciler;
   ControlService& control;
+  const Disconnector& disconnector;
 
  private:
   SessionHost& add_host(ConnectionHandle handle, SessionPhase phase) const;

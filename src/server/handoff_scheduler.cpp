@@ -79,8 +79,18 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
   Request& request = requests_.at(host.handle);
   request.outcome = event.outcome;
   ++context_.metrics.attempts_by_outcome[to_string(event.outcome)];
-  if (host.phase == SessionPhase::kFrozen)
-    context_.metrics.freeze_duration.add_sample(context_.get_time() - request.freeze_time);
+  const TimePoint now = context_.get_time();
+  const TimePoint freeze_time = host.phase == SessionPhase::kFrozen ? request.freeze_time : now;
+  if (host.phase == SessionPhase::kFrozen) context_.metrics.freeze_duration.add_sample(now - freeze_time);
+  context_.attempts.add_attempt(
+      host.state.account, now,
+      {.connection = host.connection_id,
+       .target = request.target.name,
+       .outcome = std::string{to_string(event.outcome)},
+       .reason = event.reason,
+       .wait_duration = std::max<Duration>(request.start_time - request.scheduled_time, {}),
+       .prepare_duration = freeze_time - request.start_time,
+       .freeze_duration = now - freeze_time});
   if (event.outcome == HandoffOutcome::kCommitted) {
     request.stage = Stage::kCommitted;
     return request.target.name;
@@ -174,6 +184,7 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
     return;
   }
   request.stage = Stage::kAttempting;
+  request.start_time = context_.get_time();
   if (request.attempt_count++ == 0) request.first_attempt_time = context_.get_time();
 }
 

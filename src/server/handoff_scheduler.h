@@ -71,6 +71,7 @@ class HandoffScheduler {
     // Of the latest attempt.
     HandoffTarget target;
     bool is_target_avoided = false;
+    TimePoint start_time;
     TimePoint freeze_time;
     TimePoint retry_time;
     std::optional<HandoffOutcome> outcome;

@@ -68,7 +68,12 @@ class Server::Implementation {
     };
     result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
     result.public_address_selector = std::bind_front(&Directory::select_public_address, &directory);
-    result.recording_filter = [](const PeerIdentity& peer) { return !is_operator(peer); };
+    result.peer_key_filter = [this](const std::string& fingerprint) {
+      return !directory.is_key_revoked(fingerprint);
+    };
+    result.recording_filter = [this](const PeerIdentity& peer) {
+      return !is_operator(peer, config.settings);
+    };
     return result;
   }
 
@@ -81,9 +86,10 @@ class Server::Implementation {
   std::mt19937_64 random_generator{draw_seed(config.endpoint)};
   server::ServerMetrics metrics;
   server::SessionTable sessions;
-  const server::Context context{
-      self,   config.settings, config.endpoint, directory,        application,          endpoint,
-      timers, sessions,        metrics,         random_generator, config.replicated_log};
+  server::AttemptHistory attempts;
+  const server::Context context{self,        config.settings, config.endpoint,  directory,
+                                application, endpoint,        timers,           sessions,
+                                metrics,     attempts,        random_generator, config.replicated_log};
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::TargetSelector targets{context};
   server::HandoffScheduler scheduler{context, targets};
@@ -91,9 +97,11 @@ class Server::Implementation {
   server::Admission admission{context, scheduler, config.authenticator};
   server::Drainer drainer{context, scheduler, targets};
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
-  server::ControlService control{context, config, targets, scheduler, drainer, operations};
+  const server::Disconnector disconnector{context, runner};
+  server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
   server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
-  const server::EventRouter router{context, runner, scheduler, admission, drainer, reconciler, control};
+  const server::EventRouter router{context, runner,     scheduler, admission,
+                                   drainer, reconciler, control,   disconnector};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {
@@ -207,11 +215,14 @@ void Server::set_directory(DirectoryState state) {
   Implementation& parts = *implementation_;
   parts.directory = Directory{std::move(state)};
   parts.endpoint.apply_peer_filter();
+  parts.control.close_revoked_connections();
   if (ReplicatedLog* log = parts.config.replicated_log)
     log->set_nodes(list_log_nodes(parts.directory.get_state()));
   parts.drainer.follow_drain_mark();
-  for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned))
+  for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned)) {
+    parts.disconnector.check_revocation(*host);
     parts.reconciler.check_placement(*host);
+  }
 }
 
 void Server::start_drain(const MovePolicy& policy) {

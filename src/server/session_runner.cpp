@@ -97,6 +97,8 @@ std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
 void SessionRunner::request_close(SessionHost& host, const Reason& reason) {
   if (host.state.close_reason) return;
   host.state.close_reason = std::make_unique<Reason>(reason);
+  // The state has left without the reason, so the Endpoint has to pass it on.
+  if (host.phase == SessionPhase::kFrozen) context_.endpoint.close(host.handle, reason);
   host.flags.needs_checkpoint = true;
   context_.timers.cancel_timer(host.timer);
   mark_changed(host);

@@ -21,6 +21,7 @@ class Stream {
   ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
+  double get_long_term_loss_rate() const { return sender_.get_recovery().get_long_term_loss_rate(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }

@@ -92,10 +92,12 @@ TEST_F(HandshakeTest, BothSidesLearnTheSecretAndThePeerIdentity) {
       SCOPED_TRACE(expected.name);
       const Exchange exchange = run_exchange(config, server, "gateway-0", chunk_size);
       EXPECT_EQ(get_result(exchange.client).secret, get_result(exchange.server).secret);
-      EXPECT_THAT(get_result(exchange.client).peer, testing::FieldsAre(PeerRole::kServer, "gateway-0"));
-      EXPECT_THAT(get_result(exchange.server).peer, testing::FieldsAre(expected.role, expected.name));
+      EXPECT_THAT(get_result(exchange.client).peer,
+                  testing::FieldsAre(PeerRole::kServer, "gateway-0", testing::IsEmpty(), testing::_));
+      EXPECT_THAT(get_result(exchange.server).peer,
+                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_));
       EXPECT_THAT(create_tls_credentials(config)->get_identity(),
-                  testing::FieldsAre(expected.role, expected.name));
+                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_));
     }
   }
 }

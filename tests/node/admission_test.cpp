@@ -37,7 +37,7 @@ TEST_F(AdmissionTest, RejectedLogonGetsAReasonAndStartsNoHandoff) {
       {edited_token, "the logon token has an invalid signature"},
       {issue_token(cluster_, "carol", -1s), "the logon token has expired"},
       {"a-password-instead", "the logon token is malformed"},
-      {std::string(kMaxLogonRequestSize, 'x'), "the logon request exceeds 512 bytes"},
+      {std::string(kMaxLogonRequestSize, 'x'), "the logon request exceeds 4096 bytes"},
   };
   for (const auto& [token, expected_reason] : test_cases) {
     Terminal& terminal = start_logon("carol", {token});

@@ -9,6 +9,7 @@ namespace hst::server {
 // What one node's application has seen, and how it behaves.
 struct ApplicationProbe {
   ApplicationProtocol protocol{.name = "lines"};
+  std::optional<std::uint32_t> other_readable_version;
   std::string undecodable_account;
   std::string undelivered_output;
   std::size_t saved_size = 0;  // Of all results of save_state().
@@ -78,6 +79,9 @@ class LineApplication final : public Application {
   explicit LineApplication(ApplicationProbe& probe) : probe_(probe) {}
 
   ApplicationProtocol get_protocol() const override { return probe_.protocol; }
+  bool can_restore(std::uint32_t version) const override {
+    return Application::can_restore(version) || version == probe_.other_readable_version;
+  }
   std::unique_ptr<Session> create_session(const Logon& logon) override {
     return restore_session({logon.account});
   }

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "server/session_runner.h"
+
+namespace hst::server {
+
+// Ends connections on an operator's behalf.
+class Disconnector {
+ public:
+  Disconnector(const Context& context, SessionRunner& runner) : context_(context), runner_(runner) {}
+
+  static Reason get_revocation_reason() { return {ReasonCode::kUnauthorized, "the account is revoked"}; }
+
+  // Returns the number of connections that were not closing already.
+  std::uint64_t disconnect_account(std::string_view account) const {
+    std::uint64_t connection_count = 0;
+    for (SessionHost* host : context_.sessions.find_hosts(account)) {
+      if (close_host(*host, {ReasonCode::kUnauthorized, "an operator disconnected the account"}))
+        ++connection_count;
+    }
+    return connection_count;
+  }
+
+  void check_revocation(SessionHost& host) const {
+    if (context_.directory.is_account_revoked(host.state.account)) close_host(host, get_revocation_reason());
+  }
+
+ private:
+  bool close_host(SessionHost& host, const Reason& reason) const {
+    if (!host.is_owned() || host.state.close_reason) return false;
+    if (host.session) {
+      runner_.request_close(host, reason);
+    } else {
+      context_.endpoint.abort(host.handle, reason);
+    }
+    return true;
+  }
+
+  const Context& context_;
+  SessionRunner& runner_;
+};
+
+}  // namespace hst::server

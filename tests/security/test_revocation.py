@@ -1,0 +1,65 @@
+import json
+import shutil
+
+from secured_cluster import SecuredClusterTestCase
+
+OPERATOR_OPTIONS = "-CA authority.pem -CAkey authority.key -addext extendedKeyUsage=clientAuth"
+
+
+class RevocationTest(SecuredClusterTestCase):
+    async def test_disconnect_and_revoke_affect_one_account(self) -> None:
+        self.start_cluster()
+        alice, bob = await self.log_on("alice"), await self.log_on("bob")
+        self.assertEqual(json.loads(await self.run_ctl("--json disconnect alice")), {"disconnected_count": 1})
+        await self.check_closed(alice, "an operator disconnected the account")
+        alice = await self.log_on("alice")
+        await self.run_ctl("revoke alice")
+        await self.check_closed(alice, "the account is revoked")
+        with self.assertRaisesRegex(Exception, "the account is revoked"):
+            await self.log_on("alice")
+        self.assertIn("the account is revoked", await self.run_ctl("locate alice"))
+        await self.check_echo(bob)
+        await self.run_ctl("unrevoke alice")
+        await self.check_echo(await self.log_on("alice"))
+
+    async def test_operators_are_named_logged_and_revoked(self) -> None:
+        for name in ("carol", "dave"):
+            self.issue_certificate(f"{name}.pem", f"-subj /CN={name} {OPERATOR_OPTIONS}")
+        self.add_node_settings('operators = ["operator", "carol"]')
+        self.start_cluster()
+        operator_file = self.credentials / "operator.pem"
+        shutil.copy(operator_file, self.credentials / "leaked.pem")
+        self.assertIn("replace operator.pem", await self.run_ctl("revoke --certificate leaked.pem", 2))
+        shutil.copy(self.credentials / "dave.pem", operator_file)
+        self.assertIn("add that name to [node] operators", await self.run_ctl("status", 2))
+        shutil.copy(self.credentials / "carol.pem", operator_file)
+        await self.run_ctl("revoke --certificate leaked.pem")
+        self.assertRegex(self.log_file.read_text(), "control request.*carol.*revocations")
+        shutil.copy(self.credentials / "leaked.pem", operator_file)
+        self.assertIn("certificate is revoked", await self.run_ctl("status", 1))
+
+    async def test_a_revoked_node_receives_no_handoff(self) -> None:
+        self.start_cluster()
+        alice = await self.log_on("alice")
+        for gateway in ("gateway-1", "gateway-0"):
+            await self.run_ctl(f"move alice {gateway}")
+        await self.run_ctl("revoke --certificate nodes/gateway-1.pem")
+        await self.run_ctl("move alice gateway-1 --timeout 1s", 1)
+        await self.check_echo(alice)
+        self.assertIn("node=gateway-0", await self.run_ctl("locate alice"))
+        await self.run_ctl("unrevoke --certificate nodes/gateway-1.pem")
+        await self.run_ctl("move alice gateway-1")
+        await self.check_echo(alice)
+
+    async def test_locate_shows_the_path_and_the_attempts(self) -> None:
+        self.start_cluster()
+        await self.run_ctl("move alice gateway-0")
+        alice = await self.log_on("alice")
+        await self.run_ctl("move alice gateway-1")
+        await self.check_echo(alice)
+        location = json.loads(await self.run_ctl("--json locate alice"))
+        self.assertGreater(location["connections"][0]["rtt_ms"], 0)
+        attempts = [attempt for attempt in location["attempts"] if attempt["outcome"] == "committed"]
+        self.assertEqual(attempts[0]["node"], "admission-0")
+        self.assertEqual(attempts[-1]["target"], "gateway-1")
+        self.assertGreater(min(attempts[-1]["prepare_ms"], attempts[-1]["freeze_ms"]), 0)
