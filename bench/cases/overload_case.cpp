@@ -99,7 +99,8 @@ void measure_order_overload(Measurement& measurement, Implementation implementat
                             const RunOptions& options) {
   Testbed testbed({.implementation = implementation, .admission_count = 2, .is_log_enabled = true}, options);
   testbed.connect_terminals(options.connection_count);
-  const Load closed_loop{.duration = options.duration / 2, .closed_loop_depth = 1};
+  const Load closed_loop{.duration = options.duration, .closed_loop_depth = 1};
+  testbed.run_load(closed_loop);  // Warm-up.
   const std::uint64_t reply_count =
       testbed.run_load(closed_loop).latency.get_count() - options.connection_count;
   const double capacity = static_cast<double>(reply_count) / to_seconds(closed_loop.duration);
@@ -111,19 +112,27 @@ void measure_order_overload(Measurement& measurement, Implementation implementat
 
 void measure_logon_overload(Measurement& measurement, Implementation implementation,
                             const RunOptions& options) {
-  Testbed testbed({.implementation = implementation,
-                   .gateway_count = 2,
-                   .admission_count = 1,
-                   .is_log_enabled = true,
-                   .pinned_node = implementation == Implementation::kHst ? "admission-0" : "gateway-0"},
-                  options);
-  const std::uint32_t logon_count = options.connection_count / 2;
-  const TimePoint start_time = read_clock();
-  testbed.connect_terminals(logon_count);
-  const double capacity = logon_count / to_seconds(read_clock() - start_time);
-  const Load load{.logon_rate = kNormalFactor * capacity};
-  measure_surges(measurement, "logon", capacity,
-                 [&](int factor) { return run_surge(testbed, load, factor, options.duration); });
+  const ServerLayout layout{
+      .implementation = implementation,
+      .gateway_count = 2,
+      .admission_count = 1,
+      .is_log_enabled = true,
+      .pinned_node = implementation == Implementation::kHst ? "admission-0" : "gateway-0"};
+  const std::uint32_t warm_up_count = options.connection_count / 8;
+  const auto measure_capacity = [&] {
+    Testbed testbed(layout, options);
+    testbed.connect_terminals(warm_up_count);
+    const TimePoint start_time = read_clock();
+    testbed.connect_terminals(options.connection_count);
+    return (options.connection_count - warm_up_count) / to_seconds(read_clock() - start_time);
+  };
+  const double capacity = measure_capacity();
+  // Each surge gets a new cluster, because its connections stay.
+  measure_surges(measurement, "logon", capacity, [&](int factor) {
+    Testbed testbed(layout, options);
+    testbed.connect_terminals(warm_up_count);
+    return run_surge(testbed, {.logon_rate = kNormalFactor * capacity}, factor, options.duration);
+  });
 }
 
 }  // namespace
