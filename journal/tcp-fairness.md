@@ -1,0 +1,36 @@
+# Sharing a queue with TCP
+
+## Problem
+
+The congestion controller grew below 2% loss and shrank on delay. `tcp_fairness` showed both errors (one run of 15 s, built with -O1):
+
+| Queue | HST, Mbit/s | CUBIC, Mbit/s |
+|---|---|---|
+| 5 ms at 50 Mbit/s | 43.9 | 1.3 |
+| 120 ms at 50 Mbit/s | 14.7 | 33.0 |
+| 10 ms at 10 Mbit/s | 9.0 | 0.4 |
+| Alone: 5 ms; 1% and 10% random loss | 44.7; 47.5 and 42.9 | |
+
+## Options
+
+Plain CUBIC would lose nearly all throughput at 30% loss and fill every deep queue, so it was not built. A drop-tail queue loses packets only while it is full, so
+the RTT samples beside a loss tell overflow from random loss. The chosen design keeps the old rules, and caps the window at CUBIC's while all losses look like overflow. It applies only
+to a sender with a large backlog, because the jitter of a busy host makes random loss look like overflow, which must not slow an order stream.
+
+| Attempt, in the simulator | Result |
+|---|---|
+| Count overflow during the start too | The start ended at half of the link rate, and a transfer alone in a short queue delivered 0.63 of it. Without that, 0.85 to 0.90 |
+| A model of CUBIC without a timeout as the competitor | It stalled after losing a whole window, and HST seemed to take 1,094 times its share. With a timeout: 0.97, 0.60 and 1.00 times, in queues of 5, 30 and 120 ms |
+| Alone in a 240 ms queue at 10% loss | An older fault: the window jumped to the best round's size, which included the queue, and so each jump was higher, up to ten times the path's capacity. Growth of at most 4/3 per round ended the 527 overflows and raised the delivery from 0.80 to 0.85 |
+
+The kernel's BBR ignores moderate loss, so a sender that backs off like CUBIC loses a shallow queue to it. The old controller was not measured against BBR, and probably did better there.
+In the 10 ms queue at 10 Mbit/s, HST still takes 2.0 to 2.5 times CUBIC's share. The cause is not known.
+[performance.md](../docs/performance.md#sharing-a-queue-with-tcp) has the final figures.
+
+## Redundancy
+
+Orders that fill two thirds of a link with a 4 ms queue met 2 s of random loss. Copies and repair symbols then kept the queue full, and its loss kept them on: 3 to 6 s later, 6,910 packets
+overflowed at 5,000 orders/s and 158,580 at 2,000. `OverflowDetector` suspends the redundancy as an experiment, and under 1% of the packets overflow.
+
+Its first version required a steady RTT. At 500 orders/s on a 960 kbit/s link, the packets' own sizes vary the RTT, so it missed the overflow of 17,482 packets. Counting samples
+without an empty queue left 294. That link's queue is smaller than one full packet, and the case is not in the test.
