@@ -44,8 +44,8 @@ acknowledgements. A receive queue of their own is the next thing to try. A proce
 
 ## On real sockets
 
-The benchmark's logon goodput at four times the capacity was 74% of the peak while all surges shared one cluster, and 83% with a new cluster for each. The simulator keeps 97%. The probable
-cause is the cost of BUSY: on loopback the sender also pays for waking the client, and the kernel takes 44% of the admission node's core. That was not tested, and no fix was tried.
+The benchmark's logon goodput at four times the capacity was 74% of the peak while all surges shared one cluster, and 83% with a new cluster for each, in a profiled run. The three published runs had 95% to 100% at that load, and one had 88% at twice the capacity. The simulator keeps 97%. One probable
+cause of the losses is the cost of BUSY: on loopback the sender also pays for waking the client, and the kernel takes 44% of the admission node's core. That was not tested, and no fix was tried.
 The closed-loop order capacity with three copies rose from 23,000 to 34,000 orders/s between two builds, of which the second had a warm-up. The commit latency may limit it as much as the CPU does.
 
 ## One token
