@@ -38,7 +38,7 @@ void GroupStorage::open_generation(GenerationId id, std::uint64_t begin_index,
   if (previous == member_names_.end() || previous->first.log != id.log || previous->second != member_names)
     has_group_changed_ = true;
   member_names_[id] = member_names;
-  open_batch_.append_item(publish_log_facts(id.log, member_names, 0));
+  open_batch_.append_item(publish_log_facts(id.log, member_names, 0, 0));
   open_batch_.append_item(OpenItem{id, begin_index});
 }
 
@@ -70,8 +70,8 @@ void GroupStorage::release_generation(GenerationId id) {
 }
 
 void GroupStorage::add_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
-                                 std::uint64_t end_index) {
-  append_lazy_item(publish_log_facts(log, holder_names, end_index));
+                                 std::uint64_t end_index, std::uint64_t expired_index) {
+  append_lazy_item(publish_log_facts(log, holder_names, end_index, expired_index));
 }
 
 void GroupStorage::append_copy(GenerationId id, std::uint64_t index, const EntryView& entry) {
@@ -100,10 +100,11 @@ void GroupStorage::flush_changes() {
 
 // The facts are true whether or not this disk stores them, so the feed learns them at once.
 LogItem GroupStorage::publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
-                                        std::uint64_t end_index) {
+                                        std::uint64_t end_index, std::uint64_t expired_index) {
   LogItem item{.log = log,
                .is_own = !holder_names.empty() && holder_names.front() == node_name_,
                .holder_names = holder_names,
+               .expired_index = expired_index,
                .end_index = end_index};
   log_.get_catalog().add_log_facts(item);
   return item;

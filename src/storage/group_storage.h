@@ -47,7 +47,8 @@ class GroupStorage {
   void release_generation(GenerationId id);
 
   // For repair. What another holder knows of a log; like mark_committed(), it needs no submit_changes().
-  void add_log_facts(Incarnation log, const std::vector<std::string>& holder_names, std::uint64_t end_index);
+  void add_log_facts(Incarnation log, const std::vector<std::string>& holder_names, std::uint64_t end_index,
+                     std::uint64_t expired_index = 0);
   // For repair. A committed entry, after add_log_facts() for its log.
   void append_copy(GenerationId id, std::uint64_t index, const EntryView& entry);
   // For repair. Whether a log was sealed or got other members since the previous call.
@@ -78,7 +79,7 @@ class GroupStorage {
 
  private:
   LogItem publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
-                            std::uint64_t end_index);
+                            std::uint64_t end_index, std::uint64_t expired_index);
   void append_lazy_item(const auto& item);
   std::uint64_t submit_open_batch(Urgency urgency);
 

@@ -68,7 +68,7 @@ struct LogItem {
   Incarnation log;
   bool is_own = false;                    // The directory's node is the owner.
   std::vector<std::string> holder_names;  // The nodes that may hold a part. The owner's is the first.
-  std::uint64_t expired_index = 0;        // Retention has removed entries up to this index.
+  std::uint64_t expired_index = 0;        // A holder's retention has removed entries up to this index.
   std::uint64_t end_index = 0;            // Zero until the log is known to have ended.
   HST_WIRE_FIELDS(log, is_own, holder_names, expired_index, end_index)
 };

@@ -20,6 +20,11 @@ constexpr Duration kInventoryTimeout = 2s;
 // At about 100 bytes each, far below the size of a message.
 constexpr std::size_t kMaxLogsPerRequest = 256;
 
+// Only the other holders can tell whether such a prefix has expired.
+bool has_missing_prefix(const LogDescription& log) {
+  return log.expired_index < (log.ranges.empty() ? log.end_index : log.ranges.front().begin);
+}
+
 }  // namespace
 
 RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const RepairConfig& config,
@@ -79,7 +84,8 @@ void RangeRepairer::schedule_round(TimePoint time) {
 
 std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
   std::vector<Incarnation> logs;
-  for (const LogDescription& log : list_closed_logs()) {
+  for (const LogDescription& log : list_inventory_logs()) {
+    if (log.closed_ranges.empty()) continue;
     const auto entry = log_states_.find(log.log);
     const LogState state = entry == log_states_.end() ? LogState{} : entry->second;
     IndexSet unexamined = make_index_set(log.closed_ranges);
@@ -128,7 +134,7 @@ void RangeRepairer::handle_reply(const std::string& node_name, const InventoryRe
     const auto other = peer.logs.find(own.log);
     if (other == peer.logs.end()) continue;
     learn_facts(own, other->second);
-    peer.examined_indexes[own.log] = own.closed_ranges.back().end;
+    if (!own.closed_ranges.empty()) peer.examined_indexes[own.log] = own.closed_ranges.back().end;
   }
 }
 
@@ -136,8 +142,8 @@ void RangeRepairer::learn_facts(const LogDescription& own, const LogDescription&
   const bool has_new_holder = std::ranges::any_of(other.holder_names, [&](const std::string& name) {
     return std::ranges::count(own.holder_names, name) == 0;
   });
-  if (has_new_holder || other.end_index > own.end_index)
-    storage_.add_log_facts(own.log, other.holder_names, other.end_index);
+  if (has_new_holder || other.end_index > own.end_index || other.expired_index > own.expired_index)
+    storage_.add_log_facts(own.log, other.holder_names, other.end_index, other.expired_index);
   if (has_new_holder) outdated_logs_.insert(own.log);
 }
 
@@ -145,11 +151,12 @@ bool RangeRepairer::is_leaving() const {
   return host_.get_membership(storage_.get_node_name()) != Membership::kServing;
 }
 
-std::vector<LogDescription> RangeRepairer::list_closed_logs() const {
+std::vector<LogDescription> RangeRepairer::list_inventory_logs() const {
   if (storage_.get_failure()) return {};
   std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
-  std::erase_if(logs,
-                [](const LogDescription& log) { return !log.is_replicated() || log.closed_ranges.empty(); });
+  std::erase_if(logs, [](const LogDescription& log) {
+    return !log.is_replicated() || (log.closed_ranges.empty() && !has_missing_prefix(log));
+  });
   return logs;
 }
 
@@ -166,7 +173,7 @@ std::vector<std::string> RangeRepairer::list_peer_names(const LogDescription& lo
 
 void RangeRepairer::start_round(TimePoint now) {
   ++round_;
-  round_logs_ = list_closed_logs();
+  round_logs_ = list_inventory_logs();
   round_start_ = now;
   deadline_ = now + kInventoryTimeout;
   needs_next_round_ = false;
@@ -215,6 +222,7 @@ void RangeRepairer::finish_round(TimePoint now) {
 
 void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::deque<CopyTask>& tasks) {
   // What one holder's retention has removed is about to expire everywhere.
+  // `log` predates this round's replies.
   std::uint64_t begin_index = log.expired_index;
   for (const auto& [name, peer] : peers_) {
     if (const auto other = peer.logs.find(log.log); other != peer.logs.end())

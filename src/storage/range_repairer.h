@@ -47,7 +47,7 @@ class RangeRepairer {
   void learn_facts(const LogDescription& own, const LogDescription& other);
 
   bool is_leaving() const;
-  std::vector<LogDescription> list_closed_logs() const;
+  std::vector<LogDescription> list_inventory_logs() const;
   std::vector<std::string> list_peer_names(const LogDescription& log);
   bool has_cluster_changed_recently() const;
   void schedule_round(TimePoint time);

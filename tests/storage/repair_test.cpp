@@ -78,6 +78,24 @@ struct RepairTest : testing::Test {
     nodes.at(name).start_process();
   }
 
+  void expire_entries(const std::string& name) {
+    Node& node = nodes.at(name);
+    const auto retention_age = std::exchange(node.config.retention_age, 5s);
+    node.kill_process();
+    node.start_process();
+    run_for(8s);
+    node.config.retention_age = retention_age;
+    node.kill_process();
+    node.start_process();
+  }
+
+  std::uint64_t recover_expired_index(const std::string& name) {
+    Node& node = nodes.at(name);
+    node.kill_process();
+    node.start_process();
+    return node.get_source().list_logs().at(0).expired_index;
+  }
+
   // Both return the concatenated names of running nodes.
   std::string list_holders(std::string_view text = kText) {
     return list_nodes([&](Node& node) { return node.read_text(kLog) == text; });
@@ -201,6 +219,30 @@ TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
     ASSERT_EQ(list_holders(), "bc");
   }
   EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, HolderOfRepairedSuffixPersistsExpiredIndex) {
+  expire_entries("b");
+  for (const char* name : {"b", "c"}) nodes.at(name).write_closed_generation({kLog, 2}, kText.size(), "xyz");
+  restart_with_empty_disk("a");
+  run_for(25s);
+  EXPECT_EQ(recover_expired_index("a"), kText.size());
+  EXPECT_EQ(replay_text(nodes.at("a").disk).text, "xyz");
+  EXPECT_THAT(replay_text(nodes.at("a").disk).damage, testing::IsEmpty());
+  EXPECT_EQ(list_holders("abcdefghxyz"), "c");
+}
+
+TEST_F(RepairTest, HolderWithoutClosedRangePersistsExpiredIndex) {
+  for (const char* name : {"a", "b", "c"}) expire_entries(name);
+  // Entry kText.size() has not expired: d lacks it, and e holds it in an open generation.
+  nodes.at("d").group->add_log_facts(kLog, {"a", "d"}, kText.size() + 1);
+  Node& member = nodes.at("e");
+  member.group->open_generation({kLog, 2}, kText.size(), {"a", "e"});
+  member.append_each_byte({kLog, 2}, kText.size(), "x");
+  member.group->mark_committed({kLog, 2}, kText.size() + 1);
+  run_for(25s);
+  EXPECT_EQ(recover_expired_index("d"), kText.size());
+  EXPECT_EQ(recover_expired_index("e"), kText.size());
 }
 
 }  // namespace
