@@ -4,6 +4,8 @@
 import json
 import math
 import sys
+from collections.abc import Iterable
+from typing import Any
 
 FACTORS = (1, 2, 4)
 COLORS = ("#0072b2", "#009e73", "#d55e00", "#cc79a7")
@@ -11,26 +13,26 @@ WIDTH, HEIGHT, MARGIN = 300, 170, 70
 TICK_COUNT = 4
 
 
-def draw_text(x, y, text, anchor="middle", color="black"):
+def draw_text(x: float, y: float, text: str, anchor: str = "middle", color: str = "black") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
 
 
-def draw_line(points, color, width=1):
+def draw_line(points: Iterable[tuple[float, float]], color: str, width: int = 1) -> str:
     coordinates = " ".join(f"{x:.0f},{y:.0f}" for x, y in points)
     return f'<polyline points="{coordinates}" fill="none" stroke="{color}" stroke-width="{width}"/>'
 
 
-def compute_tick_step(max_value):
-    magnitude = 10 ** math.floor(math.log10(max_value / TICK_COUNT))
+def compute_tick_step(max_value: float) -> float:
+    magnitude: float = 10 ** math.floor(math.log10(max_value / TICK_COUNT))
     return math.ceil(max_value / TICK_COUNT / magnitude) * magnitude
 
 
-def draw_panel(results, kind, metric, title):
+def draw_panel(results: list[dict[str, Any]], kind: str, metric: str, title: str) -> Iterable[str]:
     """Yields the SVG elements of one panel: a line through the medians, and a bar for each range."""
     series = [[result["details"][f"{kind}_{factor}x_{metric}"] for factor in FACTORS] for result in results]
     step = compute_tick_step(max(summary["max"] for summaries in series for summary in summaries))
 
-    def to_point(factor, value):
+    def to_point(factor: float, value: float) -> tuple[float, float]:
         return WIDTH * factor / FACTORS[-1], HEIGHT * (1 - value / step / TICK_COUNT)
 
     yield draw_text(WIDTH / 2, -12, title)
@@ -47,7 +49,7 @@ def draw_panel(results, kind, metric, title):
             yield draw_line([to_point(factor, summary["min"]), to_point(factor, summary["max"])], color)
 
 
-def main():
+def main() -> None:
     results = json.load(sys.stdin)
     size = f'width="{2 * WIDTH + 3 * MARGIN}" height="{2 * HEIGHT + 3 * MARGIN}"'
     print(f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">')

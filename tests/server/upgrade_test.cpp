@@ -5,7 +5,7 @@ namespace {
 
 class UpgradeTest : public ServerFixture {};
 
-// The steps of docs/operations.md: first every node learns to read version 2, and then writes it.
+// First every node learns to read version 2, and then writes it.
 TEST_F(UpgradeTest, SessionsSurviveAStateVersionUpgradeAndItsRollback) {
   start_cluster(2);
   TestTerminal& terminal = log_on("alice");
