@@ -13,7 +13,7 @@ WIDTH, HEIGHT, MARGIN = 300, 170, 70
 TICK_COUNT = 4
 
 
-def draw_text(x: float, y: float, text: str, anchor: str = "middle", color: str = "black") -> str:
+def draw_text(x: float, y: float, text: str | int, anchor: str = "middle", color: str = "black") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
 
 

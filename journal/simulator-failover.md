@@ -64,3 +64,15 @@ The first run of the 39 mutations missed two, and caught a third for the wrong r
 | Acknowledging FIN while frozen | Forwarded bytes had become reliable, so the target got the FIN anyway | A scripted case in which the source crashes |
 | Confirming entries before their sync | It needs a power loss of both replicas during a sync, and the loss of the owner's disk | A scripted case |
 | Leaving an account on another gateway | The run ended by giving every node the unchanged directory, which checks all placements. The seed that failed had found a real fault: a failed drain did not list a session that had arrived by a resume | Both are fixed; 22 of 100 seeds now catch it |
+
+## A million seeds
+
+docs/simulator.md has the counts. All 33 unknown final offsets of the `replication` suite follow a seal that "may lack committed records". Only seed 6183 was traced: the members of a new generation get it by relay
+after a crash of all nodes, and so look like two emptied disks. Trusting the one remaining copy would satisfy P6, but gave a wrong offset in the audit when two disks were really empty.
+The rule stays, because unknown is the safer failure. Two of the three stalls were traced: both have server links below 3 Mbit/s and repeat the same output; in one, the owner is fenced each time before it commits.
+
+## A real power loss
+
+Four nodes on four VMs (cde1c1f, clang `-O1`) were partitioned from each other and then lost power, which dropped their unsynced writes, while 40 clients each sent about 190 lines/s.
+The 20 clients with `--resume` resumed once, and their output and the feed equalled their input. For the other 20, the feed equalled the input up to the final offset.
+A first run cut the power during the logons, and showed nothing.
