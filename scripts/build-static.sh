@@ -31,7 +31,8 @@ build_dependencies() (
     -name '*.cc' -print0 -o -name '*.cpp' -print0 |
     xargs -0 -P "$(nproc)" -I{} c++ -std=c++20 -O2 -DNDEBUG -w -ffunction-sections \
       $(pkg-config --cflags cpp-httplib spdlog tomlplusplus) -c {} -o {}.o
-  make -s -C libisal-*/ -f Makefile.unx -j "$(nproc)" units=erasure_code lib
+  # libcrypto.a also defines gf_mul.
+  make -s -C libisal-*/ -f Makefile.unx -j "$(nproc)" units=erasure_code D=gf_mul=isal_gf_mul lib
   find . -name '*.o' -exec ar qcs "$dependency_archive" {} +
 )
 
