@@ -248,7 +248,7 @@ TEST_F(ConnectorTest, InvalidOptionsAreNamed) {
   EXPECT_THAT(get_error_message([&] { start_logon(); }), HasSubstr("servers"));
   add_servers(1);
   options.token.resize(kMaxLogonRequestSize);
-  EXPECT_THAT(get_error_message([&] { start_logon(); }), HasSubstr("token has 512 bytes"));
+  EXPECT_THAT(get_error_message([&] { start_logon(); }), HasSubstr("token has 4096 bytes"));
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ TEST(LogonTest, HeaderAloneShowsAMalformedRequest) {
     std::uint8_t value;
   };
   for (const TestCase& test_case :
-       {TestCase{"small size", 0, 23}, {"large size", 1, 2}, {"version", 4, 2}, {"type", 6, 2}}) {
+       {TestCase{"small size", 0, 23}, {"large size", 1, 16}, {"version", 4, 2}, {"type", 6, 2}}) {
     Bytes bytes;
     append_logon_request(bytes, {});
     bytes[test_case.index] = test_case.value;
