@@ -146,7 +146,11 @@ TEST_F(QuickFixTest, OneSessionTradesAcrossThousandHandoffsAtThirtyPercentLoss) 
   EXPECT_NEAR(stop_proxy_and_get_loss(cluster.get_process("proxy")), 0.3, 0.02);
 }
 
-TEST_F(QuickFixTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
+class QuickFixCrashTest : public QuickFixTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, QuickFixCrashTest, testing::Values(1, 3));
+
+TEST_P(QuickFixCrashTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
+  cluster.replace_setting("[node]", fmt::format("[node]\nreplica_count = {}", GetParam()));
   start_ring_at_thirty_percent_loss();
   start_bridge();
   RunningProgram initiator = start_initiator();
