@@ -107,7 +107,8 @@ void HeldLog::handle_reconnection(const Peer& peer) {
 }
 
 void HeldLog::run_update(bool is_tick) {
-  if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick);
+  const bool may_have_connections = table_.has_open_rows() || applied_index_ < get_replica().get_end_index();
+  if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick, may_have_connections);
   if (is_tick) run_tick();
   if (!get_group().get_local_slot() && departure_timer_.poll_due(context_.schedule)) {
     context_.peers.probe_peer(get_group().get_member(kOwnerSlot));

@@ -24,7 +24,7 @@ class OwnerMonitor {
   }
 
   // Call it in every update.
-  void run_update(const Group& group, bool is_tick) {
+  void run_update(const Group& group, bool is_tick, bool may_have_connections) {
     const TimePoint now = context_.schedule.get_time();
     if (has_suspicion() && context_.peers.is_ping_unanswered(owner_) && !is_suspicion_confirmed()) {
       context_.schedule.request_update_at(now + PeerTable::kProbeInterval);
@@ -32,13 +32,17 @@ class OwnerMonitor {
     if (!is_tick) return;
     // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
     const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
-    // If all other members stop, not even a returning owner could commit, so its connections are lost anyway.
-    bool is_quorum_ending = true;
+    // A member that stops would leave the log without a quorum. An early seal costs a paused owner its
+    // connections, unless it has none, or could not commit anyway because all other members stop.
+    const bool is_quorum_ending =
+        !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+    bool has_remaining_member = false;
     for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-      if (slot != kOwnerSlot && !group.get_member(slot).is_stopping()) is_quorum_ending = false;
+      if (slot != kOwnerSlot && !group.get_member(slot).is_stopping()) has_remaining_member = true;
     }
+    const bool is_seal_early = is_quorum_ending && (!may_have_connections || !has_remaining_member);
     const Duration remaining_time =
-        is_quorum_ending ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
+        is_seal_early ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;
   }
 

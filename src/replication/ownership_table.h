@@ -43,6 +43,7 @@ class OwnershipTable {
   // The index after the SealCommand.
   std::optional<std::uint64_t> get_sealed_end_index() const { return sealed_end_index_; }
   bool has_fenced_rows() const { return fenced_row_count_ > 0; }
+  bool has_open_rows() const { return rows_.size() > ended_row_count_; }
   bool has_ended_rows() const { return ended_row_count_ > 0; }
   const OwnershipRow* find_row(const OwnershipKey& key) const;
   bool is_fenced(const OwnershipKey& key) const;

@@ -76,7 +76,8 @@ TEST_F(MonitoringTest, LogsNameTheConnectionAndQuoteTheAccount) {
 
   const std::string log = nodes_.at("gateway-0").read_errors() + nodes_.at("admission-0").read_errors();
   EXPECT_THAT(log, HasSubstr(R"( account="a\" level=error {} %s" )"));
-  EXPECT_THAT(log, testing::ContainsRegex(R"("control request" request=[^ ]*drain)"));
+  EXPECT_THAT(
+      log, testing::ContainsRegex(R"("control request" operator=operator key=[0-9a-f]+ request=[^ ]*drain)"));
   EXPECT_THAT(log, Not(HasSubstr(token.substr(0, 16))));
   EXPECT_THAT(split_lines(log), Each(testing::StartsWith("time=")));
 }
