@@ -190,7 +190,7 @@ TEST(OverloadTest, OrdersAtFourTimesTheCapacityCauseNoFailover) {
       venue.run_orders(4 * capacity, 1s);
       EXPECT_GT(venue.run_orders(4 * capacity, 1s), 0.9 * capacity);
       venue.run_orders(capacity / 4, 10s);
-      EXPECT_LT(venue.count_waiting_orders(), capacity / 4 * to_seconds(25ms));
+      EXPECT_LT(venue.count_waiting_orders(), capacity / 4.0 * to_seconds(25ms));
     });
   }
 }
