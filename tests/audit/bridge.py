@@ -60,11 +60,16 @@ class Bridge:
         session.client, session.can_resume = "bridge", self.can_resume
         self.sessions[host] = session
         failure_lines = self.failure_lines[host] = asyncio.Queue[str]()
-        reader, writer = await asyncio.open_connection("127.0.0.1", self.port, local_addr=(host, 0))
-        with closing(writer), suppress(TimeoutError):
+        for stream_name in ("stdin", "stdout"):  # A reset can precede the return of open_connection().
+            self.cluster.record.get_stream_path(session.name, stream_name).touch()
+        with suppress(TimeoutError):
             async with asyncio.timeout(traffic.hang_timeout_s):
                 try:
-                    await traffic.exchange_bytes(reader, writer)
+                    reader, writer = await asyncio.open_connection(
+                        "127.0.0.1", self.port, local_addr=(host, 0)
+                    )
+                    with closing(writer):
+                        await traffic.exchange_bytes(reader, writer)
                     session.exit_status = 0
                 except ConnectionError:
                     failure_line = await failure_lines.get()

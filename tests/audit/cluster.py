@@ -36,6 +36,7 @@ class Cluster:
         self.host = "127." + ".".join(map(str, os.getpid().to_bytes(3, "big")))
         self.released_cluster_file = self.directory / "released.toml"  # Without the newer settings.
         self.has_unrepaired_disk = False
+        self.admission_drain_lock = asyncio.Lock()
 
     def get_log_directory(self, node: str) -> Path:
         return self.directory / "disks" / node / "log"

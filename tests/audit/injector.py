@@ -11,7 +11,7 @@ from dataclasses import replace
 from .cluster import Cluster
 from .disk_faults import DISK_FAULTS, Disk, back_up_log
 from .log_reader import LogReader
-from .plan import PlannedFault
+from .plan import ADMISSIONS, DRAIN_KINDS, PlannedFault
 from .program import pause_process, send_signal, stop_process
 from .record import Fault
 
@@ -147,7 +147,11 @@ class FaultInjector:
         for planned in (fault for fault in faults if fault.node == self.node):
             due_time = start_time + planned.at_s
             await asyncio.sleep(due_time - time.time())
-            if planned.kind in handlers:
+            if self.node in ADMISSIONS and planned.kind in DRAIN_KINDS:
+                # A drain can outlast its plan, and two drained admission nodes would refuse every logon.
+                async with self.cluster.admission_drain_lock:
+                    await handlers[planned.kind](planned)
+            elif planned.kind in handlers:
                 await handlers[planned.kind](planned)
             else:  # The proxy applies cuts by itself.
                 end_time = due_time + planned.duration_s

@@ -17,6 +17,7 @@ LONG_LIVED_NODES = ["admission-0", "gateway-0"]
 SURVIVABLE_FRACTION = 2 / 3  # Of the liveness timeout: the longest outage that must end no connection.
 CRASH_KINDS = ("kill", "write_error")
 RESTART_KINDS = (*CRASH_KINDS, "drain_and_kill", "terminate")
+DRAIN_KINDS = ("drain", "drain_and_kill", "terminate")
 CUT_DIRECTIONS = ("both", "inbound", "outbound")
 # (kind, variant, whether it outlasts the liveness timeout)
 FAULT_TYPES = [
