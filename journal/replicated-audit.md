@@ -64,3 +64,6 @@ then committed an order from the start of the cut. Its final offset was exact. T
 
 In the `echo` soak, the long-lived admission node's median memory rose from 36 to 55 MiB and the gateway's from 27 to 35 MiB. That is within
 the limit, but does not exclude a leak.
+
+On 9f50ace the scripted cases gave the same result. A 60 s run of seed 701 had one `check_survival` report that was not diagnosed: a client
+gave up on a stall of one liveness timeout about 0.1 s after its owner had resumed committing. Its final offset was exact.
