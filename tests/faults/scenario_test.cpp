@@ -25,11 +25,12 @@ class FaultScenarioTest : public runner::RunFixture {
         name, {{"count = 1000, order_rate = 6000", "count = 200, order_rate = 400"},
                {"count = 500, order_rate = 2000", "count = 100, order_rate = 200"},
                {"report_rate = 500", "report_rate = 50"},
-               {" rate = 1000", " rate = 200"},
+               // Leaves about seven handoffs in progress at each gateway, so that every fault meets one.
+               {" rate = 1000", " rate = 600"},
                {"established = 1000", "established = 200"},
                {"min = 100 ", "min = 20 "},
                {"min = 500 ", "min = 100 "},
-               {"min = 10000 ", "min = 2000 "},
+               {"min = 10000 ", "min = 6000 "},
                {"trace = true", "trace = true\nnode.liveness_timeout = '" + liveness_timeout + "'"}});
   }
 
