@@ -22,12 +22,25 @@ std::vector<CaseImplementation> add_one_copy_variant(std::vector<CaseImplementat
   return implementations;
 }
 
+BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condition, const RelayLoss& loss) {
+  using enum Implementation;
+  const auto bind = [&](Implementation implementation, const char* tcp_algorithm = "cubic") {
+    return std::bind_front(measure_lossy_handoff_delay, implementation, tcp_algorithm, loss);
+  };
+  return {"handoff_delay_loss_" + suffix, "The same " + condition, std::chrono::seconds{14}, 1334,
+          add_one_copy_variant({{"hst", bind(kHst)},
+                                {"tcp_pipelined", bind(kTcpPipelined)},
+                                {"tcp_pipelined_bbr", bind(kTcpPipelined, "bbr")},
+                                {"quic", bind(kQuic)},
+                                {"quic_bbr", bind(kQuicBbr)}})};
+}
+
 }  // namespace
 
 std::vector<BenchmarkCase> list_cases() {
   using namespace std::chrono_literals;
   using enum Implementation;
-  const std::vector transports{kHst, kRawUdp, kTcpExportedKeys, kTcpTls, kEnet};
+  const std::vector transports{kHst, kRawUdp, kTcpExportedKeys, kTcpTls, kEnet, kQuic};
   const std::vector handoff_methods{kHst, kTcpPipelined, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
   auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpPipelined, kTcpTlsReconnect});
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
@@ -36,6 +49,13 @@ std::vector<BenchmarkCase> list_cases() {
   return {
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
        add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods))},
+      make_loss_case("0", "through the packet relay, without loss", {}),
+      make_loss_case("0_2", "at 0.2% loss on client links", {.client_loss = 0.002}),
+      make_loss_case("1", "at 1%", {.client_loss = 0.01}),
+      make_loss_case("bursts", "at 1% in outages of 1.5 ms", {.client_bursts = {1, 1500us, 99 * 1500us}}),
+      make_loss_case("5", "at 5%", {.client_loss = 0.05}),
+      make_loss_case("30", "at 30%", {.client_loss = 0.3}),
+      make_loss_case("30_all", "at 30% on all links", {.client_loss = 0.3, .server_loss = 0.3}),
       {"handoff_floor",
        "The same at every RTT, against no-op requests",
        3600ms,

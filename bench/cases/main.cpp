@@ -15,6 +15,8 @@ struct Arguments {
   std::uint64_t seed = 1;
   std::optional<std::string> duration;
   std::optional<std::uint32_t> connection_count;
+  std::string client_rtt = format_duration(kClientRtt);
+  double busy_order_rate = 2000;
   std::vector<std::string> implementations;
   std::string hst_program = std::filesystem::path{get_program_path()}.replace_filename("hst");
   std::string baseline_program;
@@ -52,6 +54,8 @@ void run_case(const BenchmarkCase& benchmark, const Arguments& arguments) {
   RunOptions options{arguments.hst_program,
                      arguments.duration ? parse_duration(*arguments.duration) : benchmark.default_duration,
                      arguments.connection_count.value_or(benchmark.default_connection_count), arguments.seed};
+  options.client_rtt = parse_duration(arguments.client_rtt);
+  options.busy_order_rate = arguments.busy_order_rate;
   for (const std::string& setting : arguments.node_settings) options.node_settings += setting + '\n';
   if (arguments.duration && options.duration == Duration::zero())
     throw_invalid_input("--duration must be positive");
@@ -108,6 +112,12 @@ int run_program(int argument_count, char** argument_values) {
   parser.add_option("--duration", arguments.duration, "Length of each measurement or trial, such as 200ms");
   parser.add_option("--connections", arguments.connection_count, "Number of connections")
       ->check(CLI::Range(2, 1'000'000));
+  parser.add_option("--rtt", arguments.client_rtt, "Client RTT in the handoff_delay cases")
+      ->capture_default_str();
+  parser
+      .add_option("--order-rate", arguments.busy_order_rate, "Orders/s of a moved connection in those cases")
+      ->check(CLI::Range(0.1, 100'000.0))
+      ->capture_default_str();
   parser.add_option("--implementation", arguments.implementations, "Measure only these implementations")
       ->delimiter(',');
   parser.add_option("--hst-program", arguments.hst_program, "The hst program under test")

@@ -12,6 +12,7 @@ inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 inline constexpr Duration kClientRtt = std::chrono::milliseconds{30};
 // 2,000,000 orders/s on 600 gateways.
 inline constexpr double kVenueGatewayRate = 3333;
+inline constexpr double kOrdinaryRate = 5;       // Mean orders/s of a connection.
 inline constexpr double kMaxGeneratorLagMs = 1;  // At p99.
 
 struct Metric {
@@ -60,9 +61,14 @@ MeasureFunction measure_logon_rate;
 MeasureFunction measure_handoff_cpu;
 MeasureFunction measure_handoff_rate;
 
-// latency_cases.cpp
+// handoff_delay_cases.cpp
 MeasureFunction measure_handoff_delay;
+// `tcp_algorithm` is the name of the kernel's congestion controller.
+Measurement measure_lossy_handoff_delay(Implementation implementation, const std::string& tcp_algorithm,
+                                        const RelayLoss& loss, const RunOptions& options);
 Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options);
+
+// latency_cases.cpp
 Measurement measure_stall_floor(const RunOptions& options);
 Measurement measure_background_latency(bool has_drain, const RunOptions& options);
 

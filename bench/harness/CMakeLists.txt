@@ -1,1 +1,1 @@
-hst_add_module(hst_bench_harness hst_bench_transports hst_cluster hst_test_support hst_venue)
+hst_add_module(hst_bench_harness hst_bench_transports hst_cluster hst_proxy hst_test_support hst_venue)

@@ -1,11 +1,9 @@
 #include "bench/harness/bottleneck.h"
 
-#include <netinet/ip.h>
-#include <unistd.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
-#include "bench/transports/sockets.h"
 #include "support/units.h"
 #include "tests/support/network_namespace.h"
 
@@ -13,9 +11,6 @@ namespace hst::bench {
 namespace {
 
 constexpr int kReceiverPort = 7000;
-constexpr std::size_t kDeviceMtu = 1500;
-constexpr std::uint8_t kIpv4WithoutOptions = 0x45;
-constexpr std::size_t kDestinationPortOffset = sizeof(iphdr) + 2;  // In TCP and in UDP.
 
 }  // namespace
 
@@ -34,27 +29,19 @@ SocketAddress Bottleneck::make_address(int host_number) const {
 }
 
 void Bottleneck::receive_packets() {
-  std::array<std::uint8_t, kDeviceMtu> buffer;
-  for (ssize_t size = 0; (size = read(device_.get(), buffer.data(), buffer.size())) > 0;) {
-    if (buffer[0] == kIpv4WithoutOptions) relay_packet({buffer.begin(), buffer.begin() + size});
-  }
+  while (std::optional<TunPacket> packet = TunPacket::read_from(device_)) relay_packet(std::move(*packet));
 }
 
-void Bottleneck::relay_packet(Bytes packet) {
+void Bottleneck::relay_packet(TunPacket packet) {
   TimePoint send_time = read_clock();
-  if ((packet[kDestinationPortOffset] << 8 | packet[kDestinationPortOffset + 1]) == kReceiverPort) {
+  if (packet.get_destination_port() == kReceiverPort) {
     if (idle_time_ - send_time > config_.max_queue_delay) return;
     idle_time_ =
-        std::max(idle_time_, send_time) + from_seconds(8.0 * packet.size() / config_.bits_per_second);
+        std::max(idle_time_, send_time) + from_seconds(8.0 * packet.get_size() / config_.bits_per_second);
     send_time = idle_time_;
     if (std::bernoulli_distribution{config_.loss_probability}(random_)) return;
   }
-  // The checksums are sums, so they stay valid.
-  std::swap_ranges(&packet[offsetof(iphdr, saddr)], &packet[offsetof(iphdr, daddr)],
-                   &packet[offsetof(iphdr, daddr)]);
-  loop_.add_timer(send_time + config_.rtt / 2, [this, bytes = std::move(packet)] {
-    check_condition(write(device_.get(), bytes.data(), bytes.size()) > 0, "cannot write to the TUN device");
-  });
+  std::move(packet).reflect_at(send_time + config_.rtt / 2, loop_, device_);
 }
 
 }  // namespace hst::bench

@@ -3,8 +3,7 @@
 
 #include <random>
 
-#include "hst/event_loop.h"
-#include "support/files.h"
+#include "bench/harness/tun_packet.h"
 
 namespace hst::bench {
 
@@ -30,7 +29,7 @@ class Bottleneck {
  private:
   SocketAddress make_address(int host_number) const;
   void receive_packets();
-  void relay_packet(Bytes packet);
+  void relay_packet(TunPacket packet);
 
   EventLoop& loop_;
   BottleneckConfig config_;

@@ -31,9 +31,10 @@ struct TerminalTrace {
 };
 
 struct LoadResult {
-  LatencyHistogram latency;        // From the scheduled time.
-  LatencyHistogram generator_lag;  // From the scheduled time until the order was written.
-  std::uint64_t reply_bytes = 0;   // Verified within Load::duration.
+  LatencyHistogram latency;         // From the scheduled time.
+  LatencyHistogram generator_lag;   // From the scheduled time until the order was written.
+  std::uint64_t reply_bytes = 0;    // Verified within Load::duration.
+  std::uint64_t payload_bytes = 0;  // Of all orders and the replies that they request.
   std::map<std::uint32_t, TerminalTrace> traces;
   std::deque<OrderTimes> timeline;  // Of all orders and logons, unsorted.
 };

@@ -15,9 +15,10 @@ class LoadGenerator::Worker {
          std::size_t stride, std::uint64_t seed)
       : first_index_(first_index),
         stride_(stride),
-        transport_(create_transport(
-            config.implementation,
-            {.loop = loop_, .cluster = cluster, .failover_timeout = config.failover_timeout})),
+        transport_(create_transport(config.implementation, {.loop = loop_,
+                                                            .cluster = cluster,
+                                                            .failover_timeout = config.failover_timeout,
+                                                            .connect_timeout = config.connect_timeout})),
         context_{.config = config,
                  .transport = transport_.get(),
                  .random = std::mt19937_64{seed * stride + first_index}} {
@@ -172,6 +173,7 @@ LoadResult LoadGenerator::take_result() {
     total.latency.merge(result.latency);
     total.generator_lag.merge(result.generator_lag);
     total.reply_bytes += result.reply_bytes;
+    total.payload_bytes += result.payload_bytes;
     total.traces.merge(result.traces);
     total.timeline.insert(total.timeline.end(), result.timeline.begin(), result.timeline.end());
   }

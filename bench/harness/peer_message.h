@@ -1,4 +1,4 @@
-// The messages with which the TCP peers move a connection. Each is framed as a venue::Report.
+// The messages with which the TCP and QUIC peers move a connection. Each is framed as a venue::Report.
 #pragma once
 
 #include <cstring>
@@ -11,7 +11,7 @@ namespace hst::bench {
 struct PeerMessage {
   enum class Type : std::uint32_t {
     kRedirect,  // Source to terminal: connect to the other gateway.
-    // Only `tcp_pipelined` has the others.
+    // Only a pipelined handoff has the others.
     kContinue,  // Terminal to target, behind the logon: hold the orders until kState.
     kEnd,       // Terminal to source: no order follows.
     kState,     // Source to target: every order before kEnd is committed.

@@ -20,8 +20,8 @@ constexpr std::size_t kMaxOutputSize = 128 << 10;
 // The connection on which a gateway sends PeerMessage::Type::kState to the next one.
 class StateLink final : public StreamHandler {
  public:
-  StateLink(const TransportConfig& config, const SocketAddress& address)
-      : transport_(create_transport(Implementation::kTcpPipelined, config)) {
+  StateLink(Implementation implementation, const TransportConfig& config, const SocketAddress& address)
+      : transport_(create_transport(implementation, config)) {
     transport_->open_stream(0, address, *this);
   }
 
@@ -29,6 +29,8 @@ class StateLink final : public StreamHandler {
     append_peer_message(output_, message);
     send_output();
   }
+
+  void flush_output() { transport_->flush_output(); }
 
   void handle_connect(Stream& stream) override {
     stream_ = &stream;
@@ -101,6 +103,9 @@ class PeerSession final : public StreamHandler {
 
   void send_redirect() {
     check_condition(stream_ != nullptr, "the redirected account is not connected");
+    // Otherwise the terminal could return before the state, which would then reach the wrong session.
+    is_redirect_deferred_ = state_ == State::kAwaitingState;
+    if (is_redirect_deferred_) return;
     append_peer_message(server_.commits.get_output(), {PeerMessage::Type::kRedirect});
     server_.commits.queue_output(stream_);
     if (server_.implementation == Implementation::kTcpTlsReconnect) state_ = State::kLoggedOut;
@@ -117,7 +122,7 @@ class PeerSession final : public StreamHandler {
   void handle_order(const venue::Order& order, ByteView body) {
     check_condition(venue::verify_body(account_, order, body), "an order is corrupt");
     // The other implementations transfer no state, so they trust the terminal's sequence number.
-    if (server_.implementation != Implementation::kTcpPipelined)
+    if (!has_pipelined_handoff(server_.implementation))
       order_count_ = static_cast<std::uint32_t>(order.sequence);
     venue::append_message(server_.commits.get_output(), account_,
                           venue::Reply{order.reply_size, order.sequence, order_count_++});
@@ -157,6 +162,7 @@ class PeerSession final : public StreamHandler {
     state_ = State::kTrading;
     order_count_ = order_count;
     if (stream_ != nullptr) stream_->deliver_unread_data();
+    if (is_redirect_deferred_) send_redirect();
   }
 
   ServerState& server_;
@@ -168,6 +174,7 @@ class PeerSession final : public StreamHandler {
   std::uint64_t batch_number_ = 0;  // Of the last record.
   std::uint32_t order_count_ = 0;
   State state_ = State::kTrading;
+  bool is_redirect_deferred_ = false;
 };
 
 SocketAddress get_next_gateway_address(const ClusterConfig& cluster, const ClusterNode& node) {
@@ -188,6 +195,7 @@ void run_peer_server(Implementation implementation, const ClusterConfig& cluster
   const auto transport = create_transport(implementation, {loop, cluster, &node, create_session});
   loop.set_batch_callback([&] {
     server.commits.commit_output();
+    if (server.state_link) server.state_link->flush_output();
     transport->flush_output();
   });
 
@@ -197,8 +205,9 @@ void run_peer_server(Implementation implementation, const ClusterConfig& cluster
   std::array<venue::AccountHash, kMaxRedirectCount> accounts;
   loop.watch_descriptor(control_socket.get(), {.is_readable = true}, [&](Readiness) {
     // By the first request, the next gateway is listening.
-    if (implementation == Implementation::kTcpPipelined && !server.state_link)
-      server.state_link.emplace(TransportConfig{loop, cluster}, get_next_gateway_address(cluster, node));
+    if (has_pipelined_handoff(implementation) && !server.state_link)
+      server.state_link.emplace(implementation, TransportConfig{loop, cluster},
+                                get_next_gateway_address(cluster, node));
     const std::size_t size = recv(control_socket.get(), accounts.data(), sizeof accounts, 0);
     for (const venue::AccountHash account : std::span{accounts}.first(size / sizeof accounts[0]))
       server.sessions.at(account)->send_redirect();

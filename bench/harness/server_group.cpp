@@ -27,6 +27,7 @@ link.rtt = "{}"
 }  // namespace
 
 ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, int pinned_cpu) {
+  if (layout.has_packet_relay) relay_.emplace(layout.client_rtt.value(), kServerRtt, options.seed);
   write_cluster(layout, options);
   if (layout.prepare_cluster) layout.prepare_cluster(cluster_);
   const bool is_hst = layout.implementation == Implementation::kHst;
@@ -41,7 +42,7 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
     if (node.name == layout.pinned_node || layout.are_all_nodes_pinned)
       arguments.insert(arguments.begin(), {"taskset", "-c", std::to_string(pinned_cpu)});
     start_process(node.name, arguments);
-    if (!layout.client_rtt) continue;
+    if (!layout.client_rtt || relay_) continue;
     start_process("proxy-" + node.name, is_hst ? Arguments{options.hst_program, "proxy", "--scenario",
                                                            scenario_path, "--nodes", node.name}
                                                : Arguments{get_program_path(), "relay", node.name, rtt});
@@ -64,7 +65,8 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& op
     for (std::size_t index = 0; index < count; ++index) {
       ClusterNode& node = nodes.emplace_back(make_cluster_node(role, index, ports_.reserve_address()));
       if (layout.implementation != Implementation::kHst) node.control_address = ports_.reserve_address();
-      if (!layout.client_rtt) continue;
+      if (relay_) PacketRelay::assign_addresses(node);
+      if (!layout.client_rtt || relay_) continue;
       node.public_address = ports_.reserve_address();
       node.peer_address = ports_.reserve_address();
     }

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "bench/harness/packet_relay.h"
 #include "bench/transports/transport.h"
 #include "support/child_process.h"
 #include "support/port_reservation.h"
@@ -18,6 +19,8 @@ struct ServerLayout {
   std::size_t admission_count = 3;  // Only HST starts admission nodes.
   bool is_log_enabled = false;
   std::optional<Duration> client_rtt;  // Empty: no proxy.
+  // Replaces the proxies with a PacketRelay. Requires `client_rtt` and enter_network_namespace().
+  bool has_packet_relay = false;
   std::optional<Duration> failover_timeout;
   std::size_t max_generator_thread_count = 12;
   std::string pinned_node = "gateway-0";
@@ -32,6 +35,9 @@ struct RunOptions {
   std::uint32_t connection_count = 0;
   std::uint64_t seed = 1;
   std::string node_settings;  // Lines of the [node] table.
+  // For the handoff delay cases.
+  Duration client_rtt{};
+  double busy_order_rate = 0;
 };
 
 class ServerGroup {
@@ -40,6 +46,7 @@ class ServerGroup {
   ServerGroup(const ServerLayout& layout, const RunOptions& options, int pinned_cpu);
 
   const ClusterConfig& get_cluster() const { return cluster_; }
+  PacketRelay& get_packet_relay() { return relay_.value(); }
   int get_pid(const std::string& node_name) const { return processes_.at(node_name).get_pid(); }
   // Of the running nodes, without their proxies.
   Duration read_total_cpu_time() const;
@@ -53,6 +60,7 @@ class ServerGroup {
   void start_process(const std::string& name, std::vector<std::string> arguments);
   std::filesystem::path get_output_path(const std::string& name, std::string_view extension) const;
 
+  std::optional<PacketRelay> relay_;
   TemporaryDirectory directory_;
   PortReservation ports_;
   ClusterConfig cluster_;

@@ -28,6 +28,7 @@ void Terminal::submit_order(TimePoint scheduled_time) {
       std::uniform_int_distribution{kMinOrderSize, kMaxOrderSize}(context_.random), next_sequence_++,
       std::uniform_int_distribution{load.min_reply_size, load.max_reply_size}(context_.random)};
   pending_orders_.push_back({order, scheduled_time});
+  context_.result.payload_bytes += order.size + order.reply_size;
   ++context_.outstanding_count;
   if (state_ != State::kReconnecting && state_ != State::kSwitching) send_unsent_orders();
 }
@@ -50,7 +51,7 @@ void Terminal::handle_connect(Stream& stream) {
   const std::string token = sign_token(context_.config.token_key, get_account_name(index_), expiry);
   context_.output.clear();
   venue::append_message(context_.output, venue::LogonRequest{token});
-  if (state_ == State::kPreparing && context_.config.implementation == Implementation::kTcpPipelined)
+  if (state_ == State::kPreparing && has_pipelined_handoff(context_.config.implementation))
     append_peer_message(context_.output, {PeerMessage::Type::kContinue});
   stream.send_data(context_.output);
   if (state_ != State::kReconnecting) return;
@@ -91,8 +92,7 @@ void Terminal::handle_handoff() {
 void Terminal::handle_logon(Stream& stream) {
   if (state_ == State::kResuming) return handle_handoff();
   if (state_ == State::kPreparing) {
-    if (context_.config.implementation == Implementation::kTcpPipelined)
-      return switch_stream_immediately(stream);
+    if (has_pipelined_handoff(context_.config.implementation)) return switch_stream_immediately(stream);
     state_ = State::kSwitching;
     next_stream_ = &stream;
     return switch_stream_if_answered();

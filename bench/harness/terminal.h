@@ -20,6 +20,7 @@ struct TerminalConfig {
   Secret token_key{};
   bool is_logon_skipped = false;  // The terminal stops after the handshake.
   std::optional<Duration> failover_timeout;
+  std::optional<Duration> connect_timeout;
 };
 
 // What the terminals of one thread share. Only the atomic members may be read from another thread.

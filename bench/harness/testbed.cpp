@@ -33,7 +33,8 @@ TerminalConfig create_terminal_config(const ServerLayout& layout, const ClusterC
           gateways,
           load_token_keys(cluster).front(),
           is_logon_skipped,
-          layout.failover_timeout};
+          layout.failover_timeout,
+          layout.has_packet_relay ? std::optional{3 * layout.client_rtt.value() / 2 + 5ms} : std::nullopt};
 }
 
 // Returns the number of orders.
@@ -79,6 +80,16 @@ void Testbed::gather_terminals() {
   expected_handoff_count_ = generator_.get_counters().handoff_count;
 }
 
+void Testbed::spread_terminals(std::uint32_t terminal_count, std::uint32_t first_moved_index) {
+  connect_terminals(terminal_count);
+  gather_terminals();
+  std::vector<std::uint32_t> terminals;
+  for (std::uint32_t index = first_moved_index; index < terminal_count; index += 2)
+    terminals.push_back(index);
+  request_handoffs(terminals, 0);
+  wait_for_handoffs();
+}
+
 void Testbed::request_handoffs(const std::vector<std::uint32_t>& terminals, std::size_t source,
                                std::optional<std::size_t> target, Duration duration) {
   if (target != source) expected_handoff_count_ += terminals.size();
@@ -122,11 +133,15 @@ void Testbed::send_move_request(const std::vector<std::string>& sources, const M
 }
 
 void Testbed::wait_for_handoffs() {
+  check_condition(wait_for_handoffs_until(kNever), "handoffs made no progress for 30 s");
+}
+
+bool Testbed::wait_for_handoffs_until(TimePoint deadline) {
   const auto count_pending = [&] {
     return pending_request_count_ + expected_handoff_count_ -
            std::min(expected_handoff_count_, generator_.get_counters().handoff_count);
   };
-  check_condition(wait_for_zero(count_pending, kProgressTimeout), "handoffs made no progress for 30 s");
+  return wait_for_zero(count_pending, kProgressTimeout, deadline);
 }
 
 TimePoint Testbed::start_load(const Load& load) {
@@ -141,14 +156,14 @@ void Testbed::set_rate_factor(double factor) {
   if (factor == 0) load_end_time_ = read_clock();
 }
 
-LoadResult Testbed::finish_load() {
+LoadResult Testbed::finish_load(TimePoint deadline) {
   run_until(load_end_time_);
   check_condition(wait_for_zero([&] { return generator_.get_counters().is_generating; }, kProgressTimeout),
                   "the load generator is more than 30 s behind");
   const bool is_reliable = layout_.implementation != Implementation::kRawUdp;
   const bool is_answered = wait_for_zero([&] { return generator_.get_counters().outstanding_count; },
-                                         is_reliable ? kProgressTimeout : 100ms);
-  check_condition(is_answered || !is_reliable, "orders were not answered for 30 s");
+                                         is_reliable ? kProgressTimeout : 100ms, deadline);
+  check_condition(is_answered || !is_reliable || deadline != kNever, "orders were not answered for 30 s");
   LoadResult result = generator_.take_result();
   sent_order_count_ += result.latency.get_count();
   return result;
@@ -205,12 +220,13 @@ void Testbed::run_until(TimePoint deadline) {
   } while (read_clock() < deadline);
 }
 
-bool Testbed::wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout) {
-  TimePoint deadline;
+bool Testbed::wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout,
+                            TimePoint deadline) {
+  TimePoint progress_deadline;
   std::int64_t previous_count = 0;
   while (const std::int64_t count = get_count()) {
-    if (count != std::exchange(previous_count, count)) deadline = read_clock() + timeout;
-    if (read_clock() > deadline) return false;
+    if (count != std::exchange(previous_count, count)) progress_deadline = read_clock() + timeout;
+    if (read_clock() > std::min(deadline, progress_deadline)) return false;
     run_until(read_clock() + 1ms);
   }
   return true;

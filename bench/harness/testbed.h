@@ -16,20 +16,25 @@ class Testbed {
   void connect_terminals(std::uint32_t terminal_count);
   // Returns when every terminal is on gateway 0.
   void gather_terminals();
+  // Connects the terminals. Every second one, starting at `first_moved_index`, ends up on gateway 1.
+  void spread_terminals(std::uint32_t terminal_count, std::uint32_t first_moved_index);
   // Asks gateway `source` to move `terminals`, evenly over `duration`, and returns at once. An empty `target`
   // allows any other gateway.
   void request_handoffs(const std::vector<std::uint32_t>& terminals, std::size_t source,
                         std::optional<std::size_t> target = {}, Duration duration = {});
   // Returns when every requested handoff is complete.
   void wait_for_handoffs();
+  // Returns false if one is incomplete at `deadline`.
+  bool wait_for_handoffs_until(TimePoint deadline);
 
   // Returns the time at which the load starts.
   TimePoint start_load(const Load& load);
   // See LoadGenerator.
   void set_rate_factor(double factor);
   std::uint64_t get_outstanding_count() const { return generator_.get_counters().outstanding_count; }
-  // Waits for the end of the load and for its replies.
-  LoadResult finish_load();
+  // Waits for the end of the load and for its replies. Orders that are outstanding at `deadline` are
+  // unanswered.
+  LoadResult finish_load(TimePoint deadline = kNever);
   LoadResult run_load(const Load& load);
   // Throws unless the nodes' logs, if enabled, hold as many orders as were sent, and each is intact.
   void verify_logs();
@@ -40,6 +45,7 @@ class Testbed {
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
   const ClusterConfig& get_cluster() const { return servers_.get_cluster(); }
+  PacketRelay& get_packet_relay() { return servers_.get_packet_relay(); }
   int get_pid(const std::string& node_name) const { return servers_.get_pid(node_name); }
   Duration read_node_cpu_time(const std::string& node_name) const {
     return read_cpu_time(get_pid(node_name));
@@ -48,8 +54,9 @@ class Testbed {
 
  private:
   std::uint64_t count_logged_orders() const;
-  // Returns false if `get_count` stays at one positive value for `timeout`.
-  bool wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout);
+  // Returns false if `get_count` stays at one positive value for `timeout`, or is positive at `deadline`.
+  bool wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout,
+                     TimePoint deadline = kNever);
   void send_move_request(const std::vector<std::string>& sources, const MoveRequest& request);
 
   ServerLayout layout_;

@@ -53,7 +53,7 @@ class HstStream final : public Stream {
 
 struct ClientEndpoint {
   ClientEndpoint(EventLoop& loop, const EndpointConfig& config)
-      : endpoint(config, read_clock()), driver(loop, client, {parse_address("127.0.0.1:0")}) {}
+      : endpoint(config, read_clock()), driver(loop, client, {parse_address("0.0.0.0:0")}) {}
 
   Endpoint endpoint;
   Client client{endpoint};

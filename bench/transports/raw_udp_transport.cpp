@@ -4,52 +4,12 @@
 
 #include <deque>
 
+#include "bench/transports/datagram_batches.h"
 #include "bench/transports/sockets.h"
 #include "bench/transports/transport.h"
 
 namespace hst::bench {
 namespace {
-
-constexpr std::size_t kBatchSize = 64;
-// One log commit can then cover as many orders as it does for TCP, whose poll returns up to 256 sockets.
-constexpr int kMaxBatchCount = 4;
-constexpr std::size_t kMaxPayloadSize = 1472;
-
-struct DatagramBatch {
-  DatagramBatch() {
-    for (std::size_t index = 0; index < kBatchSize; ++index) {
-      vectors[index] = {payloads[index].data(), kMaxPayloadSize};
-      messages[index].msg_hdr = {&addresses[index], sizeof(sockaddr_in), &vectors[index], 1};
-    }
-  }
-
-  std::array<std::array<std::uint8_t, kMaxPayloadSize>, kBatchSize> payloads;
-  std::array<sockaddr_in, kBatchSize> addresses;
-  std::array<iovec, kBatchSize> vectors;
-  std::array<mmsghdr, kBatchSize> messages;
-};
-
-class SendQueue {
- public:
-  void add_datagram(int descriptor, const sockaddr_in& address, ByteView data) {
-    check_condition(data.size() <= kMaxPayloadSize, "a raw_udp message exceeds one datagram");
-    if (descriptor != descriptor_ || count_ == kBatchSize) send_datagrams();
-    descriptor_ = descriptor;
-    std::ranges::copy(data, batch_.payloads[count_].begin());
-    batch_.addresses[count_] = address;
-    batch_.vectors[count_++].iov_len = data.size();
-  }
-
-  // The terminal counts a datagram that fails as an unanswered order.
-  void send_datagrams() {
-    if (count_ > 0) sendmmsg(descriptor_, batch_.messages.data(), std::exchange(count_, 0), 0);
-  }
-
- private:
-  DatagramBatch batch_;
-  int descriptor_ = -1;
-  unsigned count_ = 0;
-};
 
 struct UdpStream final : Stream {
   UdpStream(SendQueue& send_queue, int socket, const sockaddr_in& peer, StreamHandler& stream_handler)
@@ -89,27 +49,21 @@ class RawUdpTransport final : public Transport {
  private:
   const OwnedDescriptor& add_socket() {
     const OwnedDescriptor& socket = sockets_.emplace_back(create_socket(SOCK_DGRAM | SOCK_NONBLOCK));
-    config_.loop.watch_descriptor(
-        socket.get(), {.is_readable = true}, [this, descriptor = socket.get()](Readiness) {
-          for (int batch_count = 1; receive_batch(descriptor) && batch_count < kMaxBatchCount;) ++batch_count;
-        });
+    const int descriptor = socket.get();
+    config_.loop.watch_descriptor(descriptor, {.is_readable = true}, [this, descriptor](Readiness) {
+      input_.receive_datagrams(descriptor, [&](const sockaddr_in& peer, ByteView data) {
+        handle_datagram(descriptor, peer, data);
+      });
+    });
     return socket;
   }
 
-  // Returns whether the batch was full.
-  bool receive_batch(int descriptor) {
-    const int count = recvmmsg(descriptor, input_.messages.data(), kBatchSize, 0, nullptr);
-    for (int index = 0; index < count; ++index) {
-      const sockaddr_in& peer = input_.addresses[index];
-      const std::pair key{descriptor, peer.sin_port};
-      auto entry = streams_.find(key);
-      if (entry == streams_.end()) {
-        entry = streams_.try_emplace(key, queue_, descriptor, peer, config_.handler_factory()).first;
-      }
-      entry->second.handler.handle_data(entry->second,
-                                        {input_.payloads[index].data(), input_.messages[index].msg_len});
-    }
-    return count == kBatchSize;
+  void handle_datagram(int descriptor, const sockaddr_in& peer, ByteView data) {
+    const std::pair key{descriptor, peer.sin_port};
+    auto entry = streams_.find(key);
+    if (entry == streams_.end())
+      entry = streams_.try_emplace(key, queue_, descriptor, peer, config_.handler_factory()).first;
+    entry->second.handler.handle_data(entry->second, data);
   }
 
   TransportConfig config_;

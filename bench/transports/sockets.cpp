@@ -29,6 +29,14 @@ void connect_socket(const OwnedDescriptor& socket, const SocketAddress& address)
   }
 }
 
+bool cancel_pending_connect(const OwnedDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  const sockaddr no_address{.sa_family = AF_UNSPEC};
+  return getsockopt(socket.get(), SOL_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_SYN_SENT &&
+         connect(socket.get(), &no_address, sizeof no_address) == 0;
+}
+
 SocketAddress get_local_address(const OwnedDescriptor& socket) {
   sockaddr address{};
   socklen_t size = sizeof address;

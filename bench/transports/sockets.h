@@ -27,6 +27,8 @@ void set_socket_option(const OwnedDescriptor& socket, int level, int name, Value
 OwnedDescriptor create_socket(int type);
 void bind_socket(const OwnedDescriptor& socket, const SocketAddress& address);
 void connect_socket(const OwnedDescriptor& socket, const SocketAddress& address);
+// If the SYN of `socket` is unanswered, disconnects the socket and returns true.
+bool cancel_pending_connect(const OwnedDescriptor& socket);
 SocketAddress get_local_address(const OwnedDescriptor& socket);
 OwnedDescriptor create_listener(const SocketAddress& address);
 OwnedDescriptor accept_socket(const OwnedDescriptor& listener, int flags);

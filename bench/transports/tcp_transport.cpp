@@ -28,6 +28,16 @@ class TcpStream final : public Stream {
     update_interest();
   }
 
+  ~TcpStream() override { context_.loop.cancel_timer(reconnect_timer_); }
+
+  void schedule_reconnect(const SocketAddress& address, Duration timeout) {
+    reconnect_timer_ = context_.loop.add_timer(read_clock() + timeout, [=, this] {
+      if (!cancel_pending_connect(socket_)) return;
+      connect_socket(socket_, address);
+      schedule_reconnect(address, timeout);
+    });
+  }
+
   void start_handshake() {
     continue_handshake();
     send_ciphertext();
@@ -111,6 +121,7 @@ class TcpStream final : public Stream {
   OwnedDescriptor socket_;
   std::unique_ptr<RecordLayer> layer_;
   StreamHandler& handler_;
+  TimerId reconnect_timer_;
   bool is_connected_ = false;
   Bytes backlog_;  // Bounded by the load generator's outstanding orders.
   Bytes incomplete_record_;
@@ -120,7 +131,9 @@ class TcpStream final : public Stream {
 class TcpTransport final : public Transport {
  public:
   TcpTransport(const TransportConfig& config, std::unique_ptr<RecordLayerFactory> layers)
-      : layers_(std::move(layers)), context_{config.loop, layers_->buffers} {
+      : layers_(std::move(layers)),
+        context_{config.loop, layers_->buffers},
+        connect_timeout_(config.connect_timeout) {
     if (config.node == nullptr) return;
     listener_ = create_listener(config.node->listen_address);
     config.loop.watch_descriptor(listener_.get(), {.is_readable = true}, [this, config](Readiness) {
@@ -134,10 +147,14 @@ class TcpTransport final : public Transport {
     OwnedDescriptor socket = create_socket(SOCK_STREAM | SOCK_NONBLOCK);
     // Several source addresses, because one has too few ports for the closed connections of a logon surge.
     set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-    bind_socket(socket, parse_address(fmt::format("127.0.0.{}:0", 1 + terminal_index % kSourceAddressCount)));
+    if (address.is_loopback())
+      bind_socket(socket,
+                  parse_address(fmt::format("127.0.0.{}:0", 1 + terminal_index % kSourceAddressCount)));
     connect_socket(socket, address);
-    add_stream(std::move(socket), layers_->create_client_layer(terminal_index, address), handler)
-        .start_handshake();
+    TcpStream& stream =
+        add_stream(std::move(socket), layers_->create_client_layer(terminal_index, address), handler);
+    stream.start_handshake();
+    if (connect_timeout_) stream.schedule_reconnect(address, *connect_timeout_);
   }
 
   void flush_output() override {
@@ -153,6 +170,7 @@ class TcpTransport final : public Transport {
 
   std::unique_ptr<RecordLayerFactory> layers_;
   StreamContext context_;
+  std::optional<Duration> connect_timeout_;
   OwnedDescriptor listener_;
   absl::node_hash_map<int, TcpStream> streams_;
 };

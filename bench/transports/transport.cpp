@@ -15,6 +15,9 @@ std::unique_ptr<Transport> create_transport(Implementation implementation, const
       return create_raw_udp_transport(config);
     case kEnet:
       return create_enet_transport(config);
+    case kQuic:
+    case kQuicBbr:
+      return create_quic_transport(config, implementation == kQuicBbr);
     case kTcpTls:
     case kTcpTlsReconnect:
     case kTcpTlsMakeBeforeBreak:

@@ -17,20 +17,30 @@ enum class Implementation : std::uint8_t {
   kTcpTlsMakeBeforeBreak,
   kTcpExportedKeys,
   kTcpPipelined,
+  kQuic,
+  kQuicBbr,
 };
 
 // Indexed by Implementation.
-inline constexpr std::array<std::string_view, 8> kImplementationNames{"hst",
-                                                                      "raw_udp",
-                                                                      "enet",
-                                                                      "tcp_tls",
-                                                                      "tcp_tls_reconnect",
-                                                                      "tcp_tls_make_before_break",
-                                                                      "tcp_exported_keys",
-                                                                      "tcp_pipelined"};
+inline constexpr std::array<std::string_view, 10> kImplementationNames{"hst",
+                                                                       "raw_udp",
+                                                                       "enet",
+                                                                       "tcp_tls",
+                                                                       "tcp_tls_reconnect",
+                                                                       "tcp_tls_make_before_break",
+                                                                       "tcp_exported_keys",
+                                                                       "tcp_pipelined",
+                                                                       "quic",
+                                                                       "quic_bbr"};
 
 inline std::string to_string(Implementation implementation) {
   return std::string{kImplementationNames[static_cast<std::size_t>(implementation)]};
+}
+
+// Whether the terminal switches connections without a round trip, and the servers transfer its state.
+inline bool has_pipelined_handoff(Implementation implementation) {
+  using enum Implementation;
+  return implementation == kTcpPipelined || implementation == kQuic || implementation == kQuicBbr;
 }
 
 // One connection. Its Transport owns it.
@@ -39,7 +49,7 @@ class Stream {
   virtual ~Stream() = default;
   // `data` holds whole messages. Requires handle_connect() to have run.
   virtual void send_data(ByteView data) = 0;
-  // Only the TCP implementations replace connections.
+  // Only TCP and QUIC replace connections.
   virtual void close_stream() {}
   // Calls handle_data() with the bytes that it has not consumed.
   virtual void deliver_unread_data() {}
@@ -75,6 +85,8 @@ struct TransportConfig {
   const ClusterNode* node = nullptr;
   HandlerFactory handler_factory;
   std::optional<Duration> failover_timeout;  // If set, an HST client resumes after losing its owner.
+  // If set, a TCP client repeats an unanswered SYN after this time, instead of the kernel's 1 s.
+  std::optional<Duration> connect_timeout;
 };
 
 class RecordLayerFactory;
@@ -83,6 +95,7 @@ std::unique_ptr<Transport> create_transport(Implementation implementation, const
 std::unique_ptr<Transport> create_hst_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_raw_udp_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_enet_transport(const TransportConfig& config);
+std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config, bool uses_bbr);
 std::unique_ptr<Transport> create_tcp_transport(const TransportConfig& config,
                                                 std::unique_ptr<RecordLayerFactory> layers);
 

@@ -23,7 +23,8 @@ nlohmann::json run_case(const std::string& name, const std::string& option = "--
 
 TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
   const nlohmann::json results = run_case("order_cpu");
-  for (const char* name : {"hst", "hst_one_copy", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet"}) {
+  for (const char* name :
+       {"hst", "hst_one_copy", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet", "quic"}) {
     EXPECT_GT(results.at(name).at("median"), 0) << name;
     EXPECT_EQ(results.at(name).at("unit"), "us") << name;
   }
@@ -35,6 +36,20 @@ TEST(BenchSmokeTest, EveryHandoffMethodMovesConnections) {
   EXPECT_EQ(results.at("/tcp_pipelined/details/sample_count/min"_json_pointer), 16);
   EXPECT_GT(results.at("tcp_tls_make_before_break").at("min"), 20);
   EXPECT_GT(results.at("tcp_tls_reconnect").at("min"), 80);
+}
+
+TEST(BenchSmokeTest, PacketRelayCarriesHandoffsUnderLoss) {
+  const nlohmann::json results = run_case("handoff_delay_loss_1", "--implementation=hst,tcp_pipelined,quic");
+  if (results.empty()) GTEST_SKIP() << "the system permits no network namespace with a TUN device";
+  for (const char* name : {"hst", "tcp_pipelined", "quic"}) {
+    EXPECT_GE(results.at(name).at("/details/sample_count/min"_json_pointer), 8) << name;
+    EXPECT_GT(results.at(name).at("/details/wire_bytes/min"_json_pointer), 0) << name;
+  }
+  // 2% of the orders need a retransmission, which takes an RTT. An infinite latency is null.
+  for (const char* name : {"tcp_pipelined", "quic"}) {
+    const nlohmann::json latency = results.at(name).at("/details/p99_excess_latency/min"_json_pointer);
+    EXPECT_TRUE(latency.is_null() || latency > 20) << name << ": " << latency;
+  }
 }
 
 TEST(BenchSmokeTest, TerminalsResumeAfterAKillAndAPause) {

@@ -42,6 +42,20 @@ void set_device_address(const std::string& name, unsigned operation, const std::
   configure_device(operation, request);
 }
 
+OwnedDescriptor open_device_queue(const std::string& name, int flags) {
+  OwnedDescriptor queue{open(kTunPath, O_RDWR | O_NONBLOCK | O_CLOEXEC)};
+  ifreq request = make_request(name);
+  request.ifr_flags = static_cast<short>(IFF_NO_PI | flags);
+  if (ioctl(queue.get(), TUNSETIFF, &request) != 0) throw_from_errno("cannot create the device " + name);
+  return queue;
+}
+
+void start_device(const std::string& name, const std::string& address) {
+  set_device_address(name, SIOCSIFADDR, address);
+  set_device_address(name, SIOCSIFNETMASK, "255.255.255.0");
+  enable_device(name);
+}
+
 }  // namespace
 
 bool enter_network_namespace() {
@@ -52,14 +66,21 @@ bool enter_network_namespace() {
 }
 
 OwnedDescriptor create_network_device(DeviceKind kind, const std::string& name, const std::string& address) {
-  OwnedDescriptor device{open(kTunPath, O_RDWR | O_NONBLOCK | O_CLOEXEC)};
-  ifreq request = make_request(name);
-  request.ifr_flags = IFF_NO_PI | (kind == DeviceKind::kTun ? IFF_TUN : IFF_TAP);
-  if (ioctl(device.get(), TUNSETIFF, &request) != 0) throw_from_errno("cannot create the device " + name);
-  set_device_address(name, SIOCSIFADDR, address);
-  set_device_address(name, SIOCSIFNETMASK, "255.255.255.0");
-  enable_device(name);
+  OwnedDescriptor device = open_device_queue(name, kind == DeviceKind::kTun ? IFF_TUN : IFF_TAP);
+  start_device(name, address);
   return device;
+}
+
+std::vector<OwnedDescriptor> create_multiqueue_device(const std::string& name, const std::string& address,
+                                                      std::size_t queue_count) {
+  std::vector<OwnedDescriptor> queues(queue_count);
+  for (OwnedDescriptor& queue : queues) queue = open_device_queue(name, IFF_TUN | IFF_MULTI_QUEUE);
+  // The default of 500 packets overflows while a reader is descheduled.
+  ifreq request = make_request(name);
+  request.ifr_qlen = 1 << 14;
+  configure_device(SIOCSIFTXQLEN, request);
+  start_device(name, address);
+  return queues;
 }
 
 }  // namespace hst

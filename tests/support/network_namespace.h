@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "support/files.h"
 
@@ -18,5 +19,8 @@ enum class DeviceKind : std::uint8_t {
 
 // Creates a device with the IPv4 `address` in a /24 subnet. The non-blocking descriptor is its other end.
 OwnedDescriptor create_network_device(DeviceKind kind, const std::string& name, const std::string& address);
+// Creates a TUN device with `queue_count` descriptors. The kernel sends each flow to one of them.
+std::vector<OwnedDescriptor> create_multiqueue_device(const std::string& name, const std::string& address,
+                                                      std::size_t queue_count);
 
 }  // namespace hst

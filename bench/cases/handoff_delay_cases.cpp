@@ -1,0 +1,166 @@
+// What a handoff adds to the latency of its connection's orders.
+#include <fmt/core.h>
+
+#include "bench/cases/analysis.h"
+#include "bench/cases/measurements.h"
+#include "tests/support/network_namespace.h"
+
+namespace hst::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kBusyCount = 8;
+constexpr Duration kWindowAfterCompletion = 100ms;
+// Under loss, a congestion controller may carry less than the offered load, so that its backlog never ends.
+// A handoff or an order that takes longer than this has an infinite delay.
+constexpr Duration kLossTimeout = 5s;
+
+ServerLayout make_layout(Implementation implementation, Duration rtt) {
+  return {.implementation = implementation,
+          .gateway_count = 2,
+          .admission_count = 1,
+          .is_log_enabled = true,
+          .client_rtt = rtt};
+}
+
+Duration get_round_duration(Duration rtt) { return 5 * rtt + kWindowAfterCompletion + 20ms; }
+
+// In each round, every busy terminal moves to the other gateway.
+class HandoffRounds {
+ public:
+  HandoffRounds(const ServerLayout& layout, const RunOptions& options, bool is_no_op = false)
+      : testbed_(layout, options), options_(options), rtt_(layout.client_rtt.value()), is_no_op_(is_no_op) {
+    testbed_.spread_terminals(kBusyCount + options.connection_count, kBusyCount);
+  }
+
+  Measurement measure_delay() {
+    const TimePoint start_time = start_load();
+    run_rounds(start_time, kNever, std::nullopt);
+    const LoadResult result = testbed_.finish_load();
+    testbed_.verify_logs();
+    return summarize_delays(result);
+  }
+
+  Measurement measure_delay_and_cost(const RelayLoss& loss) {
+    // Gateway 1 opens its link to gateway 0 before the loss starts.
+    testbed_.request_handoffs({kBusyCount}, 1);
+    testbed_.wait_for_handoffs();
+    PacketRelay& relay = testbed_.get_packet_relay();
+    relay.set_loss(loss);
+    const std::uint64_t initial_wire_size = relay.get_client_wire_size();
+    const Duration initial_cpu_time = testbed_.read_total_cpu_time();
+    const TimePoint start_time = start_load();
+    run_rounds(start_time, start_time + options_.duration, kLossTimeout);
+    const LoadResult result = testbed_.finish_load(read_clock() + kLossTimeout);
+    const Duration cpu_time = testbed_.read_total_cpu_time() - initial_cpu_time;
+    const auto wire_size = static_cast<double>(relay.get_client_wire_size() - initial_wire_size);
+    if (result.latency.get_percentile(1)) testbed_.verify_logs();
+
+    Measurement measurement = summarize_delays(result);
+    measurement.metrics.insert(
+        measurement.metrics.end(),
+        {{"wire_bytes", wire_size / static_cast<double>(result.payload_bytes), "x payload"},
+         {"cpu_per_order", get_microseconds_each(cpu_time, result.latency.get_count()), "us"},
+         {"p99_excess_latency", get_p99_ms(result.latency) - to_milliseconds(rtt_), "ms"}});
+    return measurement;
+  }
+
+ private:
+  // run_rounds() ends the load.
+  TimePoint start_load() {
+    const std::uint32_t count = options_.connection_count;
+    Load load{.duration = 24h,
+              .order_rates = compute_skewed_rates(count, kOrdinaryRate * count),
+              .traced_terminal_count = kBusyCount};
+    load.order_rates.insert(load.order_rates.begin(), kBusyCount, options_.busy_order_rate);
+    return testbed_.start_load(load);
+  }
+
+  // Stops early after `end_time`, or after a round that exceeds `timeout`.
+  void run_rounds(TimePoint start_time, TimePoint end_time, std::optional<Duration> timeout) {
+    // Every RTT gets the same number of handoffs.
+    const int round_count = std::max<int>(1, options_.duration / get_round_duration(kClientRtt));
+    TimePoint time = start_time;
+    for (int round = 0; round < round_count && time < end_time; ++round) {
+      time = std::max(time + get_round_duration(rtt_), read_clock());
+      const std::size_t source = is_no_op_ ? 0 : round % 2;
+      for (std::uint32_t terminal = 0; terminal < kBusyCount; ++terminal) {
+        testbed_.run_until(time + terminal * kWindowAfterCompletion / kBusyCount);
+        request_times_[terminal].push_back(read_clock());
+        testbed_.request_handoffs({terminal}, source, is_no_op_ ? source : 1 - source);
+      }
+      if (timeout && !testbed_.wait_for_handoffs_until(read_clock() + *timeout)) break;
+      testbed_.wait_for_handoffs();
+    }
+    testbed_.run_until(read_clock() + rtt_ + kWindowAfterCompletion);
+    testbed_.set_rate_factor(0);
+  }
+
+  // Empty if the handoff or one of its orders did not complete.
+  std::optional<Duration> find_delay(const TerminalTrace& trace, std::size_t round,
+                                     TimePoint request_time) const {
+    if (!is_no_op_ && round >= trace.handoff_times.size()) return std::nullopt;
+    // The source learns of completion half an RTT after the terminal.
+    const TimePoint end_time =
+        (is_no_op_ ? request_time : trace.handoff_times[round] + rtt_ / 2) + kWindowAfterCompletion;
+    const Duration latency = find_max_latency(trace.orders, request_time, end_time);
+    return latency < kNever - end_time ? std::optional{latency - rtt_} : std::nullopt;
+  }
+
+  Measurement summarize_delays(const LoadResult& result) const {
+    LatencyHistogram delays;
+    for (const auto& [terminal, trace] : result.traces) {
+      for (std::size_t round = 0; round < request_times_[terminal].size(); ++round) {
+        const std::optional<Duration> delay = find_delay(trace, round, request_times_[terminal][round]);
+        if (!delay) {
+          delays.record_infinite();
+        } else if (*delay > -rtt_) {  // Otherwise no order was outstanding.
+          delays.record(*delay);
+        }
+      }
+    }
+    return {{{"p99_delay", get_p99_ms(delays), "ms"},
+             {"p50_delay", get_percentile_ms(delays, 0.5), "ms"},
+             {"sample_count", static_cast<double>(delays.get_count()), "handoffs"}},
+            is_generator_on_time(result)};
+  }
+
+  Testbed testbed_;
+  RunOptions options_;
+  Duration rtt_;
+  bool is_no_op_;
+  std::array<std::vector<TimePoint>, kBusyCount> request_times_;
+};
+
+}  // namespace
+
+Measurement measure_handoff_delay(Implementation implementation, const RunOptions& options) {
+  return HandoffRounds(make_layout(implementation, options.client_rtt), options).measure_delay();
+}
+
+Measurement measure_lossy_handoff_delay(Implementation implementation, const std::string& tcp_algorithm,
+                                        const RelayLoss& loss, const RunOptions& options) {
+  if (!enter_network_namespace()) return {};
+  ServerLayout layout = make_layout(implementation, options.client_rtt);
+  layout.has_packet_relay = true;
+  if (implementation == Implementation::kTcpPipelined)
+    layout.prepare_cluster = [&](const ClusterConfig&) { PacketRelay::tune_tcp(tcp_algorithm); };
+  return HandoffRounds(layout, options).measure_delay_and_cost(loss);
+}
+
+Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options) {
+  Measurement total{{{"max_p99_delay", 0, "ms"}}};
+  for (const Duration rtt : std::initializer_list<Duration>{200us, 5ms, 30ms, 230ms}) {
+    const Measurement measurement =
+        HandoffRounds(make_layout(Implementation::kHst, rtt), options, is_no_op).measure_delay();
+    const double delay = measurement.metrics.front().value;
+    if (total.metrics.size() == 1) total.metrics.push_back(measurement.metrics.back());
+    total.metrics.push_back({fmt::format("p99_delay_at_{}ms", to_milliseconds(rtt)), delay, "ms"});
+    total.metrics.front().value = std::max(total.metrics.front().value, delay);
+    total.is_valid &= measurement.is_valid;
+  }
+  return total;
+}
+
+}  // namespace hst::bench
