@@ -1,4 +1,4 @@
-"""Rotates the credentials of the running cluster, as docs/configuration.md describes."""
+"""Rotates the credentials of the running cluster, as docs/access.md describes."""
 
 import asyncio
 import signal
