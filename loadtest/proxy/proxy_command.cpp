@@ -2,9 +2,11 @@
 
 #include <iostream>
 #include <set>
+#include <thread>
 
 #include "hst/cluster_file.h"
 #include "loadtest/proxy/relay.h"
+#include "loadtest/proxy/saturation_detector.h"
 #include "support/errors.h"
 #include "support/node_range.h"
 #include "support/signal_watcher.h"
@@ -93,7 +95,11 @@ int run_proxy(const ProxyOptions& options) {
   }
 
   std::cout << "ready" << std::endl;
-  while (!is_stopped) relay.run_once(kNever);
+  proxy::SaturationDetector detector("/proc/loadavg", std::thread::hardware_concurrency());
+  while (!is_stopped) {
+    relay.set_batching(detector.poll_saturation(loop.get_time()));
+    relay.run_once(kNever);
+  }
   const proxy::RelayTotals totals = relay.get_totals();
   fmt::print("wire {} {} {} {}\n", totals.datagram_count, totals.dropped_count, totals.byte_count,
              totals.overload_drop_count);

@@ -1,6 +1,7 @@
 #include "loadtest/proxy/relay.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace hst::proxy {
 namespace {
@@ -10,6 +11,10 @@ constexpr std::size_t kMaxQueuedSize = std::size_t{1} << 30;
 // and polls.
 constexpr Duration kWakeupLatency = std::chrono::microseconds{50};
 constexpr Duration kMaxPolledDelay = 10 * kWakeupLatency;
+// On a saturated machine every process waits for several scheduler slices of 3 ms, so this adds little.
+constexpr Duration kBatchInterval = std::chrono::milliseconds{1};
+// One wake-up costs about as much as two datagrams, so a larger batch gains nothing.
+constexpr std::uint64_t kFullBatchCount = 64;
 
 std::vector<SocketAddress> get_listen_addresses(const std::vector<NodeAddresses>& nodes) {
   std::vector<SocketAddress> addresses;
@@ -105,8 +110,17 @@ void Relay::enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket,
 }
 
 void Relay::run_once(TimePoint deadline) {
-  loop_.run_once(queue_.empty() ? deadline : std::min(deadline, queue_.begin()->second.wakeup_time));
+  const std::uint64_t earlier_count = totals_.datagram_count;
+  loop_.run_once(std::min(deadline, get_wakeup_time()));
   send_due_datagrams();
+  // Outside epoll, the senders need not wake this process.
+  if (is_batching_ && totals_.datagram_count - earlier_count < kFullBatchCount)
+    std::this_thread::sleep_for(std::min(deadline, loop_.get_time() + kBatchInterval) - read_clock());
+}
+
+TimePoint Relay::get_wakeup_time() const {
+  if (queue_.empty()) return kNever;
+  return is_batching_ ? queue_.begin()->first : queue_.begin()->second.wakeup_time;
 }
 
 void Relay::send_due_datagrams() {

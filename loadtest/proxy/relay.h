@@ -31,6 +31,8 @@ class Relay {
   Relay& operator=(const Relay&) = delete;
 
   void set_start_time(TimePoint start_time) { model_.set_start_time(start_time); }
+  // While `is_batching`, a datagram may be 1 ms late, and costs less CPU time.
+  void set_batching(bool is_batching) { is_batching_ = is_batching; }
   // Runs one iteration of the loop, which ends no later than `deadline`, and sends the due datagrams.
   void run_once(TimePoint deadline);
   RelayTotals get_totals() const;
@@ -54,6 +56,7 @@ class Relay {
   void relay_from_node(const IncomingDatagram& datagram);
   void enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket, const SocketAddress& destination,
                         Alias source, const IncomingDatagram& datagram);
+  TimePoint get_wakeup_time() const;
   void send_due_datagrams();
 
   EventLoop& loop_;
@@ -64,6 +67,7 @@ class Relay {
   std::size_t queued_size_ = 0;
   std::vector<OutgoingDatagram> send_batch_;
   std::uint64_t offload_group_ = 0;
+  bool is_batching_ = false;
   RelayTotals totals_;
 };
 

@@ -43,6 +43,14 @@ void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
   }
 }
 
+// The proxies and terminals represent the network and other machines, which busy nodes would not slow. All
+// nodes together therefore get at most the scheduling weight of those two, which have one process per core.
+int compute_node_nice_increment(std::size_t node_count, std::size_t core_count) {
+  constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7).
+  const double excess = static_cast<double>(node_count) / static_cast<double>(2 * core_count);
+  return static_cast<int>(std::log(std::max(excess, 1.0)) / std::log(kWeightRatioPerNiceLevel));
+}
+
 void assign_proxies(const Scenario& scenario, const Host& host, HostPlan& plan) {
   if (!needs_terminal_proxy(scenario) && !needs_server_proxy(scenario)) return;
   const std::size_t node_count = plan.local_nodes.size();
@@ -91,6 +99,8 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
                    const AddressAllocator& allocate_address) {
   HostPlan plan{.host_index = host_index, .host_count = hosts.size()};
   assign_nodes(scenario, hosts, allocate_address, plan);
+  plan.node_nice_increment =
+      compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
   return plan;

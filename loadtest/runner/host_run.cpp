@@ -11,6 +11,7 @@ namespace hst::runner {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds{1};
+constexpr Duration kLogonProgressInterval = std::chrono::seconds{5};
 constexpr Duration kSampleInterval = std::chrono::milliseconds{500};
 constexpr Duration kGroupPollInterval = std::chrono::milliseconds{50};
 constexpr Duration kSyncInterval = std::chrono::seconds{5};
@@ -114,9 +115,12 @@ class HostRun {
           shard, {"--output-directory", config_.output_directory, "--shard-index", std::to_string(shard),
                   "--shard-count", std::to_string(plan.terminal_shard_count)});
     }
-    const bool is_finished = wait_until(deadline, [&] { return terminals_.are_all_ready(); });
+    const auto is_finished = [&] { return terminals_.are_all_ready(); };
+    while (read_clock() < deadline &&
+           !wait_until(std::min(deadline, read_clock() + kLogonProgressInterval), is_finished))
+      print_counters();
     result_.setup_duration_s = to_seconds(read_clock() - begin_time);
-    return is_finished;
+    return is_finished();
   }
 
   void wait_for_terminals() {

@@ -15,6 +15,13 @@ NodeGroup::NodeGroup(const RunContext& context)
   }
 }
 
+// Each process's destructor waits for its exit, which the remaining nodes would slow with their recovery.
+NodeGroup::~NodeGroup() {
+  for (auto& [index, node] : nodes_) {
+    if (node.process) node.process->send_signal(SIGKILL);
+  }
+}
+
 SupervisedProcess::Options NodeGroup::make_options(const ClusterConfig& cluster, NodeIndex index) const {
   const ClusterNode& node = cluster.nodes[index];
   const std::filesystem::path retention_directory = context_.data.get_retention_directory(node.log_directory);
@@ -24,7 +31,8 @@ SupervisedProcess::Options NodeGroup::make_options(const ClusterConfig& cluster,
                                      .arguments = {"--cluster", cluster.path, "--name", node.name,
                                                    "--log-archive-directory", retention_directory},
                                      .log_path = context_.data.get_process_log(process_name),
-                                     .line_callback = [](const std::string&) {}};
+                                     .line_callback = [](const std::string&) {},
+                                     .nice_increment = context_.config.plan.node_nice_increment};
   if (context_.config.scenario.program.empty()) {
     options.arguments.insert(options.arguments.begin(), {"scenario-node", "--results-file",
                                                          context_.data.get_node_results_file(node.name)});

@@ -14,6 +14,7 @@ class NodeGroup {
   using Callback = std::function<void()>;
 
   explicit NodeGroup(const RunContext& context);
+  ~NodeGroup();
 
   // Requires that the node is not running.
   void start_node(NodeIndex index, Callback ready_callback = [] {});

@@ -37,7 +37,8 @@ SupervisedProcess::SupervisedProcess(EventLoop& loop, Options options)
   child_.emplace(ProcessOptions{.arguments = options_.arguments,
                                 .input_path = get_descriptor_path(input.read_end),
                                 .output_path = get_descriptor_path(output.write_end),
-                                .error_path = options_.log_path});
+                                .error_path = options_.log_path,
+                                .nice_increment = options_.nice_increment});
   input_ = std::move(input.write_end);
   output_ = std::move(output.read_end);
   loop_.watch_descriptor(output_.get(), {.is_readable = true}, [this](Readiness) { read_output(); });

@@ -20,6 +20,7 @@ class SupervisedProcess {
     // Runs after the last line. It may destroy the process object.
     std::function<void(int exit_status)> exit_callback;
     std::filesystem::path program = get_program_path();
+    int nice_increment = 0;
   };
 
   SupervisedProcess(EventLoop& loop, Options options);

@@ -21,9 +21,12 @@ OwnedDescriptor open_stream(const std::filesystem::path& path, int flags) {
 }
 
 // Runs between fork and exec, so it makes only async-signal-safe calls. Returns only on failure.
-void execute_child(char* const* arguments, const StandardStreams& streams, int parent_pid) {
+void execute_child(char* const* arguments, const StandardStreams& streams, int parent_pid,
+                   int nice_increment) {
   // The parent may have ended before prctl.
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_pid || setpgid(0, 0) != 0) return;
+  errno = 0;
+  if (nice_increment != 0 && nice(nice_increment) == -1 && errno != 0) return;
   std::signal(SIGPIPE, SIG_DFL);
   // With `stty tostop`, a background process group would otherwise stop at its first log line.
   std::signal(SIGTTOU, SIG_IGN);
@@ -56,7 +59,7 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
   if (pid_ < 0) throw_from_errno(operation);
   int error_number = 0;
   if (pid_ == 0) {
-    execute_child(arguments.data(), streams, parent_pid);
+    execute_child(arguments.data(), streams, parent_pid, options.nice_increment);
     error_number = errno;
     [[maybe_unused]] const ssize_t size = write(write_end.get(), &error_number, sizeof error_number);
     _exit(127);

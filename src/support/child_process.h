@@ -15,6 +15,7 @@ struct ProcessOptions {
   // Files to append to. An empty path inherits the parent's stream.
   std::filesystem::path output_path;
   std::filesystem::path error_path;
+  int nice_increment = 0;  // Lowers the scheduling priority, as nice(2) does.
 };
 
 // A process in its own process group, so that Ctrl-C reaches only the parent. It receives SIGKILL when this

@@ -1,1 +1,1 @@
-hst_add_test(proxy_test hst_proxy)
+hst_add_test(proxy_test hst_proxy hst_test_support)

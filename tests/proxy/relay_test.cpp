@@ -64,6 +64,16 @@ TEST_F(RelayTest, KeepsOrderAndBoundariesAndNeverDeliversEarly) {
   EXPECT_EQ(relay->get_totals().byte_count, 2 * 5107);
 }
 
+TEST_F(RelayTest, BatchingKeepsOrderAndNeverDeliversEarly) {
+  start_relay({.rtt = {300us, 300us}});
+  relay->set_batching(true);
+  RelaySocket client = bind_socket();
+  const std::vector<Bytes> payloads{Bytes(100, 1), Bytes(200, 2), Bytes(300, 3)};
+  const TimePoint send_time = read_clock();
+  EXPECT_EQ(exchange_datagrams(client, addresses.public_address, payloads, 3), payloads);
+  EXPECT_GE(read_clock() - send_time, 300us);
+}
+
 TEST_F(RelayTest, TerminalLinkDoesNotApplyToThePeerAddress) {
   start_relay({.loss = 1});
   RelaySocket client = bind_socket();
