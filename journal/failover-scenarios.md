@@ -28,5 +28,5 @@ A paused process keeps its port. The clone therefore listens on another loopback
 | After a clone, the original needed 3 s to learn that its log was sealed, and accepted handoffs meanwhile | Fixed in the peer table |
 | With a paused reader, a node's peak memory was 97 to 110 MB against a limit of 100 MB, and 62 MB with one copy | A 16 MiB backlog was one batch, queued for each member and the disk. A bound of 4 MiB on uncommitted records gave 88 to 103 MB, and 2 MiB gave 87 to 90 MB on another machine. Halving the generation size did not help |
 | `paused_source` met none of its later phases, because STATE waits for a commit across the 300 ms link | It keeps its times with `replica_count = 1`, and `paused_source_replicated` has earlier ones |
-| A gateway was killed, and 16 s later one of its members restarted. 10 final offsets stayed unknown | Open. Nobody replaces the members of a dead owner's log, and it is sealed only after `liveness_timeout`. `owner_failures` kills its gateway last, which avoids the defect; `failure_before_seal` keeps the original order |
+| A gateway was killed, and 16 s later one of its members restarted. 10 final offsets stayed unknown | Nobody replaced the members of a dead owner's log. The scenarios were first reordered to avoid that, which was wrong. They have their original order again, since [the log gets new members](orphaned-logs.md) |
 | The full `owner_failures_lossy` saturates the machine. Healthy owners are deposed, and commits stall for seconds. Three runs had 41, 604 and 937 unknown final offsets | Open. In the last run, on a busy machine, the disk faults at 18 s and 22 s hit one group before it had changed its members, and the check reported 4,202 lost orders. In the first, a clone's log was never sealed, for an unknown reason |

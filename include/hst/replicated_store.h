@@ -19,7 +19,9 @@ struct LogMember {
 
 // The servers that answer for the log of one incarnation.
 struct LogGroup {
-  static constexpr std::size_t kMaxMemberCount = 5;
+  static constexpr std::size_t kMaxReplicaCount = 5;
+  // A silent owner stays in the group beside its replacement.
+  static constexpr std::size_t kMaxMemberCount = kMaxReplicaCount + 1;
 
   std::uint64_t version = 0;       // Zero until the group exists. Increases with each change of `members`.
   std::vector<LogMember> members;  // The owner's node is the first.
@@ -125,6 +127,8 @@ class PeerNetwork {
   virtual void send_message(PeerLinkId link, ByteView message) = 0;
   // The number of bytes that the peer has not confirmed.
   virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
+  // It changes whenever further bytes of a message arrive.
+  virtual std::uint64_t get_received_size(PeerLinkId /*link*/) const { return 0; }
   // How long a live peer may currently take to answer, judging by the other links.
   virtual Duration get_max_answer_time() const { return {}; }
 

@@ -76,7 +76,6 @@ end:
       CAN_OWNER_PROPOSE && THIS.is_fenced && (!has_ownership || IS(MutantExpireBeforeNotice)) && !THIS.has_expiry ->
       THIS.has_expiry = true
     }
-  :: d_step { CAN_OWNER_PROPOSE && generation < GENERATION_COUNT - 1 && !THIS.has_close -> THIS.has_close = true }
   od
 }
 
@@ -123,6 +122,9 @@ end:
   do
   :: d_step { CAN_PROPOSE && !THIS.is_fenced && !THIS.has_horizon && !THIS.has_fence -> THIS.has_fence = true }
   :: d_step { CAN_PROPOSE && !THIS.is_sealed && !THIS.has_seal -> THIS.has_seal = true }
+  :: d_step {  /* The owner replaces members, and another leader replaces a silent owner. */
+      CAN_PROPOSE && !THIS.is_sealed && generation < GENERATION_COUNT - 1 && !THIS.has_close -> THIS.has_close = true
+    }
   :: d_step {  /* Any holder relays the snapshot to the new members. */
       THIS.has_snapshot && !THIS.has_quorum && !THIS.is_closed && (is_owner_alive || !IS(MutantOnlyOwnerRelays)) ->
       THIS.has_quorum = true

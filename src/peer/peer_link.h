@@ -24,6 +24,8 @@ class PeerLink {
 
   // The part of the stream that the peer has yet to read.
   OffsetRange get_backlog() const { return connection_.get_stream().get_send_buffer().get_unsaved_range(); }
+  // It includes the bytes behind a gap.
+  std::uint64_t get_received_size() const;
   // Asks for a Writable event when the backlog shrinks.
   void watch_backlog() { use_connection().request_writable(); }
   bool is_established() const { return connection_.is_established(); }

@@ -180,6 +180,11 @@ std::size_t PeerRouter::get_backlog_size(PeerLinkId link) const {
   return peer_link == nullptr ? 0 : peer_link->get_backlog().get_size();
 }
 
+std::uint64_t PeerRouter::get_received_size(PeerLinkId link) const {
+  const PeerLink* peer_link = find_link(link);
+  return peer_link == nullptr ? 0 : peer_link->get_received_size();
+}
+
 // --- Routing ---
 
 ServerConnection& PeerRouter::schedule_party(ConnectionHandle handle) {

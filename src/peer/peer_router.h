@@ -35,6 +35,7 @@ class PeerRouter final : public PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
+  std::uint64_t get_received_size(PeerLinkId link) const override;
   Duration get_max_answer_time() const override {
     return context_.link_load.get_max_answer_time(context_.now);
   }

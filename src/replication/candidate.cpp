@@ -15,7 +15,7 @@ Candidate::Candidate(Context& context, Group& group, Term term)
 
 void Candidate::discard_vote(std::size_t slot) {
   voters_[slot] = {};
-  provenances_[slot].reset();
+  integrities_[slot].reset();
   request_timer_ = {};
 }
 
@@ -41,32 +41,41 @@ void Candidate::handle_vote(std::size_t slot, const Vote& vote) {
   }
   voters_[slot] = group_.get_member(slot).get_incarnation();
   voter_progress_[slot] = vote.progress;
-  provenances_[slot] = vote.provenance;
+  integrities_[slot] = vote.integrity;
 }
 
 bool Candidate::poll_victory(const SyncedState& synced) {
   // A candidate whose disk is slow or has failed can win without its own vote.
   if (synced.promised_term == term_) {
     voters_[*group_.get_local_slot()] = context_.incarnation;
-    provenances_[*group_.get_local_slot()] = replica_.get_state().provenance;
+    integrities_[*group_.get_local_slot()] = replica_.get_state().integrity;
   }
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
   replica_.accept_term(term_);
-  replica_.set_provenance(Provenance::kLeader);
+  replica_.set_integrity(CopyIntegrity::kIntact);
   return true;
 }
 
 bool Candidate::has_every_commit() const {
-  const auto copy_count = std::ranges::count(provenances_, std::optional(Provenance::kLeader));
-  return 2 * static_cast<std::size_t>(copy_count) >= group_.get_member_count();
+  const std::vector<Member>& members = group_.get_generation().members;
+  Supporters other_originals{};
+  bool has_intact_voter = false;
+  for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    if (integrities_[slot] != CopyIntegrity::kIntact) {
+      other_originals[slot] = members[slot].original;
+    } else if (members[slot].is_voter) {
+      has_intact_voter = true;
+    }
+  }
+  return has_intact_voter && !is_quorum(members, other_originals);
 }
 
 // Otherwise a node that returns after a long absence could revive a generation that all others have
 // forgotten.
 bool Candidate::may_be_obsolete() const {
   return !has_every_commit() &&
-         std::ranges::count(provenances_, std::optional(Provenance::kRelayAfterEviction)) > 0;
+         std::ranges::count(integrities_, std::optional(CopyIntegrity::kPossiblyEvicted)) > 0;
 }
 
 }  // namespace hst::replication

@@ -18,8 +18,7 @@ class Candidate {
   void run_update(const SyncedState& synced);
 
   const VoterProgress& get_voter_progress() const { return voter_progress_; }
-  // Whether half of the members have voted with a copy from a leader, so that one was in each commit's
-  // quorum.
+  // Whether each possible quorum has a member that has voted with an intact copy.
   bool has_every_commit() const;
 
  private:
@@ -32,7 +31,7 @@ class Candidate {
   BackoffTimer request_timer_;
   Supporters voters_{};
   VoterProgress voter_progress_;
-  std::array<std::optional<Provenance>, kMaxMemberCount> provenances_;
+  std::array<std::optional<CopyIntegrity>, kMaxMemberCount> integrities_;
   Progress best_progress_;
   std::optional<OwnedSuffix> best_suffix_;  // Empty while this node's copy is the best.
 };

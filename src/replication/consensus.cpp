@@ -43,7 +43,7 @@ void Consensus::handle_append(Peer& sender, const Append& append) {
   replica_.accept_suffix(std::move(suffix));
   replica_.advance_commit_index(append.commit_index);
   if (is_from_leader) {
-    replica_.set_provenance(Provenance::kLeader);
+    replica_.set_integrity(CopyIntegrity::kIntact);
     find_follower()->handle_stream_id(append.stream_id);
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "replication/peer_table.h"
+#include "replication/replica.h"
 #include "replication/sync_queue.h"
 
 namespace hst::replication {
@@ -23,6 +24,15 @@ struct Context {
     if (config.event_callback) config.event_callback(log, text);
   }
 
+  // For a generation that this node does not hold. With an intact disk, it has never held it.
+  ReplicaState make_initial_state(Generation generation) const {
+    const std::optional<std::size_t> slot = generation.find_slot(config.node_name);
+    const bool is_intact =
+        !slot || storage.get_disk_history().is_intact_since(generation.members[*slot].original);
+    return {.generation = std::move(generation),
+            .integrity = is_intact ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost};
+  }
+
   ReplicatedLogConfig config;
   LogFileSystem& file_system;
   storage::GroupStorage storage;
@@ -30,7 +40,8 @@ struct Context {
   SyncQueue sync_queue;
   Schedule schedule;
   PeerTable peers;
-  std::deque<OwnershipNotice> notices;  // The Endpoint empties it after every input.
+  std::deque<OwnershipNotice> notices;   // The Endpoint empties it after every input.
+  std::vector<Member> selected_members;  // For this node's own log, in the last tick. Empty if undecided.
   std::uint64_t election_count = 0;
   std::uint64_t member_change_count = 0;
 };

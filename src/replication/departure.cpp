@@ -40,7 +40,7 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
   }
   if (log.get_table().is_sealed() || (log.is_orphaned() && !group.has_usable_quorum())) return 0s;
   const Peer& owner = group.get_member(kOwnerSlot);
-  const bool is_needed = !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+  const bool is_needed = !group.has_quorum_after_stops();
   // The owner may only be paused, so the seal keeps its usual time.
   if (log.is_orphaned())
     return is_needed ? context.config.seal_timeout + 2 * context.config.member_timeout : 0s;

@@ -58,7 +58,7 @@ struct ResumeCommand {
 // Fences every ownership. Only ResumeCommands follow it.
 struct SealCommand {
   static constexpr std::uint8_t kType = 3;
-  bool may_lack_entries = false;  // Fewer than half of the members still had their copies.
+  bool may_lack_entries = false;  // A quorum of the members may have lost their copies.
   HST_WIRE_FIELDS(may_lack_entries)
 };
 
@@ -69,7 +69,7 @@ struct ExpireCommand {
   HST_WIRE_FIELDS(end_index)
 };
 
-// The last entry of a generation. Only the owner appends it.
+// The last entry of a generation.
 struct CloseCommand {
   static constexpr std::uint8_t kType = 5;
   std::vector<Member> next_members;

@@ -4,19 +4,24 @@
 
 namespace hst::replication {
 
+std::size_t count_voters(const std::vector<Member>& members) {
+  return std::ranges::count_if(members, &Member::is_voter);
+}
+
 bool is_quorum(const std::vector<Member>& members, const Supporters& supporters) {
   std::size_t supporter_count = 0;
   std::size_t original_count = 0;
   for (std::size_t slot = 0; slot < members.size(); ++slot) {
-    if (supporters[slot] == Incarnation{}) continue;
+    if (supporters[slot] == Incarnation{} || !members[slot].is_voter) continue;
     ++supporter_count;
     if (supporters[slot] == members[slot].original) ++original_count;
   }
-  return 2 * original_count > members.size() || supporter_count == members.size();
+  const std::size_t voter_count = count_voters(members);
+  return 2 * original_count > voter_count || supporter_count == voter_count;
 }
 
 bool are_members_valid(const std::vector<Member>& members) {
-  return !members.empty() && members.size() <= kMaxMemberCount &&
+  return count_voters(members) > 0 && members.size() <= kMaxMemberCount &&
          std::ranges::all_of(members, [&](const Member& member) {
            return std::ranges::count(members, member.name, &Member::name) == 1;
          });

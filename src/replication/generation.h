@@ -27,7 +27,8 @@ struct Member {
   // The one process of that node whose memory can be trusted, whatever has happened to its disk. Zero if the
   // owner has not heard from the node.
   Incarnation original;
-  HST_WIRE_FIELDS(name, public_address, original)
+  bool is_voter = true;  // A silent owner loses its vote. It keeps its slot, so that it can lead again.
+  HST_WIRE_FIELDS(name, public_address, original, is_voter)
 
   bool operator==(const Member&) const = default;
 };
@@ -35,7 +36,8 @@ struct Member {
 // For each slot, the process that has voted or acknowledged; zero if none has.
 using Supporters = std::array<Incarnation, kMaxMemberCount>;
 
-// A quorum is a majority of originals, or all members (docs/replication.md, "Quorums").
+std::size_t count_voters(const std::vector<Member>& members);
+// A quorum is a majority of the voters' originals, or all voters (docs/replication.md, "Quorums").
 bool is_quorum(const std::vector<Member>& members, const Supporters& supporters);
 // Whether there are 1 to kMaxMemberCount members, with distinct names.
 bool are_members_valid(const std::vector<Member>& members);

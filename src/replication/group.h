@@ -38,6 +38,9 @@ class Group {
   bool has_usable_quorum() const {
     return has_usable_quorum([](const Peer&) { return true; });
   }
+  bool has_quorum_after_stops() const {
+    return has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
+  }
   // From now on the members that are usable at this moment, together with those in `running_nodes`, also
   // count as a quorum on this node.
   void force_quorum(const std::vector<std::string>& running_nodes);

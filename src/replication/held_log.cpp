@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "hst/events.h"
+#include "replication/orphan_members.h"
 
 namespace hst::replication {
 
@@ -132,6 +133,7 @@ void HeldLog::run_tick() {
   const Group& group = get_group();
   const Leader* leader = consensus_->find_leader();
   proposals_.remove_expired(now);
+  if (!table_.is_sealed()) next_members_ = select_orphan_members(context_, group);
   // The links between all members are open in advance, so that an election needs no handshake.
   for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
     if (!table_.is_sealed() || (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
@@ -156,7 +158,7 @@ bool HeldLog::needs_leader() const {
   if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
   if (table_.is_sealed()) return false;
   // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
-  return is_own() || is_seal_due() || owner_monitor_.is_suspicion_confirmed() ||
+  return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
          (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
 }
 
@@ -169,6 +171,8 @@ void HeldLog::seek_leader() {
   const Duration min_silence =
       owner_monitor_.get_min_silence() * (1 + failed_round_count * failed_round_count);
   if (follower->check_leader_lost(min_silence)) return consensus_->campaign(min_silence);
+  // A stopping node has no members to offer.
+  if (next_members_ && follower->find_leader_peer()->is_stopping()) return consensus_->campaign(0s);
 
   context_.schedule.request_update_at(context_.schedule.get_time() +
                                       std::max(PeerTable::kProbeInterval, min_silence / 4));
@@ -186,6 +190,7 @@ void HeldLog::append_proposals(Leader& leader) {
   // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
+  if (next_members_) leader.append_command(CloseCommand{*next_members_});
 }
 
 void HeldLog::save_committed_entries(const CommitHistory& history) {
@@ -216,6 +221,7 @@ void HeldLog::start_generation(Replica replica) {
   applied_index_ = get_replica().get_begin_index() + 1;
   writer_.forget_synced_state();
   departure_timer_ = {};
+  next_members_.reset();
   if (!forced_members.empty() && id_ != context_.incarnation) force_quorum(forced_members);
   context_.schedule.request_tick();
   if (!is_own() || !has_new_members) return;
@@ -262,6 +268,7 @@ void HeldLog::apply_command(std::uint64_t index, const Command& command) {
 
 void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   table_.apply_seal(index, command);
+  next_members_.reset();
   context_.storage.mark_sealed(id_, index + 1);
   expiry_time_ = context_.schedule.get_time() + context_.config.answer_retention;
   if (index < recovered_commit_index_) {
@@ -276,9 +283,8 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
 }
 
 void HeldLog::apply_close(std::uint64_t index, const CloseCommand& command) {
-  ReplicaState state{
-      .generation = get_replica().make_ended_generation().make_successor(command.next_members, index + 1),
-      .provenance = get_replica().get_state().provenance};
+  ReplicaState state = context_.make_initial_state(
+      get_replica().make_ended_generation().make_successor(command.next_members, index + 1));
   const Entry snapshot{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
                        share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time};
   start_generation(Replica(std::move(state), {snapshot}));

@@ -82,6 +82,7 @@ class HeldLog {
   Duration::rep terms_since_commit_ = 0;
   std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
+  std::optional<std::vector<Member>> next_members_;  // Set if the last tick has found the owner replaceable.
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();

@@ -65,6 +65,7 @@ void LogOwner::observe_commits() {
 void LogOwner::run_tick() {
   const HeldLog* log = find_log();
   next_members_ = selector_.select_members(log ? log->get_generation().members : std::vector<Member>{});
+  context_.selected_members = next_members_.value_or(std::vector<Member>{});
   if (!log) {
     if (!next_members_ || is_seal_requested_) return;
     log = &registry_.create_own_log({.log = context_.incarnation,

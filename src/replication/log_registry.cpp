@@ -21,6 +21,9 @@ bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
   ReplicaState& state = std::get<ReplicaState>(*decoded);
   if (!state.generation.is_valid()) return false;
   if (recovered.begin_index + recovered.entries.size() < state.accepted_end_index) state.accepted_term = 0;
+  const std::optional<std::size_t> slot = state.generation.find_slot(context_.config.node_name);
+  if (slot && context_.storage.get_disk_history().is_damaged_since(state.generation.members[*slot].original))
+    state.integrity = std::max(state.integrity, CopyIntegrity::kPossiblyLost);
 
   std::vector<Entry> entries;
   for (auto& [term, position, kind, data, time] : recovered.entries) {
@@ -59,13 +62,10 @@ HeldLog* LogRegistry::install_snapshot(const Append& append) {
   const Generation& generation = *append.generation;
   const std::optional<std::size_t> slot = generation.find_slot(context_.config.node_name);
   if (!slot) return nullptr;
-  ReplicaState state{.generation = generation};
-  if (const HeldLog* log = find_log(generation.log)) {
-    state.provenance = log->get_replica().get_state().provenance;
-  } else if (generation.members[*slot].original != context_.incarnation) {
-    state.provenance = tombstones_.may_have_evicted(generation.get_owner_name())
-                           ? Provenance::kRelayAfterEviction
-                           : Provenance::kRelay;
+  ReplicaState state = context_.make_initial_state(generation);
+  if (!find_log(generation.log) &&
+      tombstones_.may_have_evicted(generation.get_owner_name(), generation.members[*slot].original)) {
+    state.integrity = CopyIntegrity::kPossiblyEvicted;
   }
   const LogSuffix snapshot{kFirstTerm, generation.begin_index, {append.suffix.entries.front()}};
   return install_replica(Replica(std::move(state), copy_suffix(snapshot).entries));

@@ -84,13 +84,13 @@ struct Progress {
   std::pair<Term, std::uint64_t> get_rank() const { return {accepted_term, end_index}; }
 };
 
-// Where a node has its copy from. One that had none, and is not an original, may have lost a newer one.
-enum class Provenance : std::uint8_t {
-  kLeader,
-  kRelay,
-  kRelayAfterEviction,  // The node has evicted tombstones of that owner, so the log may have ended long ago.
+// Whether a member's copy has all that its node has acknowledged, as far as the node can tell.
+enum class CopyIntegrity : std::uint8_t {
+  kIntact,
+  kPossiblyLost,  // Its disk is damaged, or is not the original's, and no leader has renewed the copy since.
+  kPossiblyEvicted,  // The node has evicted tombstones of that owner, so the log may have ended long ago.
 };
-constexpr Provenance get_last_enumerator(Provenance) { return Provenance::kRelayAfterEviction; }
+constexpr CopyIntegrity get_last_enumerator(CopyIntegrity) { return CopyIntegrity::kPossiblyEvicted; }
 
 // The sender's entries from `first_index` to its last one, which it has from the leader of `term`.
 struct LogSuffix {
@@ -174,9 +174,9 @@ struct Vote {
   GroupHeader header;
   Term term = 0;
   Progress progress;
-  Provenance provenance = Provenance::kLeader;
+  CopyIntegrity integrity = CopyIntegrity::kIntact;
   std::optional<LogSuffix> suffix;  // Set if the sender's copy ranks above the candidate's.
-  HST_WIRE_FIELDS(header, term, progress, provenance, suffix)
+  HST_WIRE_FIELDS(header, term, progress, integrity, suffix)
 };
 
 // Asks the leader to append a FenceCommand or a ResumeCommand.

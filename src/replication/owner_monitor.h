@@ -34,13 +34,12 @@ class OwnerMonitor {
     const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
     // A member that stops would leave the log without a quorum. An early seal costs a paused owner its
     // connections, unless it has none, or could not commit anyway because all other members stop.
-    const bool is_quorum_ending =
-        !group.has_usable_quorum([](const Peer& peer) { return !peer.is_stopping(); });
     bool has_remaining_member = false;
     for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
       if (slot != kOwnerSlot && !group.get_member(slot).is_stopping()) has_remaining_member = true;
     }
-    const bool is_seal_early = is_quorum_ending && (!may_have_connections || !has_remaining_member);
+    const bool is_seal_early =
+        !group.has_quorum_after_stops() && (!may_have_connections || !has_remaining_member);
     const Duration remaining_time =
         is_seal_early ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;

@@ -102,6 +102,17 @@ void PeerTable::flush_links() {
   for (auto& [id, link] : links_) link.messages.flush_queue();
 }
 
+void PeerTable::sample_link_input() {
+  const TimePoint now = schedule_.get_time();
+  if (now < next_sample_time_) return;
+  next_sample_time_ = now + kProbeInterval;
+  for (auto& [id, link] : links_) {
+    const std::uint64_t size = network_->get_received_size(id);
+    if (std::exchange(link.received_size, size) < size && link.incarnation == link.peer.incarnation_)
+      link.peer.input_time_ = now;
+  }
+}
+
 void PeerTable::close_unused_links() {
   // Longer than any interval of heartbeats or repair rounds.
   constexpr Duration kIdleTimeout = 1min;
@@ -158,7 +169,7 @@ std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
 
 Duration PeerTable::get_silence(const Peer& peer) const {
   if (!peer.is_ping_unanswered_) return 0s;
-  const TimePoint start_time = std::max(peer.ping_time_ + peer.rtt_, peer.receive_time_);
+  const TimePoint start_time = std::max({peer.ping_time_ + peer.rtt_, peer.receive_time_, peer.input_time_});
   return std::max<Duration>(schedule_.get_time() - start_time, 0s);
 }
 

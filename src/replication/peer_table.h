@@ -35,6 +35,7 @@ class Peer {
   bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.
   TimePoint next_open_time_ = TimePoint::min();
   TimePoint receive_time_ = TimePoint::min();
+  TimePoint input_time_ = TimePoint::min();  // Of the last sample that found new bytes on one of its links.
   TimePoint ping_time_ = TimePoint::min();
   bool is_ping_unanswered_ = false;
   Duration rtt_{};
@@ -70,6 +71,8 @@ class PeerTable {
   // Whether the network has capacity for a queued message.
   bool can_flush_links() const;
   void flush_links();
+  // A large message, or one behind a lost packet, may take long. Its first bytes end the silence already.
+  void sample_link_input();
   void close_unused_links();
 
   Peer& get_peer(const std::string& name) { return peers_.try_emplace(name, name).first->second; }
@@ -93,7 +96,7 @@ class PeerTable {
   std::size_t get_backlog_size(const Peer& peer) const;
   // Whether an earlier answer with entries may still be on its way, so that a repeated request should wait.
   bool has_large_backlog(const Peer& peer) const { return get_backlog_size(peer) >= std::size_t{64} << 10; }
-  // For how long an answer has been overdue, without any other message.
+  // For how long an answer has been overdue, without any other input.
   Duration get_silence(const Peer& peer) const;
   // A peer that has not been monitored for long is neither silent nor responsive.
   bool is_silent(const Peer& peer) const { return get_silence(peer) >= get_member_timeout(); }
@@ -117,6 +120,7 @@ class PeerTable {
     Peer& peer;
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first Heartbeat.
+    std::uint64_t received_size = 0;
     bool is_closed = false;
   };
 
@@ -146,6 +150,7 @@ class PeerTable {
   std::map<std::string, Peer> peers_;
   Peer& local_peer_;
   std::map<PeerLinkId, Link> links_;
+  TimePoint next_sample_time_ = TimePoint::min();
   Bytes buffer_;
 };
 

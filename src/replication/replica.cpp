@@ -120,8 +120,8 @@ void Replica::advance_commit_index(const CommitHistory& history) {
   }
 }
 
-void Replica::set_provenance(Provenance provenance) {
-  if (std::exchange(state_.provenance, provenance) != provenance) unsaved_.has_state = true;
+void Replica::set_integrity(CopyIntegrity integrity) {
+  if (std::exchange(state_.integrity, integrity) != integrity) unsaved_.has_state = true;
 }
 
 }  // namespace hst::replication

@@ -16,8 +16,8 @@ struct ReplicaState {
   // if damage to the disk has removed some of those.
   Term accepted_term = kFirstTerm;
   std::uint64_t accepted_end_index = 0;  // Its end when it accepted that term.
-  Provenance provenance = Provenance::kLeader;
-  HST_WIRE_FIELDS(generation, promised_term, accepted_term, accepted_end_index, provenance)
+  CopyIntegrity integrity = CopyIntegrity::kIntact;
+  HST_WIRE_FIELDS(generation, promised_term, accepted_term, accepted_end_index, integrity)
 };
 
 // The entries [first_index, first_index + entries.size()) of the leader of `term`.
@@ -79,7 +79,7 @@ class Replica {
   // Ignores the part of `index` that exceeds the end.
   void advance_commit_index(std::uint64_t index);
   void advance_commit_index(const CommitHistory& history);
-  void set_provenance(Provenance provenance);
+  void set_integrity(CopyIntegrity integrity);
 
   const UnsavedChanges& get_unsaved_changes() const { return unsaved_; }
   void mark_saved() { unsaved_ = {false, get_end_index()}; }

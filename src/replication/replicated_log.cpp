@@ -21,8 +21,9 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   const auto require = [](bool condition, const std::string& message) {
     if (!condition) throw Error(ErrorKind::kInvalidArgument, "replicated log: " + message);
   };
-  require(config.replica_count >= 2 && config.replica_count <= kMaxMemberCount,
-          fmt::format("replica_count={} is not between 2 and {}", config.replica_count, kMaxMemberCount));
+  require(config.replica_count >= 2 && config.replica_count <= LogGroup::kMaxReplicaCount,
+          fmt::format("replica_count={} is not between 2 and {}", config.replica_count,
+                      LogGroup::kMaxReplicaCount));
   require(std::ranges::count(config.nodes, config.node_name, &LogNode::name) == 1,
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
@@ -67,6 +68,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
            context.peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       context.peers.flush_links();
+      context.peers.sample_link_input();
       if (is_tick) {
         context.peers.close_unused_links();
         publish_health();
@@ -144,8 +146,9 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     const HeldLog* log = registry.find_log(id);
     if (!log) return {};
     const Generation& generation = log->get_generation();
-    return {generation.number, generation.members.size(),
-            std::ranges::count(generation.members, context.incarnation, &Member::original) > 0};
+    const auto member = std::ranges::find(generation.members, context.incarnation, &Member::original);
+    return {generation.number, count_voters(generation.members),
+            member != generation.members.end() && member->is_voter};
   }
 
   storage::IndexRange get_committed_range(Incarnation id) const override {

@@ -29,7 +29,8 @@ void Tombstones::add_tombstone(const Redirect& redirect) {
   if (!tombstones_.contains(generation.log)) {
     context_.storage.open_generation(id, /*begin_index=*/0, generation.list_member_names());
   }
-  const Bytes state = encode_tagged(insert_tombstone({next_sequence_number_, redirect, {}}));
+  const Bytes state =
+      encode_tagged(insert_tombstone({next_sequence_number_, context_.incarnation, redirect, {}}));
   context_.storage.save_state(id, state);
   context_.sync_queue.add_change(state.size());
 
@@ -46,8 +47,10 @@ const Tombstone* Tombstones::find_tombstone(Incarnation log) const {
   return tombstone == tombstones_.end() ? nullptr : &tombstone->second;
 }
 
-bool Tombstones::may_have_evicted(const std::string& owner_name) const {
-  return list_logs(owner_name).size() >= kMaxTombstonesPerOwner;
+bool Tombstones::may_have_evicted(const std::string& owner_name, Incarnation original) const {
+  const auto logs = list_logs(owner_name);
+  return original != context_.incarnation && logs.size() >= kMaxTombstonesPerOwner &&
+         !context_.storage.get_disk_history().is_later(original, tombstones_.at(logs.begin()->second).writer);
 }
 
 std::map<std::uint64_t, Incarnation> Tombstones::list_logs(const std::string& owner_name) const {

@@ -12,9 +12,10 @@ namespace hst::replication {
 struct Tombstone {
   static constexpr std::uint8_t kType = 2;
   std::uint64_t sequence_number = 0;
+  Incarnation writer;  // The process of this node that has added it.
   Redirect redirect;
   LogGroup group;  // Of `redirect`.
-  HST_WIRE_FIELDS(sequence_number, redirect)
+  HST_WIRE_FIELDS(sequence_number, writer, redirect)
 
   bool is_sealed() const { return redirect.sealed_end_index.has_value(); }
   // Whether this node will never hold that generation.
@@ -38,8 +39,9 @@ class Tombstones {
   const Tombstone* find_tombstone(Incarnation log) const;
   // Whether this process has evicted the tombstone of `log`. It may be an original, so it must not rejoin.
   bool is_evicted(Incarnation log) const { return evicted_logs_.contains(log); }
-  // Whether this or an earlier process may have evicted the tombstone of a log of `owner_name`.
-  bool may_have_evicted(const std::string& owner_name) const;
+  // Whether an earlier process may have evicted a tombstone of a log of `owner_name` that `original` or a
+  // later process had added.
+  bool may_have_evicted(const std::string& owner_name, Incarnation original) const;
 
  private:
   // The logs of `owner_name`, by their tombstones' sequence numbers.

@@ -24,6 +24,8 @@ class GroupStorage {
   // In ascending order of `id`. They remain open.
   std::vector<RecoveredGeneration> take_recovered_generations() { return log_.take_recovered_generations(); }
   const std::vector<std::string>& get_recovery_warnings() const { return log_.get_recovery_warnings(); }
+  // As of the start of this process, which is its last.
+  const DiskHistory& get_disk_history() const { return log_.get_disk_history(); }
   // For an earlier incarnation that wrote this directory without replication. kUnknown for any other.
   DeliveryAnswer find_unreplicated_delivery(const OwnershipId& ownership,
                                             DeliveryStore::ObservedPositions positions);

@@ -99,6 +99,7 @@ void read_open_generations(LogFileSystem& file_system, Catalog& catalog, Recover
     }
     const std::uint64_t end_index = generation.begin_index + entries.size();
     if (end_index < generation.extents.get_end_index()) {
+      recovered.history.mark_damaged();
       recovered.warnings.push_back(
           fmt::format("log {:016x}: entry {} is unreadable, so the later ones are discarded",
                       id.log.get_value(), end_index));
@@ -131,6 +132,7 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
     const IncarnationSummary& newest = log.incarnations.back();
     recovered.predecessor = {newest.incarnation, newest.is_complete ? newest.end_position : 0};
   }
+  recovered.history = std::move(log.history);
   recovered.warnings = std::move(log.damage);
   for (auto& [incarnation, warning] : log.staleness_warnings)
     recovered.warnings.push_back(std::move(warning));

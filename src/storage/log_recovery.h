@@ -25,6 +25,7 @@ struct RecoveredLog {
   Predecessor predecessor;
   std::map<Incarnation, DeliveryIndex> indexes;  // Of the complete incarnations without replication.
   std::vector<RecoveredGeneration> generations;
+  DiskHistory history;
   std::vector<std::string> warnings;
 };
 

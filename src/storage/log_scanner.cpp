@@ -27,7 +27,7 @@ class LogScanner {
 
   void add_unreadable_segment(std::uint64_t number, const FileStatus& status) {
     // It cannot be attributed. An incarnation that needs it has a gap or lacks its end.
-    summary_.damage.push_back(fmt::format("{} has no valid header", get_segment_name(number)));
+    add_damage(fmt::format("{} has no valid header", get_segment_name(number)));
     summary_.segments.push_back(
         {.number = number, .size = status.size, .last_write_time = status.change_time});
   }
@@ -100,6 +100,7 @@ class LogScanner {
       predecessor = load_value<Predecessor>(first_batch->body);
     }
     if (current_) apply_verdict(predecessor);
+    summary_.history.add_process(segment.header.incarnation);
 
     // Retention removes only the oldest files, so any other incarnation must start at position 0.
     const bool is_start_of_log =
@@ -115,9 +116,8 @@ class LogScanner {
   void apply_verdict(const Predecessor& predecessor) {
     const bool is_adjacent = predecessor.incarnation == current_->summary.incarnation;
     if (!is_adjacent && predecessor.incarnation != Incarnation{}) {
-      summary_.damage.push_back(fmt::format("incarnation {:016x}: its segments after {} are missing",
-                                            predecessor.incarnation.get_value(),
-                                            get_segment_name(last_number_)));
+      add_damage(fmt::format("incarnation {:016x}: its segments after {} are missing",
+                             predecessor.incarnation.get_value(), get_segment_name(last_number_)));
     }
     if (is_adjacent && predecessor.end_position > current_->summary.end_position) {
       report_gap(predecessor.end_position);
@@ -157,8 +157,12 @@ class LogScanner {
 
   void report_damage(std::string_view message) {
     current_->is_damaged = true;
-    summary_.damage.push_back(
-        fmt::format("incarnation {:016x}: {}", current_->summary.incarnation.get_value(), message));
+    add_damage(fmt::format("incarnation {:016x}: {}", current_->summary.incarnation.get_value(), message));
+  }
+
+  void add_damage(std::string message) {
+    summary_.damage.push_back(std::move(message));
+    summary_.history.mark_damaged();
   }
 
   const BatchCallback& callback_;

@@ -1,6 +1,7 @@
 // Reads a log directory and decides which incarnations it holds completely. Recovery and replay share it.
 #pragma once
 
+#include "storage/disk_history.h"
 #include "storage/segment_reader.h"
 
 namespace hst::storage {
@@ -27,6 +28,7 @@ struct LogSummary {
   std::vector<std::uint64_t> unused_segment_numbers;
   bool is_prefix_removed = false;
   std::vector<std::string> damage;
+  DiskHistory history;
   // Readable incarnations that may have continued elsewhere.
   std::vector<std::pair<Incarnation, std::string>> staleness_warnings;
   bool is_copy = false;  // The newest segment is not the file that was written.

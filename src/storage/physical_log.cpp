@@ -72,6 +72,7 @@ std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*st
 // Retention runs before the first segment is written, so lowering its settings lets a node start on a full
 // disk.
 void PhysicalLog::start_incarnation() {
+  recovered_.history.add_process(incarnation_);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
   retention_.set_active_size(SegmentPreparer::get_first_segment_size(max_segment_size_));

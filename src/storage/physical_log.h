@@ -19,6 +19,7 @@ class PhysicalLog {
   Incarnation get_incarnation() const { return incarnation_; }
   std::uint64_t get_max_segment_size() const { return max_segment_size_; }
   const std::vector<std::string>& get_recovery_warnings() const { return recovered_.warnings; }
+  const DiskHistory& get_disk_history() const { return recovered_.history; }
   std::vector<RecoveredGeneration> take_recovered_generations() {
     return std::exchange(recovered_.generations, {});
   }

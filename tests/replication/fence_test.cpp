@@ -192,6 +192,28 @@ TEST(FenceTest, ForcedRecoveryFromOneCopyGivesNoOffset) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
 }
 
+TEST(FenceTest, ForcedRecoveryFromADamagedCopyGivesNoOffset) {
+  GroupFixture group;
+  sim::MemoryDisk& disk = group.cluster.get_disk(1);
+  group.cluster.run_for(1s);
+  const sim::MemoryDisk::Snapshot earlier_files = disk.take_snapshot();
+  group.cluster.set_link_cut(0, 2, true);
+  ASSERT_TRUE(group.commit_order());
+  group.cluster.kill_node(0);
+  group.cluster.kill_node(1);
+
+  sim::MemoryDisk::Snapshot files = disk.take_snapshot();
+  for (auto& [name, file] : files) {
+    const auto changed_byte = std::ranges::mismatch(file.bytes, earlier_files.at(name).bytes).in1;
+    if (changed_byte != file.bytes.end()) *changed_byte ^= Bytes::value_type{1};
+  }
+  disk.restore_snapshot(files, RestoreMode::kBlockLevel);
+  group.cluster.restart_node(1);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+  group.cluster.get_log(2).force_recovery("0");
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+}
+
 TEST(FenceTest, TwoEmptyDisksGiveNoOffset) {
   GroupFixture group;
   group.cluster.set_link_cut(0, 2, true);

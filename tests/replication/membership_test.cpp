@@ -95,6 +95,71 @@ TEST(MembershipTest, SurvivesTheOwnersCrashAtEachStepOfAChange) {
   }
 }
 
+TEST(MembershipTest, SurvivesAPowerLossOnAllNodesAtEachStepOfAChange) {
+  for (const int earlier_restart_count : {0, 20}) {
+    for (Duration delay = 0us; delay < 2ms; delay += 100us) {
+      SCOPED_TRACE(testing::Message() << earlier_restart_count << " restarts, " << delay.count() << " ns");
+      GroupFixture group({.node_count = 5, .answer_retention = 1s});
+      // The next members hold as many tombstones of the owner as they can.
+      for (int count = 0; count < earlier_restart_count; ++count) {
+        group.cluster.restart_node(0);
+        group.cluster.run_for(1500ms);
+      }
+      for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], true);
+      group.cluster.restart_node(0);
+      for (const std::size_t slot : {1, 2}) {
+        group.cluster.run_for(1500ms);
+        group.cluster.restart_node(group.members[slot]);
+      }
+      group.ownership = group.workload.open_connection(0);
+      ASSERT_TRUE(group.commit_order());
+
+      for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], false);
+      ASSERT_TRUE(group.cluster.run_until([&] { return group.is_member(group.members[1]); }, 1min));
+      group.cluster.run_for(delay);
+      for (std::size_t index = 0; index < group.cluster.get_node_count(); ++index) {
+        group.cluster.kill_node(index);
+        group.cluster.get_disk(index).lose_power();
+      }
+      for (std::size_t index = 0; index < group.cluster.get_node_count(); ++index)
+        group.cluster.restart_node(index);
+      EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+    }
+  }
+}
+
+TEST(MembershipTest, LogOfADeadOwnerSurvivesEachFurtherLoss) {
+  for (const std::size_t slot : {1, 2}) {
+    SCOPED_TRACE(slot);
+    GroupFixture group({.node_count = 4});
+    group.cluster.kill_node(0);
+    group.cluster.run_for(4s);
+    group.cluster.kill_node(group.members[slot]);
+    group.cluster.get_disk(group.members[slot]).erase_files();
+    group.cluster.restart_node(group.members[slot]);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  }
+}
+
+TEST(MembershipTest, PausedOwnerRegainsItsLogFromOtherMembers) {
+  for (const std::size_t replica_count : {3, 5}) {
+    SCOPED_TRACE(replica_count);
+    GroupFixture group({.node_count = 8, .replica_count = replica_count});
+    group.cluster.get_process(0).is_paused = true;
+    group.workload.deliver_order(group.ownership);
+    for (const std::size_t slot : {1, 2}) {
+      group.cluster.run_for(5s);
+      EXPECT_TRUE(group.stop_node(group.members[slot], 100ms));
+      group.cluster.restart_node(group.members[slot]);
+    }
+    group.cluster.run_for(5s);
+    group.cluster.get_process(0).is_paused = false;
+    EXPECT_TRUE(group.wait_for_acknowledgement(1s));
+    EXPECT_TRUE(group.wait_for_full_replication());
+    EXPECT_EQ(group.cluster.list_members(0), group.members);
+  }
+}
+
 TEST(MembershipTest, MemberThatMissedTheCommitKeepsTheOnlyCopy) {
   GroupFixture group({.node_count = 4});
   const std::size_t holder = group.members[1];
@@ -141,6 +206,15 @@ TEST(MembershipTest, StoppingMemberFirstSealsTheLogOfADeadOwner) {
   group.cluster.kill_node(0);
   group.cluster.run_for(1ms);
   EXPECT_TRUE(group.stop_node(1, ReplicatedLogConfig{}.seal_timeout + 3s));
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(MembershipTest, StoppingMemberLeavesTheLogOfADeadOwnerToOtherNodes) {
+  GroupFixture group({.node_count = 5});
+  group.cluster.kill_node(0);
+  group.cluster.run_for(1ms);
+  EXPECT_TRUE(group.stop_node(group.members[1], 6s));
+  group.cluster.restart_node(group.members[1]);
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 

@@ -93,6 +93,19 @@ TEST(FailoverTest, LossBetweenServersAddsLessThanOneRtt) {
   }
 }
 
+TEST(FailoverTest, OwnerIsNotSilentWhileItSendsALargeEntry) {
+  TestbedConfig config = make_replicated_config();
+  config.server_link.bits_per_second = 2'000'000;
+  config.server_link.queue_size = 40'000;
+  Testbed testbed(config);
+  Workload workload = make_order_workload(1, 1ms);
+  for (SideWorkload* side : {&workload.client, &workload.server})
+    side->total_size = side->write_size = 130'000;
+  const ConnectionHistory& history = testbed.establish_connection(workload);
+  testbed.expect_exact_streams(history);
+  EXPECT_EQ(history.get_resume_count(), 0U);
+}
+
 TEST(FailoverTest, StreamsContinueAfterEitherServerIsDestroyedAtEveryHandoffStep) {
   for (const HostIndex party : {0, 1}) {
     SCOPED_TRACE(party);
