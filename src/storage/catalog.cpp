@@ -66,6 +66,11 @@ void Catalog::encode_checkpoint(BatchBuffer& batch) const {
   for (const auto& [log, extents] : recently_closed_extents_) {
     std::ranges::copy(extents.list_extents(), std::back_inserter(checkpoint.closed_extents));
   }
+  // Retention can remove several segments before the next checkpoint records their expiry.
+  for (const auto& [id, log] : logs_) {
+    if (log.closed_extents.get_end_index() > 0)
+      checkpoint.closed_extents.push_back(log.closed_extents.get_last_extent());
+  }
   batch.append_item(checkpoint);
   for (const auto& [id, generation] : generations_) {
     batch.append_item(OpenItem{id, generation.begin_index});

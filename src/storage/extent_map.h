@@ -26,6 +26,8 @@ class ExtentMap {
   // The part from `index` on of the extent that contains it.
   std::optional<Extent> find_extent(std::uint64_t index) const;
   std::vector<Extent> list_extents() const;
+  // Requires that there is one.
+  const Extent& get_last_extent() const { return extents_.rbegin()->second; }
   const IndexSet& get_indexes() const { return indexes_; }
   std::uint64_t get_end_index() const { return indexes_.empty() ? 0 : indexes_.rbegin()->end; }
 

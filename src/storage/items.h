@@ -76,7 +76,8 @@ struct LogItem {
 // The following items replace all open generations.
 struct CheckpointItem {
   static constexpr std::uint8_t kType = 7;
-  std::vector<Extent> closed_extents;  // Those that were closed since the previous checkpoint.
+  // Those that were closed since the previous checkpoint, and the last one of each log.
+  std::vector<Extent> closed_extents;
   HST_WIRE_FIELDS(closed_extents)
 };
 

@@ -21,6 +21,11 @@ std::vector<std::uint64_t> list_all_segments(const LogFileSystem& file_system) {
   return numbers;
 }
 
+std::uint64_t find_first_segment(const LogFileSystem& file_system) {
+  const std::vector<std::uint64_t> numbers = list_all_segments(file_system);
+  return numbers.empty() ? 0 : numbers.front();
+}
+
 class Replay {
  public:
   explicit Replay(const ReplayCallback& callback) : callback_(callback), replayer_(callback, summary_) {}
@@ -28,6 +33,7 @@ class Replay {
   // It passes records on during the scan, while their segment is still cached and retained.
   ReplaySummary replay_own_logs(LogFileSystem& file_system) {
     is_limited_to_own_logs_ = true;
+    const std::uint64_t first_number = find_first_segment(file_system);
     scan_directory(file_system, [&](const SegmentHeader& segment, const Batch& batch) {
       if (batch.header.kind == BatchKind::kIncarnationStart) {
         for (const LogDescription& log : list_logs()) replayer_.replay_remainder(log);
@@ -41,7 +47,11 @@ class Replay {
         callback_({record, segment.incarnation, batch.header.time, {}, 0, batch.header.position});
       });
     });
-    return finish_logs();
+    ReplaySummary summary = finish_logs();
+    if (find_first_segment(file_system) == first_number) return summary;
+    for (const std::string& gap : std::exchange(summary.damage, {}))
+      summary.uncertain_ends.push_back("retention removed segments during the read, so read again: " + gap);
+    return summary;
   }
 
   ReplaySummary replay_all_logs(const std::vector<LogFileSystem*>& file_systems) {

@@ -145,6 +145,35 @@ TEST_F(GroupStorageTest, OpenGenerationBlocksRetentionUntilRewritten) {
   EXPECT_THAT(replay_text(disk).damage, IsEmpty());
 }
 
+TEST_F(GroupStorageTest, SegmentsThatExpireAfterTheLastCheckpointAreNoDamage) {
+  config.retention_age = 1h;
+  restart_storage();
+  write_closed_generation(kFirst, 0, "old");
+  group->mark_sealed(kLog, 3);
+  write_closed_generation({kOtherLog, 1}, 0, std::string(40, 'x'), {"b", "a"});
+  advance_time(40min);
+  write_closed_generation({kOtherLog, 2}, 40, std::string(40, 'y'), {"b", "a"});
+  advance_time(30min);
+  ASSERT_EQ(get_source().list_logs().at(0).expired_index, 3);
+  EXPECT_THAT(replay_text(disk).damage, IsEmpty());
+  restart_storage();
+  EXPECT_EQ(get_source().list_logs().at(0).expired_index, 3);
+}
+
+TEST_F(GroupStorageTest, RetentionThatOvertakesAReaderIsNoDamage) {
+  config.retention_age = 1h;
+  restart_storage();
+  write_closed_generation(kFirst, 0, std::string(40, 'x'));
+  advance_time(40min);
+  write_closed_generation(kSecond, 40, std::string(40, 'y'));
+  bool has_read = false;
+  const ReplaySummary summary = replay_delivery_log(disk, [&](const ReplayedRecord&) {
+    if (!std::exchange(has_read, true)) advance_time(30min);
+  });
+  EXPECT_THAT(summary.damage, IsEmpty());
+  EXPECT_THAT(summary.uncertain_ends, testing::Contains(HasSubstr("during the read")));
+}
+
 TEST_F(GroupStorageTest, DirectoryChangesBetweenOneCopyAndReplication) {
   config.recovery_size = 1;
   const Incarnation first = restart_log();
