@@ -134,16 +134,19 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
   const ResumeAcceptor* acceptor = find_machine<Resuming>();
   const bool is_announced = acceptor == nullptr || acceptor->is_announced();
   if (acceptor != nullptr && is_announced) cause = CloseCause::kNeverActivated;
+  std::unique_ptr<PeerSender> successor;
   if (TargetHandoff* target = find_machine<Arriving>()) {
     target->handle_connection_end();
     cause = CloseCause::kNeverActivated;
   } else if (SourceHandoff* source = find_machine<Leaving>()) {
     source->handle_connection_end();
     if (source->get_state() == SourceHandoff::kUnknown) cause = CloseCause::kOutcomeUnknown;
-    if (source->get_state() == SourceHandoff::kReleased)
+    if (source->get_state() == SourceHandoff::kReleased) {
       cause = source->get_release_cause().value_or(CloseCause::kHandedOffUnconfirmed);
+      successor = source->take_target();
+    }
   }
-  state_ = Ended{get_access(), is_announced};
+  state_ = Ended{get_access(), is_announced, std::move(successor)};
   if (unconfirmed_source_)
     std::exchange(unconfirmed_source_, {})->send_message(LinkKind::kControl, ForgottenMessage{});
   welcome_timer_.stop();
@@ -171,8 +174,13 @@ Status ServerConnection::request_end(const EndRequestMessage& request) {
   return Status::kOk;
 }
 
-// The application is not told of this FIN, so it would not record its state again.
 void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request) {
+  if (const auto* ended = std::get_if<Ended>(&state_); ended != nullptr && ended->successor)
+    return ended->successor->send_message(LinkKind::kControl, request);
+  if (SourceHandoff* source = find_machine<Leaving>();
+      source != nullptr && source->get_state() == SourceHandoff::kReleased)
+    return source->forward_end_request(request);
+  // The application is not told of this FIN, so it would not record its state again.
   const bool was_state_current = ownership_recorder_ && ownership_recorder_->is_state_current();
   request_end(request);
   if (was_state_current && !ownership_recorder_->is_state_current())

@@ -79,7 +79,8 @@ class ServerConnection final : public Connection {
   using Leaving = std::unique_ptr<SourceHandoff>;
   struct Ended {
     Access last_access;
-    bool is_announced;  // The application has had, or will have, an event for the handle.
+    bool is_announced;                      // The application has had, or will have, an event for the handle.
+    std::unique_ptr<PeerSender> successor;  // After a committed handoff.
   };
 
   Access get_access() const override;
@@ -112,6 +113,7 @@ class ServerConnection final : public Connection {
   // The source may forget the connection once it has this confirmation.
   void confirm_activation();
   void hold_output();
+  // Passes `request` on if the connection has left.
   void apply_frozen_end_request(const EndRequestMessage& request);
 
   std::variant<Owning, Resuming, Arriving, Leaving, Ended> state_;

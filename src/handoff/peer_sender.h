@@ -26,6 +26,8 @@ class PeerSender {
   virtual OffsetRange get_bulk_backlog() = 0;
   // Whether the target has accepted offers ahead of this attempt's since the last call.
   virtual bool poll_offer_progress() = 0;
+  // Ends the attempt, which receives nothing afterwards. send_message() still works on the control link.
+  virtual void end_attempt() = 0;
 
   // The datagram overtakes messages that wait for a retransmission; the stream repeats until confirmed.
   void send_vote(Vote vote) {

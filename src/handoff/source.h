@@ -27,6 +27,11 @@ class SourceHandoff {
   void forward_end_request(const EndRequestMessage& request) {
     peer_->send_message(LinkKind::kControl, request);
   }
+  // No other call may follow.
+  std::unique_ptr<PeerSender> take_target() {
+    peer_->end_attempt();
+    return std::move(peer_);
+  }
 
   // Moves bytes to the target and applies the timeout. Call it before each packet.
   void advance_attempt(TimePoint now);

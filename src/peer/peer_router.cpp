@@ -39,11 +39,7 @@ class PeerRouter::Sender final : public PeerSender {
     peer_->attempts[attempt_] = user_;
     peer_->update_dormancy();
   }
-  ~Sender() override {
-    peer_->attempts.erase(attempt_);
-    peer_->bulk_users.erase(user_);
-    peer_->update_dormancy();
-  }
+  ~Sender() override { end_attempt(); }
   Sender(const Sender&) = delete;
   Sender& operator=(const Sender&) = delete;
 
@@ -75,6 +71,12 @@ class PeerRouter::Sender final : public PeerSender {
   bool poll_offer_progress() override {
     const std::uint64_t count = peer_->answered_offer_count;
     return std::exchange(polled_answer_count_, count) < count && count <= max_earlier_answer_count_;
+  }
+
+  void end_attempt() override {
+    peer_->attempts.erase(attempt_);
+    peer_->bulk_users.erase(user_);
+    peer_->update_dormancy();
   }
 
  private:

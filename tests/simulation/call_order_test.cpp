@@ -119,6 +119,26 @@ TEST(CallOrderTest, FinishEndsTheStreamOfAFrozenConnection) {
   }
 }
 
+TEST(CallOrderTest, DelayedAbortFollowsAFurtherHandoff) {
+  ScriptedTestbed testbed;
+  const HandlePair handles = testbed.connect_client();
+  const PreparedHandoff handoff = testbed.prepare_handoff(handles.source);
+  testbed.get_network().cut_link(testbed.target.get_index(), testbed.source.get_index(), 1s);
+  testbed.source.get_endpoint().freeze(handles.source, handoff.epoch, {});
+  testbed.run_for(kRtt / 2);
+  testbed.get_network().cut_link(testbed.source.get_index(), testbed.target.get_index(), 1s);
+  ASSERT_EQ(testbed.source.get_endpoint().abort(handles.source, "revoked"), Status::kOk);
+
+  testbed.wait_for_event<HandoffActivated>(testbed.target);
+  testbed.target.get_endpoint().start_handoff(handoff.target, testbed.third_server.get_target());
+  testbed.third_server.get_endpoint().accept_handoff(
+      testbed.wait_for_event<HandoffOffered>(testbed.third_server).handle);
+  const Epoch epoch = testbed.wait_for_event<FreezeRequested>(testbed.target).epoch;
+  testbed.target.get_endpoint().freeze(handoff.target, epoch, {});
+  testbed.wait_for_event<HandoffActivated>(testbed.third_server);
+  EXPECT_EQ(testbed.wait_for_event<Closed>(testbed.client).reason, "revoked");
+}
+
 TEST(CallOrderTest, ViewSurvivesConsumeAndWrite) {
   ScriptedTestbed testbed;
   const HandlePair handles = testbed.connect_client();
