@@ -99,8 +99,6 @@ void RandomCaller::make_handoff_call(ConnectionHandle handle) {
 void RandomCaller::make_ending_call(ConnectionHandle handle) {
   const auto call = random_.draw_choice(
       {&EndpointMonitor::finish, &EndpointMonitor::finish, &EndpointMonitor::close, &EndpointMonitor::abort});
-  // Otherwise a poll_transmit() would start the timeout of close() at a stale time.
-  if (call == &EndpointMonitor::close) advance_time(process_.get_local_time());
   std::invoke(call, monitor_, handle);
 }
 
@@ -111,10 +109,20 @@ void RandomCaller::make_driver_call() {
   const bool are_calls_recorded = std::ranges::all_of(
       monitor_.get_states(), [](const auto& entry) { return entry.second.early_records.empty(); });
   if (are_calls_recorded && random_.draw_bool(0.7)) {
+    if (has_new_close()) advance_time(process_.get_local_time());
     process_.transmit_datagram();
     return;
   }
   advance_time(process_.get_local_time() - random_.draw_choice<Duration>({0s, 1s}));
+}
+
+// The timeout of a close() starts at the time that the next poll_transmit() has.
+bool RandomCaller::has_new_close() const {
+  return std::ranges::any_of(monitor_.get_states(), [this](const auto& entry) {
+    const HandleState& state = entry.second;
+    return state.history &&
+           state.history->get_stream(state.side).close_time == environment_.scheduler.get_time();
+  });
 }
 
 void RandomCaller::advance_time(TimePoint now) {

@@ -27,6 +27,7 @@ class RandomCaller {
   void make_handoff_call(ConnectionHandle handle);
   void make_ending_call(ConnectionHandle handle);
   void make_driver_call();
+  bool has_new_close() const;
   void advance_time(TimePoint now);
   void make_endpoint_call();
   // For calls that the monitor does not forward.
