@@ -37,14 +37,10 @@ struct Output {
 
 std::string format_id(auto id) { return fmt::format("{:016x}", id.get_value()); }
 
-double count_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
-
 void add_attempt(Output& output, const std::string& name, const PastAttempt& attempt) {
-  const double wait_ms = count_milliseconds(attempt.wait_duration);
-  const double prepare_ms = count_milliseconds(attempt.prepare_duration);
-  const double freeze_ms = count_milliseconds(attempt.freeze_duration);
+  const double wait_ms = to_milliseconds(attempt.wait_duration);
+  const double prepare_ms = to_milliseconds(attempt.prepare_duration);
+  const double freeze_ms = to_milliseconds(attempt.freeze_duration);
   output.add_row(
       "attempts",
       {{"node", name},
@@ -55,11 +51,11 @@ void add_attempt(Output& output, const std::string& name, const PastAttempt& att
        {"wait_ms", wait_ms},
        {"prepare_ms", prepare_ms},
        {"freeze_ms", freeze_ms},
-       {"age_ms", count_milliseconds(attempt.age)}},
+       {"age_ms", to_milliseconds(attempt.age)}},
       fmt::format(
           "{:.1f}s ago: {} {} from={} to={} wait={:.1f}ms prepare={:.1f}ms freeze={:.1f}ms reason={:?}",
-          count_milliseconds(attempt.age) / 1000, format_id(attempt.connection), attempt.outcome, name,
-          attempt.target, wait_ms, prepare_ms, freeze_ms, attempt.reason));
+          to_seconds(attempt.age), format_id(attempt.connection), attempt.outcome, name, attempt.target,
+          wait_ms, prepare_ms, freeze_ms, attempt.reason));
 }
 
 void add_connections(Output& output, const char* list_name, std::string_view label, const std::string& name,
@@ -168,10 +164,10 @@ void print_location(OutputFormat format, const Directory& placement, const std::
            {"connection_id", format_id(id)},
            {"epoch", epoch.get_value()},
            {"client_address", address},
-           {"rtt_ms", count_milliseconds(rtt)},
+           {"rtt_ms", to_milliseconds(rtt)},
            {"loss_rate", loss_rate}},
           fmt::format("node={} connection={} epoch={} client={} rtt={:.1f}ms loss={:.1f}%", name,
-                      format_id(id), epoch.get_value(), address, count_milliseconds(rtt), 100 * loss_rate));
+                      format_id(id), epoch.get_value(), address, to_milliseconds(rtt), 100 * loss_rate));
     }
     for (const PastAttempt& attempt : location.attempts)
       attempts_by_age.insert({attempt.age, {name, attempt}});

@@ -37,7 +37,7 @@ struct MoveProgress {
   // The rest is set when finished. Each list has the first kMaxListSize connections.
   std::uint64_t unmoved_count = 0;  // Still on the node.
   std::vector<UnmovedConnection> unmoved;
-  std::uint64_t lost_count = 0;  // Failed before they moved, for example by a timeout.
+  std::uint64_t lost_count = 0;  // Failed before they moved, or closed by a shutdown or a buffer limit.
   std::vector<UnmovedConnection> lost;
 };
 

@@ -16,7 +16,7 @@ bool is_selected(const CommandRecord& command, const SessionHistory& session) {
 }
 
 bool is_listed(const std::vector<UnmovedConnection>& list, const SessionHistory& session) {
-  return std::ranges::count(list, session.terminal->id, &UnmovedConnection::id) > 0;
+  return std::ranges::count(list, session.connection, &UnmovedConnection::id) > 0;
 }
 
 }  // namespace

@@ -43,9 +43,9 @@ class LedgerSession final : public Base {
     SIM_TRACE(scheduler_, process_.get_host().get_name(), "terminal {}: activated by cause {} as ID {:x}",
               terminal_.index, static_cast<int>(cause), this->get_connection_id().get_value());
     verify_condition(this->get_account() == terminal_.account && !record_, "a wrong or repeated activation");
-    terminal_.id = this->get_connection_id();
     record_ = &history_.sessions.emplace_back(
         SessionHistory{&terminal_, process_.get_host().get_index(), scheduler_.get_time()});
+    record_->connection = terminal_.id = this->get_connection_id();
     if (cause == ActivationCause::kLogon) schedule_report();
   }
 

@@ -40,6 +40,7 @@ struct SessionHistory {
   TimePoint activation_time;
   TimePoint end_time = kNever;
   std::optional<CloseCause> end_cause;  // Empty after a crash.
+  ConnectionId connection;              // A terminal that repeats its logon has several.
 
   bool is_active_at(TimePoint time) const { return activation_time <= time && time < end_time; }
 };

@@ -197,7 +197,8 @@ class VenueRun {
     const TimePoint deadline = simulation_.get_time() + kConvergenceTimeout;
     simulation_.run_for(1s);  // Every node has the directory now.
     const auto is_unpinned = [&](const SessionHistory& session) {
-      return !moved_accounts_.contains(session.terminal->account);
+      return session.host < history_.admission_node_count ||
+             !moved_accounts_.contains(session.terminal->account);
     };
     while (!venue_.describe_misplaced_sessions(is_unpinned).empty()) {
       SIM_REQUIRE(simulation_.get_time() < deadline, "convergence: incomplete after {} s{}",

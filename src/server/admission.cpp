@@ -74,9 +74,14 @@ void Admission::move_to_gateway(SessionHost& host) {
 
 void Admission::set_logon_timeout(SessionHost& host, const char* reason_text) {
   context_.timers.cancel_timer(host.timer);
-  host.timer = context_.timers.add_timer(
-      context_.get_time() + context_.settings.logon_timeout,
-      [this, &host, reason_text] { reject_logon(host, {ReasonCode::kTimeout, reason_text}); });
+  host.timer = context_.timers.add_timer(context_.get_time() + context_.settings.logon_timeout,
+                                         [this, &host, reason_text] {
+                                           // The request or the Authenticator's result may have arrived, and
+                                           // wait for this node's log.
+                                           if (context_.endpoint.is_delivery_stalled())
+                                             return set_logon_timeout(host, reason_text);
+                                           reject_logon(host, {ReasonCode::kTimeout, reason_text});
+                                         });
 }
 
 void Admission::apply_result(SessionHost& host, Result& result) {

@@ -46,6 +46,22 @@ MoveProgress list_remaining_connections(const MoveProgress& progress, const Sess
   return remaining;
 }
 
+// `ended` is a result of Drainer::start_count().
+MoveProgress make_drain_counts(const MoveProgress& ended, const SessionTable& sessions) {
+  return {.selected_count = ended.moved_count + ended.lost_count + sessions.get_count(),
+          .moved_count = ended.moved_count};
+}
+
+MoveProgress make_drain_result(const MoveProgress& ended, const MoveProgress& remaining,
+                               const SessionTable& sessions) {
+  MoveProgress result = ended;
+  result.is_finished = true;
+  result.selected_count = make_drain_counts(ended, sessions).selected_count;
+  result.unmoved_count = remaining.unmoved_count;
+  result.unmoved = remaining.unmoved;
+  return result;
+}
+
 }  // namespace
 
 void ControlService::add_connection(ConnectionHandle handle, const PeerIdentity& client) {
@@ -79,9 +95,12 @@ void ControlService::run_due_work() {
 
 void ControlService::report_drain_result() {
   if (drain_requesters_.empty()) return;
-  if (const std::optional<ControlReply::Body> result = poll_drain_result()) {
-    for (const Requester& requester : std::exchange(drain_requesters_, {})) send_reply(requester, *result);
-  }
+  const std::optional<ControlReply::Body> result = poll_drain_result();
+  if (!result) return;
+  const auto* remaining = std::get_if<MoveProgress>(&*result);
+  for (const auto& [requester, ended] : std::exchange(drain_requesters_, {}))
+    send_reply(requester,
+               remaining == nullptr ? *result : make_drain_result(*ended, *remaining, context_.sessions));
 }
 
 void ControlService::close_connections(const Reason& reason) {
@@ -128,7 +147,8 @@ void ControlService::report_progress() {
   for (const auto& [requester, operation] : moves_) {
     if (!operation->is_finished()) send_reply(requester, operation->get_progress());
   }
-  for (const Requester& requester : drain_requesters_) send_reply(requester, drainer_.get_counts());
+  for (const auto& [requester, ended] : drain_requesters_)
+    send_reply(requester, make_drain_counts(*ended, context_.sessions));
   if (!moves_.empty() || !drain_requesters_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
 }
 
@@ -160,15 +180,12 @@ ControlReply::Body ControlService::start_operation(const Requester& requester,
 std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (!drainer_.is_draining()) return RequestFailed{"an undrain cancelled the drain"};
   // A connection that the operation lists has left since, or went to another gateway than the policy names.
-  if (get_node_state() == NodeState::kDrained) return drainer_.take_result();
+  if (get_node_state() == NodeState::kDrained) return MoveProgress{};
   const MoveOperation& operation = drainer_.get_operation();
   if (!operation.is_finished()) return std::nullopt;
   if (MoveProgress progress = list_remaining_connections(operation.get_progress(), context_.sessions);
       progress.unmoved_count > 0) {
-    MoveProgress result = drainer_.take_result();
-    result.unmoved_count = progress.unmoved_count;
-    result.unmoved = std::move(progress.unmoved);
-    return result;
+    return progress;
   }
   if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
   if (context_.sessions.is_empty() && !context_.is_log_drained())
@@ -222,9 +239,9 @@ ControlReply::Body ControlService::handle_request(const Requester& requester, co
   if (request.sets_drain_mark)
     config_.directory_change_callback({.drain_marks = {{context_.self.name, true}}},
                                       [](const std::string&) {});
-  drain_requesters_.push_back(requester);
+  drain_requesters_.emplace_back(requester, drainer_.start_count());
   progress_timer_.set_timeout(kControlProgressInterval);
-  return drainer_.get_counts();
+  return make_drain_counts(*drain_requesters_.back().second, context_.sessions);
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const UndrainRequest&) {

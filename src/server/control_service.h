@@ -56,7 +56,7 @@ class ControlService {
   ReplySender make_reply_sender(const Requester& requester);
   ControlReply::Body start_operation(const Requester& requester, const std::vector<SessionHost*>& hosts,
                                      const MovePolicy& policy, MoveCause cause);
-  // Empty while the drain is in progress.
+  // Empty while the drain is in progress. A MoveProgress has only the unmoved connections.
   std::optional<ControlReply::Body> poll_drain_result();
   // Unless this is the last reply, it also schedules the next.
   ControlReply::Body poll_undrain(const Requester& requester, TimePoint undrain_time);
@@ -84,7 +84,7 @@ class ControlService {
   std::map<ConnectionHandle, LineChannel> channels_;
   std::map<ConnectionHandle, PeerIdentity> operators_;
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
-  std::vector<Requester> drain_requesters_;
+  std::vector<std::pair<Requester, std::shared_ptr<const MoveProgress>>> drain_requesters_;
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
   Timer progress_timer_{context_.timers, [this] { report_progress(); }};
 };

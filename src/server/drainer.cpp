@@ -6,6 +6,9 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kDrainRetryInterval = std::chrono::seconds{1};
+// The mark of `hst ctl drain` can reach this node through another before the request does. This is five times
+// the default reply timeout, for a command that contacts hundreds of nodes.
+constexpr Duration kMaxRequestDelay = std::chrono::seconds{10};
 
 }  // namespace
 
@@ -13,7 +16,6 @@ void Drainer::start_drain(const MovePolicy& policy) {
   if (is_shutting_down()) return;
   if (!is_draining()) {
     log_info("drain started");
-    progress_ = {};
     if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kDraining);
   } else if (!is_burst(policy) || !policy.targets.empty()) {
     // The requests of the replaced drain would ignore the new pace and targets.
@@ -28,6 +30,8 @@ void Drainer::end_drain() {
   if (!is_draining() || is_shutting_down()) return;
   log_info("drain ended; serving again");
   operation_.reset();
+  mark_count_.reset();
+  mark_timer_.cancel_deadline();
   if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kServing);
   scheduler_.cancel_requests(MoveCause::kDrain);
 }
@@ -49,7 +53,10 @@ void Drainer::follow_drain_mark() {
   const bool has_drain_mark = context_.directory.has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();
-  if (accepts_logons()) start_drain({});
+  if (!accepts_logons()) return;
+  mark_count_ = start_count();
+  mark_timer_.set_timeout(kMaxRequestDelay);
+  start_drain({});
 }
 
 void Drainer::handle_arrival() {
@@ -57,25 +64,25 @@ void Drainer::handle_arrival() {
 }
 
 void Drainer::handle_close(const SessionHost& host, const MoveResult& result) {
-  if (!is_draining()) return;
-  if (std::holds_alternative<Moved>(result)) ++progress_.moved_count;
-  if (const auto* ended = std::get_if<ConnectionEnded>(&result))
-    count_lost_connection(progress_, host, ended->cause);
+  for (const std::weak_ptr<MoveProgress>& count : counts_) {
+    const std::shared_ptr<MoveProgress> progress = count.lock();
+    if (!progress) continue;
+    if (std::holds_alternative<Moved>(result)) ++progress->moved_count;
+    if (const auto* end = std::get_if<ConnectionEnded>(&result)) count_lost_connection(*progress, host, *end);
+  }
 }
 
-MoveProgress Drainer::get_counts() const {
-  return {.selected_count = progress_.moved_count + progress_.lost_count + context_.sessions.get_count(),
-          .moved_count = progress_.moved_count};
-}
-
-MoveProgress Drainer::take_result() {
-  progress_.is_finished = true;
-  progress_.selected_count = get_counts().selected_count;
-  return std::exchange(progress_, {});
+std::shared_ptr<const MoveProgress> Drainer::start_count() {
+  if (mark_count_) return std::exchange(mark_count_, nullptr);
+  std::erase_if(counts_, [](const auto& count) { return count.expired(); });
+  auto progress = std::make_shared<MoveProgress>();
+  counts_.push_back(progress);
+  return progress;
 }
 
 std::optional<Reason> Drainer::get_refusal() const {
-  if (is_shutting_down()) return Reason{ReasonCode::kShuttingDown, "the node is shutting down"};
+  if (is_shutting_down())
+    return Reason{ReasonCode::kShuttingDown, "the node is shutting down", kRefusalLifetime};
   if (is_draining()) return Reason{ReasonCode::kDraining, "the node is draining"};
   return std::nullopt;
 }

@@ -27,10 +27,9 @@ class Drainer {
   bool accepts_logons() const { return !is_draining() || cause_ == Cause::kLowDiskSpace; }
   // Requires is_draining().
   const MoveOperation& get_operation() const { return *operation_; }
-  // A drain mark, the request that set it and each retry have their own operation, so both count the moved
-  // and lost connections since the node stopped serving, or since take_result().
-  MoveProgress get_counts() const;
-  MoveProgress take_result();
+  // The result counts the moved and lost connections from now on, across retries and replaced drains. If a
+  // drain mark has just started the drain, it counts from then.
+  std::shared_ptr<const MoveProgress> start_count();
   // Why the node takes no connection now.
   std::optional<Reason> get_refusal() const;
 
@@ -48,7 +47,9 @@ class Drainer {
   bool has_drain_mark_ = false;
   Cause cause_ = Cause::kRequest;  // Of the latest drain.
   bool moves_connections_ = context_.self.role == NodeRole::kGateway;
-  MoveProgress progress_;
+  std::vector<std::weak_ptr<MoveProgress>> counts_;
+  std::shared_ptr<const MoveProgress> mark_count_;  // Awaits the request of the command that set the mark.
+  Timer mark_timer_{context_.timers, [this] { mark_count_.reset(); }};
   Timer retry_timer_{context_.timers, [this] { retry_drain(); }};
 };
 

@@ -60,7 +60,8 @@ std::optional<Reason> EventRouter::get_refusal(bool is_logon) const {
   if (context.sessions.get_count() >= context.endpoint_config.max_connections)
     return Reason{ReasonCode::kConnectionLimit, "the node has reached max_connections"};
   if (!context.can_commit())
-    return Reason{ReasonCode::kStorageUnavailable, "the node cannot reach a majority of its log group"};
+    return Reason{ReasonCode::kStorageUnavailable, "the node cannot reach a majority of its log group",
+                  kRefusalLifetime};
   return std::nullopt;
 }
 
@@ -183,7 +184,7 @@ void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   host.phase = SessionPhase::kClosing;
   runner.end_session(host, /*was_frozen=*/false, {closed.cause});
   admission.handle_close(host);
-  const MoveResult result = scheduler.handle_close(host, closed.cause);
+  const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
   context.sessions.remove_host(host);

@@ -119,12 +119,12 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
   return request.target.name;
 }
 
-MoveResult HandoffScheduler::handle_close(SessionHost& host, CloseCause cause) {
-  MoveResult result = ConnectionEnded{cause};
+MoveResult HandoffScheduler::handle_close(SessionHost& host, const ConnectionEnded& end) {
+  MoveResult result = end;
   const auto entry = requests_.find(host.handle);
   if (entry == requests_.end()) return result;
   if (entry->second.stage == Stage::kCommitted) result = Moved{entry->second.target.name};
-  finish_request(host, result, cause == CloseCause::kHandedOff);
+  finish_request(host, result, end.cause == CloseCause::kHandedOff);
   return result;
 }
 

@@ -16,6 +16,7 @@ struct MoveFailed {
 };
 struct ConnectionEnded {
   CloseCause cause;
+  ReasonCode reason_code;
 };
 using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
 
@@ -54,7 +55,7 @@ class HandoffScheduler {
   // Returns the name of the attempt's target.
   std::string handle_outcome(const SessionHost& host, const HandoffFinished& event);
   // Returns Moved or ConnectionEnded.
-  MoveResult handle_close(SessionHost& host, CloseCause cause);
+  MoveResult handle_close(SessionHost& host, const ConnectionEnded& end);
 
  private:
   enum class Stage : std::uint8_t { kQueued, kAttempting, kWaiting, kCommitted };

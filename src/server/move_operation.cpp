@@ -17,9 +17,14 @@ MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_sta
 
 }  // namespace
 
-void count_lost_connection(MoveProgress& progress, const SessionHost& host, CloseCause cause) {
-  if (is_failure(cause) && progress.lost_count++ < MoveProgress::kMaxListSize)
-    progress.lost.push_back({host.connection_id, host.state.account, std::string{to_string(cause)}});
+void count_lost_connection(MoveProgress& progress, const SessionHost& host, const ConnectionEnded& end) {
+  const bool is_closed_by_node =
+      end.cause == CloseCause::kClosedLocally &&
+      (end.reason_code == ReasonCode::kShuttingDown || end.reason_code == ReasonCode::kBufferLimit);
+  if (!is_closed_by_node && !is_failure(end.cause)) return;
+  if (progress.lost_count++ >= MoveProgress::kMaxListSize) return;
+  const std::string_view reason = is_closed_by_node ? to_string(end.reason_code) : to_string(end.cause);
+  progress.lost.push_back({host.connection_id, host.state.account, std::string{reason}});
 }
 
 MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler,
@@ -58,7 +63,7 @@ void MoveOperation::Results::add_result(const SessionHost& host, const MovePlan&
                           ++progress.moved_count;
                         },
                         [&](const MoveFailed& failure) { add_unmoved(failure.reason); },
-                        [&](ConnectionEnded ended) { count_lost_connection(progress, host, ended.cause); }},
+                        [&](ConnectionEnded ended) { count_lost_connection(progress, host, ended); }},
              result);
 }
 

@@ -8,8 +8,8 @@
 
 namespace hst::server {
 
-// Adds `host` to the lost connections of `progress` if `cause` is a failure.
-void count_lost_connection(MoveProgress& progress, const SessionHost& host, CloseCause cause);
+// Adds `host` to the lost connections of `progress` unless its client or the application chose `end`.
+void count_lost_connection(MoveProgress& progress, const SessionHost& host, const ConnectionEnded& end);
 
 // One drain, move or rebalance: makes the scheduled requests and counts their results. Destroying it stops
 // the schedule, but not the requests in progress.

@@ -195,8 +195,8 @@ void Server::handle_event(const Event& event) { implementation_->router.handle_e
 
 void Server::run_due_work() {
   Implementation& parts = *implementation_;
-  parts.timers.run_due_timers();
   parts.admission.apply_results();
+  parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
   parts.scheduler.start_attempts();
   parts.operations.report_finished_operations();

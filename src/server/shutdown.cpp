@@ -70,7 +70,7 @@ void Shutdown::stop_application() {
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     const CloseCause cause = was_frozen ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
-    scheduler_.handle_close(host, cause);
+    scheduler_.handle_close(host, {cause, ReasonCode::kShuttingDown});
     runner_.end_session(host, was_frozen, {cause});
   }
   context_.application.handle_stop();

@@ -4,7 +4,6 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kMaxPeerSilence = std::chrono::milliseconds{400};
-constexpr Duration kRefusalLifetime = std::chrono::milliseconds{500};
 
 }  // namespace
 

@@ -6,6 +6,9 @@
 
 namespace hst::server {
 
+// How long a source or a client avoids a node that has refused it for a temporary reason.
+inline constexpr Duration kRefusalLifetime = std::chrono::milliseconds{500};
+
 using NodeNames = std::set<std::string, std::less<>>;
 
 // Where and until when to move a connection. The connections of one operation share it.

@@ -63,6 +63,7 @@ class Timer {
     });
   }
   void set_timeout(Duration timeout) { set_deadline(queue_.get_time() + timeout); }
+  void cancel_deadline() { queue_.cancel_timer(key_); }
 
  private:
   TimerQueue& queue_;

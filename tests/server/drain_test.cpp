@@ -81,5 +81,33 @@ TEST_F(DrainTest, ShutdownMovesConnectionsOrReportsThem) {
   EXPECT_EQ(terminal.closed.value().reason_code, ReasonCode::kShuttingDown);
 }
 
+TEST_F(DrainTest, ConnectionThatAShutdownClosesIsLost) {
+  start_cluster(1);
+  TestTerminal& terminal = log_on("alice");
+  TestNode& gateway = get_gateway(0);
+  MoveProgress progress;
+  gateway.server->move_sessions({gateway.get_session("alice").get_id()}, {.rate = 1},
+                                [&](const MoveProgress& result) { progress = result; });
+  gateway.server->close_connections();
+  run_until([&] { return progress.is_finished && terminal.closed; });
+  ASSERT_EQ(progress.lost_count, 1);
+  EXPECT_EQ(progress.lost.at(0).reason, "shutting_down");
+}
+
+TEST_F(DrainTest, ResultCountsTheMovesOfARecentDrainMarkOnly) {
+  start_cluster(2);
+  for (const auto& [request_delay, expected_count] : {std::pair{1s, 1}, {40s, 0}}) {
+    directory_.drain_marks.clear();
+    log_on("alice");
+    directory_.overrides["alice"] = "gateway-1";
+    directory_.drain_marks = {"gateway-0"};
+    publish_directory();
+    run_for(request_delay);
+    const MoveProgress progress = run_control_request(get_gateway(0), DrainRequest{});
+    EXPECT_EQ(progress.selected_count, expected_count);
+    EXPECT_EQ(progress.moved_count, expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace hst::server

@@ -119,5 +119,22 @@ TEST_F(FailoverTest, LogHasTheReplacedRecords) {
   EXPECT_THAT(records, ElementsAre("add a\nxget\n", "add b\n"));
 }
 
+TEST_F(FailoverTest, LogonOutlastsAStallOfTheAdmissionNodesLog) {
+  hst::Authenticator::Callback pending_callback;
+  authenticate_ = [&](const AuthenticationRequest&, auto callback) {
+    pending_callback = std::move(callback);
+  };
+  connect_options_ = {};
+  const TestTerminal& terminal = start_logon({"alice", kDefaultLogonParameters});
+  run_until([&] { return pending_callback != nullptr; });
+  get_gateway(0).is_cut_off = get_gateway(1).is_cut_off = true;
+  run_until([&] { return get_admission().server->get_endpoint().is_delivery_stalled(); });
+  pending_callback(Authenticated{"alice"});
+  run_for(settings_.logon_timeout + 1s);
+  get_gateway(0).is_cut_off = get_gateway(1).is_cut_off = false;
+  run_until([&] { return terminal.is_logged_on || terminal.closed; });
+  EXPECT_TRUE(terminal.is_logged_on);
+}
+
 }  // namespace
 }  // namespace hst::server

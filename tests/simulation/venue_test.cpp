@@ -10,17 +10,24 @@
 namespace hst::sim {
 namespace {
 
-// The terminal's ledgers reveal a repeated write, and a state that counts it twice.
-TEST(VenueTest, WriteBeforeAnAbortedHandoffIsResumedOnce) {
-  set_log_level(LogLevel::kOff);
-  Simulation simulation(/*seed=*/1, std::getenv("HST_SIM_TRACE") != nullptr);
-  const FaultInjector faults(simulation, /*is_replicated=*/false);
+// One admission node and two gateways, with three copies of each log.
+struct VenueTest : testing::Test {
+  VenueTest() {
+    set_log_level(LogLevel::kOff);
+    wait_for_repair(simulation);
+  }
+
+  Simulation simulation{/*seed=*/1, std::getenv("HST_SIM_TRACE") != nullptr};
+  const FaultInjector faults{simulation, /*is_replicated=*/false};
   Coverage coverage;
   VenueHistory history{
       .faults = faults, .coverage = coverage, .is_replicated = true, .has_server_crashed = true};
-  Venue venue(simulation, history, std::vector(3, HostConfig{.store = StoreKind::kReplicated}));
-  wait_for_repair(simulation);
+  Venue venue{simulation, history, std::vector(3, HostConfig{.store = StoreKind::kReplicated})};
   Host& client = venue.add_terminal_host({}, {.delay = 15ms});
+};
+
+// The terminal's ledgers reveal a repeated write, and a state that counts it twice.
+TEST_F(VenueTest, WriteBeforeAnAbortedHandoffIsResumedOnce) {
   for (int index = 0; index < 2; ++index)
     venue.start_terminal(client, {.account = "account", .failover_timeout = 100ms});
   simulation.run_for(1s);
@@ -42,6 +49,14 @@ TEST(VenueTest, WriteBeforeAnAbortedHandoffIsResumedOnce) {
   EXPECT_EQ(coverage["total resumes"], 2U);
 }
 
+TEST_F(VenueTest, LogonIsRetriedWhileTheAdmissionNodeCannotCommit) {
+  for (const HostIndex gateway : {1, 2}) simulation.get_host(gateway).pause_process(10s);
+  simulation.run_for(5s);
+  venue.start_terminal(client, {.account = "account"});
+  simulation.run_for(10s);
+  EXPECT_TRUE(history.terminals.at(0).is_connected);
+}
+
 TEST(CommandCheckerTest, RejectsResultsThatContradictTheSessions) {
   struct TestCase {
     const char* name;
@@ -49,21 +64,27 @@ TEST(CommandCheckerTest, RejectsResultsThatContradictTheSessions) {
     MoveProgress result;
     bool is_expected_valid;
   };
-  const TerminalHistory terminal{.id = ConnectionId{7}};
-  const std::vector<UnmovedConnection> list = {{terminal.id}};
+  const TerminalHistory terminal;
+  const ConnectionId connection{7};
+  const std::vector<UnmovedConnection> list = {{connection}};
   const TestCase test_cases[] = {
       {"moved", CloseCause::kHandedOff, {.selected_count = 1, .moved_count = 1}, true},
       {"counted twice", CloseCause::kHandedOff, {.selected_count = 2, .moved_count = 2}, false},
       {"listed as unmoved", std::nullopt, {.selected_count = 1, .unmoved_count = 1, .unmoved = list}, true},
       {"unmoved and omitted", std::nullopt, {}, false},
       {"listed as lost", CloseCause::kTimedOut, {.selected_count = 1, .lost_count = 1, .lost = list}, true},
+      {"another connection listed",
+       CloseCause::kTimedOut,
+       {.selected_count = 1, .lost_count = 1, .lost = {{ConnectionId{8}}}},
+       false},
       {"lost and omitted", CloseCause::kTimedOut, {}, false},
   };
   const CommandRecord drain{0, DrainRequest{}, TimePoint{1s}, TimePoint{2s}, TimePoint{4s}};
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
-    const std::deque<SessionHistory> sessions = {
-        {&terminal, 0, TimePoint{}, test_case.end_cause ? TimePoint{3s} : kNever, test_case.end_cause}};
+    const std::deque<SessionHistory> sessions = {{&terminal, 0, TimePoint{},
+                                                  test_case.end_cause ? TimePoint{3s} : kNever,
+                                                  test_case.end_cause, connection}};
     if (test_case.is_expected_valid) {
       EXPECT_NO_THROW(verify_move_result(sessions, drain, test_case.result));
     } else {
