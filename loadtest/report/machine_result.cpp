@@ -30,6 +30,7 @@ void MachineResult::merge(const MachineResult& other) {
   peak_rss_bytes = std::max(peak_rss_bytes, other.peak_rss_bytes);
   stale_packets_rejected += other.stale_packets_rejected;
   frames_forwarded += other.frames_forwarded;
+  under_replicated_count += other.under_replicated_count;
   wire_datagrams += other.wire_datagrams;
   wire_dropped += other.wire_dropped;
   wire_bytes += other.wire_bytes;
@@ -49,10 +50,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffTotals, committed, aborted, refused, u
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassHandoffs, admission, gateway)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainResult, connection_count, duration_s, is_complete)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineResult, scenario_name, seed, machine_index, machine_count,
-                                   is_log_enabled, errors, crashed_nodes, handoffs, drains, trace_counts,
-                                   connection_counts, setup_duration_s, server_cpu_s, peak_rss_bytes,
-                                   stale_packets_rejected, frames_forwarded, wire_datagrams, wire_dropped,
-                                   wire_bytes, wire_overload_drops)
+                                   is_log_enabled, node_names, errors, crashed_nodes, handoffs, drains,
+                                   trace_counts, connection_counts, setup_duration_s, server_cpu_s,
+                                   peak_rss_bytes, stale_packets_rejected, frames_forwarded,
+                                   under_replicated_count, wire_datagrams, wire_dropped, wire_bytes,
+                                   wire_overload_drops)
 
 void write_machine_result(const std::filesystem::path& output_directory,
                           const std::filesystem::path& scenario_path, MachineResult result) {

@@ -46,7 +46,8 @@ struct MachineResult {
   std::uint64_t seed = 0;
   std::uint64_t machine_index = 0;
   std::uint64_t machine_count = 1;
-  bool is_log_enabled = true;       // If false, the history is not compared with delivery logs.
+  bool is_log_enabled = true;  // If false, the history is not compared with delivery logs.
+  std::vector<std::string> node_names;
   std::vector<std::string> errors;  // Each fails the run, for example the unexpected exit of a node.
   // Nodes that crashed through a deliberate fault outside the scenario, such as a power cut.
   std::vector<std::string> crashed_nodes;
@@ -61,6 +62,7 @@ struct MachineResult {
   std::uint64_t peak_rss_bytes = 0;  // Of the largest node.
   std::uint64_t stale_packets_rejected = 0;
   std::uint64_t frames_forwarded = 0;
+  std::uint64_t under_replicated_count = 0;  // After the scenario. Each node counts the logs that it holds.
   std::uint64_t wire_datagrams = 0;
   std::uint64_t wire_dropped = 0;
   std::uint64_t wire_bytes = 0;

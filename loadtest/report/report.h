@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "loadtest/scenario/scenario.h"
+#include "loadtest/report/run_results.h"
 #include "support/command.h"
 
 namespace hst::report {
@@ -19,7 +19,7 @@ struct Report {
 // Reads the result files in `result_directories` and their subdirectories, and writes report.json and
 // report.html to `output_directory`.
 Report write_report(const std::vector<std::filesystem::path>& result_directories,
-                    const std::filesystem::path& output_directory);
+                    const std::filesystem::path& output_directory, const HostIndexes& failed_hosts = {});
 
 // The names that the scenario's [expect] table may use.
 std::vector<std::string> list_report_fields(const scenario::Scenario& scenario);

@@ -134,7 +134,8 @@ ReportFields describe_measurements(const RunResults& run) {
       {"cpu_s", run.machines.server_cpu_s},
       {"peak_rss_bytes", run.machines.peak_rss_bytes},
       {"stale_packets_rejected", run.machines.stale_packets_rejected + run.terminals.stale_packets_rejected},
-      {"frames_forwarded", run.machines.frames_forwarded}};
+      {"frames_forwarded", run.machines.frames_forwarded},
+      {"under_replicated_count", run.machines.under_replicated_count}};
   fields["wire"] = {{"datagrams", run.machines.wire_datagrams + run.terminals.datagrams_sent},
                     {"dropped", run.machines.wire_dropped},
                     {"bytes", run.machines.wire_bytes + run.terminals.bytes_sent},

@@ -56,7 +56,8 @@ history::CheckResult check_run(const RunResults& run, const history::History& hi
 
 }  // namespace
 
-RunResults load_run_results(const std::vector<fs::path>& result_directories) {
+RunResults load_run_results(const std::vector<fs::path>& result_directories,
+                            const HostIndexes& failed_hosts) {
   const PathsByName paths = find_result_files(result_directories);
   const fs::path first_path = find_first_machine_result(paths);
   const auto get_scenario_path = [](const fs::path& path) { return path.parent_path() / "scenario.toml"; };
@@ -77,16 +78,29 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories) {
     if (const fs::path* path = find_path(name)) history.merge(history::read_history(*path));
   };
 
+  if (!failed_hosts.empty() && *failed_hosts.rbegin() >= run.machines.machine_count) {
+    throw_invalid_input("--failed-hosts has {}, but the run has the hosts 0 to {}", *failed_hosts.rbegin(),
+                        run.machines.machine_count - 1);
+  }
+  std::set<std::string> failed_nodes;
+  for (scenario::NodeIndex index = 0; index < run.scenario.get_node_count() && !failed_hosts.empty(); ++index)
+    failed_nodes.insert(run.scenario.get_node_name(index));
+
   const std::string scenario_text = read_file(get_scenario_path(first_path));
   for (std::uint64_t index = 0; index < run.machines.machine_count; ++index) {
+    const std::string name = fmt::format("machine-{}.result", index);
+    if (failed_hosts.contains(index) && !paths.contains(name)) continue;
     if (run.machines.is_log_enabled) merge_history(fmt::format("logs-{}.history", index));
-    const fs::path* path = find_path(fmt::format("machine-{}.result", index));
-    if (path == nullptr || *path == first_path) continue;
+    const fs::path* path = find_path(name);
+    if (path == nullptr) continue;
     const MachineResult machine = read_machine_result(*path);
     require_same_run(
         *path, machine.seed == run.machines.seed && read_file(get_scenario_path(*path)) == scenario_text);
-    run.machines.merge(machine);
+    if (*path != first_path) run.machines.merge(machine);
+    if (failed_hosts.contains(index)) continue;
+    for (const std::string& node_name : machine.node_names) failed_nodes.erase(node_name);
   }
+  std::ranges::copy(failed_nodes, std::back_inserter(run.machines.crashed_nodes));
   run.terminals.shard_count = read_shard_count(paths);
   for (std::uint64_t index = 0; index < run.terminals.shard_count; ++index) {
     merge_history(fmt::format("terminals-{}.history", index));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "loadtest/history/checker.h"
 #include "loadtest/report/machine_result.h"
 #include "loadtest/report/terminal_result.h"
@@ -15,7 +17,11 @@ struct RunResults {
   history::CheckResult check;
 };
 
+using HostIndexes = std::set<std::uint64_t>;
+
+// The nodes of `failed_hosts` count as crashed, and their results may be missing.
 // Throws Error if the files do not belong to exactly one run.
-RunResults load_run_results(const std::vector<std::filesystem::path>& result_directories);
+RunResults load_run_results(const std::vector<std::filesystem::path>& result_directories,
+                            const HostIndexes& failed_hosts);
 
 }  // namespace hst::report

@@ -40,7 +40,9 @@ class HostRun {
     repeat_callback(kProgressInterval, &HostRun::print_counters);
     if (config_.coordination) repeat_callback(kSyncInterval, &HostRun::sync_node_results);
     wait_until_time(*start_time_ + config_.scenario.duration);
+    result_.under_replicated_count = nodes_.sum_under_replicated_counts();
     wait_for_terminals();
+    is_stopping_ = true;
     stop_servers();
     return std::move(result_);
   }
@@ -153,6 +155,11 @@ class HostRun {
   }
 
   void sample_connection_counts() {
+    // The minimum excludes the logs that lose a copy because another host has stopped first.
+    if (!is_stopping_) {
+      result_.under_replicated_count =
+          std::min(result_.under_replicated_count, nodes_.sum_under_replicated_counts());
+    }
     nodes_.poll_connection_counts([this](const std::string& name, std::uint64_t count) {
       auto& samples = result_.connection_counts[name];
       if (!is_measuring_ || (!samples.empty() && samples.back().connection_count == count)) return;
@@ -228,6 +235,7 @@ class HostRun {
   NodeEvents events_{context_, nodes_};
   std::optional<TimePoint> start_time_;
   bool is_measuring_ = false;
+  bool is_stopping_ = false;
   report::MachineResult result_;
 };
 

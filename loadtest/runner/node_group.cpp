@@ -94,7 +94,7 @@ void NodeGroup::handle_exit(Node& node, int exit_status) {
   }
   node.process.reset();
   node.resume_time = {};
-  node.connection_count = 0;
+  node.connection_count = node.under_replicated_count = 0;
   controller_.disconnect_node(node.name);
   if (exit_callback) exit_callback();
 }
@@ -110,6 +110,7 @@ void NodeGroup::poll_connection_counts(
       if (node.process && !result.replies.empty()) {
         const auto& status = std::get<NodeStatus>(result.replies.at(node.name));
         node.connection_count = status.connection_count;
+        node.under_replicated_count = status.replication.under_replicated_logs.size();
         node.has_formed_log_group |= has_complete_log_group(status);
       }
       callback(node.name, node.connection_count);
@@ -124,6 +125,12 @@ bool NodeGroup::is_paused(NodeIndex index) const {
 std::uint64_t NodeGroup::sum_connection_counts() const {
   std::uint64_t sum = 0;
   for (const auto& [index, node] : nodes_) sum += node.connection_count;
+  return sum;
+}
+
+std::uint64_t NodeGroup::sum_under_replicated_counts() const {
+  std::uint64_t sum = 0;
+  for (const auto& [index, node] : nodes_) sum += node.under_replicated_count;
   return sum;
 }
 

@@ -35,6 +35,7 @@ class NodeGroup {
   // Whether the node was ever stopped or paused on purpose, so that a control request may fail.
   bool has_injected_fault(NodeIndex index) const { return nodes_.at(index).has_injected_fault; }
   std::uint64_t sum_connection_counts() const;
+  std::uint64_t sum_under_replicated_counts() const;
   std::size_t get_ready_count() const;
   // Whether poll_connection_counts() has seen each node with a complete log group.
   bool have_formed_log_groups() const;
@@ -53,6 +54,7 @@ class NodeGroup {
     bool has_formed_log_group = false;
     bool is_status_pending = false;
     std::uint64_t connection_count = 0;
+    std::uint64_t under_replicated_count = 0;
   };
 
   SupervisedProcess::Options make_options(const ClusterConfig& cluster, NodeIndex index) const;

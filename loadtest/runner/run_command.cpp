@@ -89,6 +89,7 @@ void write_host_results(const RunConfig& config, const DataDirectory& data, repo
     const bool is_gateway = node.role == NodeRole::kGateway;
     add_node_results(node_results::read_node_results(data.get_node_results_file(node.name)), is_gateway,
                      result);
+    result.node_names.push_back(node.name);
     if (data.is_resumed()) result.crashed_nodes.push_back(node.name);
     // With replication, the surviving nodes must hold every record.
     if (!data.is_replicated() || !dead_nodes.contains(index))

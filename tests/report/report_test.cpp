@@ -43,6 +43,7 @@ struct RunFiles {
       result = {.scenario_name = "sample",
                 .machine_index = index,
                 .machine_count = 2,
+                .node_names = {fmt::format("gateway-{}", index)},
                 .drains = {{10, 1.0 + index}},
                 .server_cpu_s = 1.5,
                 .peak_rss_bytes = 1000 * (index + 1),
@@ -170,6 +171,23 @@ TEST(ReportTest, APowerCutExplainsFailuresOnOtherMachines) {
   run.machines[0].terminals.unexplained_failure_counts["gateway-1"] = 2;
   run.machines[1].result.crashed_nodes = {"gateway-1"};
   EXPECT_TRUE(run.make_report().passed);
+}
+
+TEST(ReportTest, AFailedHostExplainsOnlyItsOwnNodesAndFiles) {
+  for (const bool is_destroyed : {false, true}) {
+    for (const int node_index : {0, 1}) {
+      RunFiles run;
+      run.machines[0].terminals.unexplained_failure_counts[fmt::format("gateway-{}", node_index)] = 2;
+      run.write_files();
+      for (const char* name : {"machine-1.result", "logs-1.history"}) {
+        if (is_destroyed) std::filesystem::remove(run.get_machine_directory(1) / name);
+      }
+      const std::filesystem::path& directory = run.directory.get_path();
+      EXPECT_FALSE(write_report({directory}, directory).passed);
+      EXPECT_EQ(write_report({directory}, directory, {1}).passed, node_index == 1);
+      EXPECT_THROW(write_report({directory}, directory, {2}), Error);
+    }
+  }
 }
 
 TEST(ReportTest, FailsWithoutOneMachine) {

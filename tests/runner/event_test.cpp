@@ -211,6 +211,15 @@ events = [{ at = "500ms", action = "restart", nodes = ["admission-0", "gateway-[
   EXPECT_THAT(result.output, testing::HasSubstr("violation saved_not_logged"));
 }
 
+TEST_F(EventTest, LogsOfAClusterOfThreeStayUnderReplicatedAfterAKill) {
+  expect_pass(R"(duration = "15s"
+terminals = [{ name = "a", count = 1, order_rate = 10, failover_timeout = "1s" }]
+events = [{ at = "200ms", action = "kill", nodes = "gateway-0" }]
+[expect]
+servers.under_replicated_count = { min = 2 }
+)");
+}
+
 TEST_F(EventTest, SlowDiskDelaysOrdersWithoutReplication) {
   expect_pass(R"(duration = "1s"
 gateway_count = 1
