@@ -54,11 +54,13 @@ struct MoveReport {
   ConnectionId connection;
   std::string_view account;
   MoveCause cause = MoveCause::kRequest;
-  std::optional<HandoffOutcome> outcome;  // Of the last attempt; kRefused also if no gateway is allowed.
-  std::string_view target;                // Of the last attempt.
-  bool is_confirmed = false;              // The target and the client have confirmed the commit.
-  bool is_cancelled = false;              // An undrain or the end of the connection came before a commit.
-  TimePoint activation_time;              // When the session arrived on this node.
+  // Of the last attempt, but the cancellation of a retry does not replace kRefused. It is also kRefused if no
+  // gateway is allowed.
+  std::optional<HandoffOutcome> outcome;
+  std::string_view target;    // Of the last attempt.
+  bool is_confirmed = false;  // The target and the client have confirmed the commit.
+  bool is_cancelled = false;  // An undrain or the end of the connection came before a commit.
+  TimePoint activation_time;  // When the session arrived on this node.
   TimePoint request_time;
   TimePoint first_attempt_time = kNever;
   TimePoint end_time;

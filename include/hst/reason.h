@@ -25,6 +25,7 @@ enum class ReasonCode : std::uint16_t {
   kTimeout = 12,
   kNoTarget = 13,  // No server accepted the connection.
   kNotResumable = 14,
+  kConnectionEnded = 15,         // The end of the connection aborted its handoff.
   kFirstApplicationCode = 1000,  // Applications define the values from here on.
 };
 

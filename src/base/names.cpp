@@ -38,7 +38,8 @@ std::string_view to_string(ReasonCode code) {
                               "invalid_state",
                               "timeout",
                               "no_target",
-                              "not_resumable"};
+                              "not_resumable",
+                              "connection_ended"};
   if (const auto index = static_cast<std::size_t>(code); index < kNames.size()) return kNames[index];
   return code >= ReasonCode::kFirstApplicationCode ? "application" : "unknown";
 }

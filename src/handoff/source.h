@@ -19,7 +19,9 @@ class SourceHandoff {
   // Call it for each segment that the receive buffer has accepted.
   void handle_client_segment(const Segment& segment, std::size_t size) { sender_.add_segment(segment, size); }
   void handle_link_failure(const Reason& reason);
-  void handle_connection_end() { apply_trigger(Trigger::kEnd, "the connection ended"); }
+  void handle_connection_end() {
+    apply_trigger(Trigger::kEnd, {ReasonCode::kConnectionEnded, "the connection ended"});
+  }
   // These return whether they applied to the current state.
   bool freeze(ByteView application_state);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }

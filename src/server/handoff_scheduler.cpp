@@ -77,7 +77,9 @@ bool HandoffScheduler::can_start_attempt() const {
 
 std::string HandoffScheduler::handle_outcome(const SessionHost& host, const HandoffFinished& event) {
   Request& request = requests_.at(host.handle);
-  request.outcome = event.outcome;
+  const bool is_cancellation = event.outcome == HandoffOutcome::kAborted &&
+                               (request.is_cancelled || event.reason_code == ReasonCode::kConnectionEnded);
+  if (!is_cancellation || request.outcome != HandoffOutcome::kRefused) request.outcome = event.outcome;
   ++context_.metrics.attempts_by_outcome[to_string(event.outcome)];
   const TimePoint now = context_.get_time();
   const TimePoint freeze_time = host.phase == SessionPhase::kFrozen ? request.freeze_time : now;

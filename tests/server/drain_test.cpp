@@ -24,6 +24,21 @@ TEST_F(DrainTest, TargetThatCannotRestoreASessionRefusesIt) {
   }
 }
 
+TEST_F(DrainTest, RefusalIsReportedIfTheConnectionEndsDuringARetry) {
+  create_cluster(2);
+  get_gateway(1).probe.protocol = {"other"};
+  for (TestNode& node : nodes_) start_node(node);
+  TestTerminal& terminal = log_on("alice");
+  get_gateway(0).server->start_drain({});
+  run_for(100ms);
+  // The retry starts 500 to 700 ms after the refusal, and remains unanswered.
+  get_gateway(1).is_cut_off = true;
+  run_for(700ms);
+  terminal.endpoint->abort(terminal.handle);
+  run_until([&] { return !get_gateway(0).probe.move_outcomes.empty(); });
+  EXPECT_THAT(get_gateway(0).probe.move_outcomes, ElementsAre(HandoffOutcome::kRefused));
+}
+
 TEST_F(DrainTest, RejectedStateDoesNotDelayOtherSessions) {
   start_cluster(2);
   get_gateway(1).probe.undecodable_account = "alice";

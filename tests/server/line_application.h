@@ -17,6 +17,7 @@ struct ApplicationProbe {
   std::vector<ActivationCause> activations;
   std::vector<SessionEnd> ends;
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
+  std::vector<std::optional<HandoffOutcome>> move_outcomes;
 };
 
 // Its state is the concatenation of all "add" arguments.
@@ -93,6 +94,7 @@ class LineApplication final : public Application {
   }
   void handle_move_report(const MoveReport& report) override {
     probe_.attempt_times.emplace_back(report.account, report.first_attempt_time);
+    probe_.move_outcomes.push_back(report.outcome);
   }
 
  private:
