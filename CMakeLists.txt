@@ -12,6 +12,17 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
+# Most of a file's compile time goes to the templates that it shares with its neighbors (journal/ci-time.md).
+# Names in unnamed namespaces must therefore be unique within a target.
+if(PROJECT_IS_TOP_LEVEL AND NOT DEFINED CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 14)
+endif()
+if(CMAKE_UNITY_BUILD)
+  # GCC 12 takes each included source for a header.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+endif()
+
 include(cmake/targets.cmake)
 
 add_subdirectory(src)

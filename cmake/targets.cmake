@@ -18,14 +18,28 @@ function(hst_add_module name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
-# hst_add_test(NAME DEPENDENCY...): a GoogleTest program of the current directory's sources.
+# hst_add_test(NAME DEPENDENCY... [SHARD_COUNT COUNT] [PROPERTIES NAME VALUE...]): a GoogleTest program of the
+# current directory's sources. CTest runs it as NAME, or as the shards NAME_1 to NAME_COUNT.
 function(hst_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" SHARD_COUNT PROPERTIES)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock_main)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 900)
+  target_link_libraries(${name} PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock_main)
+  # Optimizing the assertions takes longer than running them. At this level GCC's flow analysis has false positives.
+  target_compile_options(${name} PRIVATE -Og $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  if(NOT test_SHARD_COUNT)
+    add_test(NAME ${name} COMMAND ${name})
+    set_tests_properties(${name} PROPERTIES TIMEOUT 900 ${test_PROPERTIES})
+    return()
+  endif()
+  foreach(shard RANGE 1 ${test_SHARD_COUNT})
+    math(EXPR shard_index "${shard} - 1")
+    add_test(NAME ${name}_${shard} COMMAND ${name})
+    # COST starts these long tests first.
+    set_tests_properties(${name}_${shard} PROPERTIES TIMEOUT 900 COST 100 ${test_PROPERTIES}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARD_COUNT};GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
 endfunction()
 
 # Runs Python with this build's hst package.

@@ -12,11 +12,15 @@ cmake -S . -B build/fuzz -G Ninja -DHST_BUILD_TESTS=ON -DCMAKE_CXX_COMPILER=clan
   >/dev/null
 cmake --build build/fuzz --target fuzzers
 
-for source in tests/fuzz/*_fuzzer.cpp; do
-  fuzzer=build/fuzz/${source%.cpp}
-  if ! "$fuzzer" -seed=1 -max_total_time=5 -artifact_prefix="$fuzzer-" "$@" 2>"$fuzzer.log"; then
+# run_fuzzer SOURCE LIBFUZZER_OPTION...
+run_fuzzer() {
+  local fuzzer=build/fuzz/${1%.cpp}
+  if ! "$fuzzer" -seed=1 -max_total_time=5 -artifact_prefix="$fuzzer-" "${@:2}" 2>"$fuzzer.log"; then
     tail -n 60 "$fuzzer.log"
-    exit 1
+    return 1
   fi
   echo "${fuzzer##*/}: $(grep DONE "$fuzzer.log")"
-done
+}
+
+export -f run_fuzzer
+printf '%s\n' tests/fuzz/*_fuzzer.cpp | xargs -P "$(nproc)" -I{} bash -c 'run_fuzzer "$@"' bash {} "$@"

@@ -28,7 +28,7 @@ run_tests() {
     --tests-regex "^($(IFS='|' && echo "${targets[*]}"))"
 }
 
-scripts/install-packages.sh build test
+scripts/install-packages.sh build test fuzz
 
 # A test may ignore the exit status of a node that it stops, so every report goes to a file and fails the script.
 report_directory=$PWD/build/sanitizer-reports
@@ -36,8 +36,7 @@ rm -rf "$report_directory"
 mkdir -p "$report_directory"
 trap 'find "$report_directory" -type f -exec cat {} +' EXIT
 export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
-# With both sanitizers, GCC's UBSan writes its report to stderr, and only this summary to the file.
-UBSAN_OPTIONS+=:print_summary=1
+UBSAN_OPTIONS+=:print_stacktrace=1
 
 run_tests asan "${asan_tests[@]}"
 cmake --build build/asan --target hst_sim

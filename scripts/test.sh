@@ -4,9 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/build.sh
-scripts/install-packages.sh test package
+scripts/install-packages.sh build test package
 scripts/unpack-servers.sh
 cmake --preset release -DHST_BUILD_TESTS=ON
-cmake --build build/release
+cmake --build build/release --parallel "$(nproc)"
 ctest --test-dir build/release --output-on-failure --parallel "$(nproc)" "$@"

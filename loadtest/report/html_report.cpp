@@ -151,7 +151,7 @@ Chart make_handoff_chart(const RunResults& run) {
                      make_distribution_series("admission duration", total.admission.duration)}};
 }
 
-std::string format_table(const Table& table) {
+std::string format_html_table(const Table& table) {
   std::string html;
   for (const Row& row : table) {
     html += "<tr>";
@@ -191,7 +191,7 @@ std::string format_html_report(const RunResults& run, const Summary& summary) {
   for (const Marker& marker : make_markers(run.scenario))
     html += fmt::format("<li>{}</li>\n", escape_html(marker.label));
   html += "</ol>\n";
-  for (const Table& table : summary.tables) html += format_table(table);
+  for (const Table& table : summary.tables) html += format_html_table(table);
   return html + "</html>\n";
 }
 

@@ -1,2 +1,2 @@
-hst_add_test(directory_test hst_cluster hst_test_support)
-set_tests_properties(directory_test PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})
+hst_add_test(directory_test hst_cluster hst_test_support
+             PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})

@@ -1,5 +1,5 @@
-hst_add_test(node_test hst_scenario_node hst_program_support)
-set_tests_properties(node_test PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})
+hst_add_test(node_test hst_scenario_node hst_program_support SHARD_COUNT 3
+             PROPERTIES ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${HST_SERVER_DIRECTORY})
 
 add_executable(custom_node program/main.cpp)
 target_link_libraries(custom_node PRIVATE hst::server hst_venue)

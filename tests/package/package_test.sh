@@ -9,12 +9,13 @@ server_pids=()
 trap '((${#server_pids[@]} == 0)) || { kill "${server_pids[@]}" && wait; }; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 export CCACHE_BASEDIR=$work_directory CMAKE_CXX_COMPILER_LAUNCHER=ccache CMAKE_GENERATOR=Ninja
+export CMAKE_BUILD_PARALLEL_LEVEL=2 # Other tests run at the same time.
 
 # check_project SOURCE_DIRECTORY CMAKE_OPTION
 check_project() {
   local output_directory=build-${1##*/}
   cmake -S "$1" -B "$output_directory" "$2"
-  cmake --build "$output_directory" --parallel 4
+  cmake --build "$output_directory"
   python3 "$test_directory/check_examples.py" "$output_directory"
 }
 
@@ -50,7 +51,7 @@ start_server() {
 check_exchange_example() {
   local source_directory=$1/share/doc/hst/examples/exchange
   cmake -S "$source_directory" -B exchange -DCMAKE_PREFIX_PATH="$1"
-  cmake --build exchange --parallel 4
+  cmake --build exchange
   # The example has fixed ports, so each run uses a loopback address of its own.
   sed "s/127.0.0.1/127.$((($$ >> 16) + 1)).$(($$ >> 8 & 255)).$(($$ & 255))/" "$source_directory/cluster.toml" \
     >exchange/cluster.toml
@@ -106,6 +107,7 @@ test_fetch_content() {
   cp -r "$test_directory"/../../{CMakeLists.txt,cmake,include,src} repository
   git -C repository add .
   git -C repository -c user.name=test -c user.email=test@example.com commit --quiet --no-gpg-sign --message test
+  CMAKE_BUILD_PARALLEL_LEVEL=$(nproc)
   check_project "$test_directory/consumer" -DREPOSITORY_URL="file://$PWD/repository"
 }
 

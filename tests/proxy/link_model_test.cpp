@@ -9,12 +9,12 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr TimePoint kStart{1h};
+constexpr TimePoint kLinkStart{1h};
 constexpr int kPacketCount = 100'000;
 
 class LinkModelTest : public testing::Test {
  protected:
-  DeliveryTimes send_packet(TimePoint now = kStart, std::size_t size = 1000) {
+  DeliveryTimes send_packet(TimePoint now = kLinkStart, std::size_t size = 1000) {
     return transmit_packet({link, 20ms, burst_process, bottleneck}, size, now, random);
   }
 
@@ -22,7 +22,7 @@ class LinkModelTest : public testing::Test {
   std::vector<Duration> collect_delays() {
     std::vector<Duration> delays;
     for (int index = 0; index < kPacketCount; ++index) {
-      for (const TimePoint time : send_packet()) delays.push_back(time - kStart);
+      for (const TimePoint time : send_packet()) delays.push_back(time - kLinkStart);
     }
     return delays;
   }
@@ -33,7 +33,7 @@ class LinkModelTest : public testing::Test {
   RandomGenerator random{1};
 };
 
-TEST_F(LinkModelTest, DelaysByHalfTheRtt) { EXPECT_THAT(send_packet(), ElementsAre(kStart + 10ms)); }
+TEST_F(LinkModelTest, DelaysByHalfTheRtt) { EXPECT_THAT(send_packet(), ElementsAre(kLinkStart + 10ms)); }
 
 TEST_F(LinkModelTest, DropsTheConfiguredFraction) {
   for (const double loss : {0.0, 0.3, 1.0}) {
@@ -75,16 +75,16 @@ TEST_F(LinkModelTest, ReorderingDelaysAFraction) {
 
 TEST_F(LinkModelTest, DropsPacketsAboveTheMtu) {
   link.mtu = 1280;
-  EXPECT_EQ(send_packet(kStart, 1280).size(), 1);
-  EXPECT_THAT(send_packet(kStart, 1281), IsEmpty());
+  EXPECT_EQ(send_packet(kLinkStart, 1280).size(), 1);
+  EXPECT_THAT(send_packet(kLinkStart, 1281), IsEmpty());
 }
 
 TEST_F(LinkModelTest, BottleneckSerializesAndDropsTheTail) {
   link = {.bandwidth = 8e6, .queue_size = 3000};
-  for (const Duration delay : {11ms, 12ms, 13ms}) EXPECT_THAT(send_packet(), ElementsAre(kStart + delay));
+  for (const Duration delay : {11ms, 12ms, 13ms}) EXPECT_THAT(send_packet(), ElementsAre(kLinkStart + delay));
   EXPECT_THAT(send_packet(), IsEmpty());
-  EXPECT_THAT(send_packet(kStart + 1ms), ElementsAre(kStart + 14ms));
-  EXPECT_THAT(send_packet(kStart + 1s, 5000), ElementsAre(kStart + 1s + 15ms));
+  EXPECT_THAT(send_packet(kLinkStart + 1ms), ElementsAre(kLinkStart + 14ms));
+  EXPECT_THAT(send_packet(kLinkStart + 1s, 5000), ElementsAre(kLinkStart + 1s + 15ms));
 }
 
 TEST_F(LinkModelTest, BurstsHaveTheConfiguredMeans) {
@@ -92,7 +92,7 @@ TEST_F(LinkModelTest, BurstsHaveTheConfiguredMeans) {
   Duration lost_time{};
   int burst_count = 0;
   bool was_lost = false;
-  for (TimePoint now = kStart; now < kStart + 400s; now += 200us) {
+  for (TimePoint now = kLinkStart; now < kLinkStart + 400s; now += 200us) {
     const bool is_lost = send_packet(now).empty();
     if (is_lost) lost_time += 200us;
     if (is_lost && !was_lost) ++burst_count;
