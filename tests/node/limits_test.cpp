@@ -151,10 +151,18 @@ TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
   exchange_order(terminal);
 }
 
-TEST_F(LimitsTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
-  create_cluster(1,
-                 "replica_count = 1\nmax_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'");
-  start_node("gateway-0");
+// The parameter is replica_count.
+class StateLimitTest : public NodeFixture, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, StateLimitTest, testing::Values(1, 3));
+
+TEST_P(StateLimitTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
+  // The test takes the address of admission-0, so only gateways hold the logs.
+  create_cluster(GetParam(),
+                 "max_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'\nreplica_count = " +
+                     std::to_string(GetParam()));
+  for (int index = 0; index < GetParam(); ++index) start_node("gateway-" + std::to_string(index));
+  wait_for_log_groups();
   Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0"),
                    .application_protocol = "orders",
                    .state_version = 1},
