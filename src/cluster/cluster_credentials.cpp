@@ -19,6 +19,8 @@ constexpr std::chrono::days kAuthorityValidity{20 * 365};
 constexpr const char* kAuthorityCertificateFile = "authority.pem";
 constexpr const char* kAuthorityKeyFile = "authority.key";
 constexpr const char* kTokenKeysFile = "token-keys";
+constexpr const char* kRenewalHint =
+    R"( ("hst init --rotate-certificates" renews certificates; for your own authority, see docs/access.md))";
 
 // A certificate and its key share one file, so that a rotation replaces both atomically.
 Path get_identity_path(const ClusterConfig& cluster, const PeerIdentity& identity) {
@@ -41,8 +43,8 @@ std::vector<PeerIdentity> list_identities(const ClusterConfig& cluster) {
 std::string read_credential_file(const Path& path) {
   if (!std::filesystem::exists(path)) {
     throw_invalid_input(
-        "{} does not exist; create it with \"hst init\" on the machine that has {}, and copy it here",
-        path.string(), kAuthorityKeyFile);
+        "{} does not exist; run \"hst init\" where the cluster's credentials are created, and copy it here",
+        path.string());
   }
   return read_file(path, std::size_t{1} << 20);
 }
@@ -85,9 +87,16 @@ void create_missing_authority(const Path& directory) {
 }
 
 void write_identity(const ClusterConfig& cluster, const PeerIdentity& identity, Duration validity) {
+  const Path authority_key_path = cluster.credentials_directory / kAuthorityKeyFile;
+  if (!exists(authority_key_path)) {
+    throw_invalid_input(
+        "cannot issue {} without {}; run this command on the machine that has that key, or get the "
+        "certificate from your own authority",
+        get_identity_path(cluster, identity).string(), authority_key_path.string());
+  }
   const CertifiedKey authority{
       read_credential_file(cluster.credentials_directory / kAuthorityCertificateFile),
-      read_file(cluster.credentials_directory / kAuthorityKeyFile)};
+      read_file(authority_key_path)};
   const CertifiedKey key =
       issue_certificate(authority, identity, std::chrono::ceil<std::chrono::seconds>(validity));
   write_file_atomically(get_identity_path(cluster, identity), key.certificate_pem + key.private_key_pem,
@@ -108,10 +117,8 @@ std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster
   } catch (const Error& error) {
     const bool is_renewable =
         error.get_kind() == ErrorKind::kCredentials && identity.role != PeerRole::kAnonymous;
-    throw Error(
-        error.get_kind(),
-        fmt::format("{}: {}{}", path.string(), error.what(),
-                    is_renewable ? R"( ("hst init --rotate-certificates" issues new certificates))" : ""));
+    throw Error(error.get_kind(),
+                fmt::format("{}: {}{}", path.string(), error.what(), is_renewable ? kRenewalHint : ""));
   }
 }
 

@@ -72,6 +72,13 @@ TEST_F(ClusterCredentialsTest, RotationRenewsExpiredCertificatesAndKeepsOtherFil
   EXPECT_EQ(load_operator_credentials(cluster)->get_identity().name, kOperatorName);
 }
 
+TEST_F(ClusterCredentialsTest, IssuingWithoutTheAuthorityKeyNamesTheCertificateAndTheFix) {
+  std::filesystem::remove(cluster.credentials_directory / "authority.key");
+  cluster.nodes.push_back({.name = "new"});
+  EXPECT_THAT(get_error_message([&] { create_missing_credentials(cluster); }),
+              AllOf(HasSubstr("new.pem"), HasSubstr("authority.key"), HasSubstr("your own authority")));
+}
+
 TEST_F(ClusterCredentialsTest, TokenKeysOneRotationApartAcceptEachOther) {
   const std::vector<Secret> old_keys = load_token_keys(cluster);
   rotate_token_keys(cluster);
