@@ -1,5 +1,7 @@
 #include "apps/cluster/cluster_options.h"
 
+#include <absl/strings/ascii.h>
+
 #include "support/errors.h"
 #include "support/units.h"
 
@@ -20,7 +22,8 @@ void check_options(const ClusterOptions& options) {
   check_node_count("--gateways", options.gateway_count);
   if (!options.application.empty() && !options.program.empty())
     throw_invalid_input("--application and --program exclude each other");
-  if (!options.application.empty() && options.application != "orders" && options.application != "echo") {
+  const std::string application = absl::AsciiStrToLower(options.application);
+  if (!application.empty() && application != "orders" && application != "echo") {
     throw_invalid_input("--application must be orders or echo, found {:?}", options.application);
   }
 }
@@ -46,8 +49,9 @@ void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster
                  resolve_program(cluster.settings.program));
   }
   if (!options.application.empty()) {
-    const std::optional application{options.application == "echo" ? ApplicationKind::kEcho
-                                                                  : ApplicationKind::kOrders};
+    const std::optional application{absl::AsciiStrToLower(options.application) == "echo"
+                                        ? ApplicationKind::kEcho
+                                        : ApplicationKind::kOrders};
     check_option("--application", application, cluster.settings.application);
   }
 }

@@ -1,5 +1,6 @@
 #include "support/command_line.h"
 
+#include <absl/strings/ascii.h>
 #include <sys/resource.h>
 
 #include <CLI/App.hpp>
@@ -109,7 +110,7 @@ void add_commands(CLI::App& parent, const std::vector<Command>& commands, const 
 
 void apply_log_level(const std::string& name) {
   constexpr std::array<std::string_view, 4> kNames{"debug", "info", "warning", "error"};
-  const auto* const match = std::ranges::find(kNames, name);
+  const auto* const match = std::ranges::find(kNames, absl::AsciiStrToLower(name));
   if (match == kNames.end()) throw_invalid_input("expected debug, info, warning or error, found {:?}", name);
   set_log_level(static_cast<LogLevel>(match - kNames.begin()));
   setenv(kLogLevelVariable, name.c_str(), 1);  // For child processes.

@@ -75,6 +75,19 @@ TEST_F(CommandsTest, ExpiredCertificateNamesTheCommandThatRenewsIt) {
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
 }
 
+TEST(InitTest, NamedOptionValuesIgnoreCase) {
+  const TemporaryDirectory directory;
+  // The second run compares the option with the existing cluster file.
+  for (const char* application : {"ECHO", "Echo"}) {
+    ASSERT_EQ(run_program({"--log-level", "DEBUG", "init", "--directory", directory.get_path(),
+                           "--application", application})
+                  .exit_status,
+              0);
+  }
+  EXPECT_EQ(load_cluster_file(directory.get_path() / "cluster.toml").settings.application,
+            ApplicationKind::kEcho);
+}
+
 TEST(InitTest, MetricsListenOnLoopbackWhateverTheHost) {
   const TemporaryDirectory directory;
   ASSERT_EQ(run_program({"init", "--directory", directory.get_path(), "--hosts", "192.0.2.1"}).exit_status,
