@@ -125,13 +125,11 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
   }
   const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
                         std::holds_alternative<LocateRequest>(request.body);
-  if (const LogLevel level = is_query ? LogLevel::kDebug : LogLevel::kInfo; is_log_enabled(level)) {
-    const PeerIdentity& client = operators_.at(handle);
-    write_log(level, "control request",
-              {{"operator", client.name},
-               {"key", client.key_fingerprint},
-               {"request", line.substr(0, kMaxLoggedRequestSize)}});
-  }
+  const PeerIdentity& client = operators_.at(handle);
+  const auto log_request = is_query ? log_debug : write_audit_log;
+  log_request("control request", {{"operator", client.name},
+                                  {"key", client.key_fingerprint},
+                                  {"request", line.substr(0, kMaxLoggedRequestSize)}});
   const Requester requester{handle, request.id};
   send_reply(requester,
              std::visit([&](const auto& body) { return handle_request(requester, body); }, request.body));

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <limits>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -26,12 +27,12 @@ struct RateWindow {
   std::uint64_t line_count = 0;
   std::uint64_t suppressed_count = 0;
 
-  bool admit_line(TimePoint now) {
+  bool admit_line(TimePoint now, std::uint64_t max_lines_per_second) {
     if (now >= end) {
       end = now + std::chrono::seconds{1};
       line_count = 0;
     }
-    if (++line_count <= kMaxLinesPerSecond && is_stderr_writable()) return true;
+    if (++line_count <= max_lines_per_second && is_stderr_writable()) return true;
     ++suppressed_count;
     return false;
   }
@@ -84,6 +85,23 @@ void append_field(std::string& line, std::string_view key, std::string_view valu
   line += is_plain ? fmt::format(" {}={}", key, value) : fmt::format(" {}={:?}", key, value);
 }
 
+void write_line(LogLevel level, const char* message, LogFields fields, std::uint64_t max_lines_per_second) {
+  if (!is_log_enabled(level)) return;
+  ProcessLog& process_log = get_process_log();
+  const std::scoped_lock lock{process_log.mutex};
+  RateWindow& window = process_log.windows[message];
+  if (!window.admit_line(std::chrono::steady_clock::now(), max_lines_per_second)) return;
+
+  std::string line;
+  if (!process_log.source.empty()) append_field(line, "source", process_log.source);
+  append_field(line, "message", message);
+  for (const LogField& field : fields) append_field(line, field.key, field.value);
+  if (window.suppressed_count > 0) {
+    append_field(line, "suppressed", std::to_string(std::exchange(window.suppressed_count, 0)));
+  }
+  process_log.logger.log(to_spdlog_level(level), spdlog::string_view_t{line});
+}
+
 }  // namespace
 
 LogField::LogField(std::string_view field_key, Duration duration)
@@ -112,20 +130,11 @@ BackgroundLogging::~BackgroundLogging() {
 bool is_log_enabled(LogLevel level) { return get_process_log().logger.should_log(to_spdlog_level(level)); }
 
 void write_log(LogLevel level, const char* message, LogFields fields) {
-  if (!is_log_enabled(level)) return;
-  ProcessLog& process_log = get_process_log();
-  const std::scoped_lock lock{process_log.mutex};
-  RateWindow& window = process_log.windows[message];
-  if (!window.admit_line(std::chrono::steady_clock::now())) return;
+  write_line(level, message, fields, kMaxLinesPerSecond);
+}
 
-  std::string line;
-  if (!process_log.source.empty()) append_field(line, "source", process_log.source);
-  append_field(line, "message", message);
-  for (const LogField& field : fields) append_field(line, field.key, field.value);
-  if (window.suppressed_count > 0) {
-    append_field(line, "suppressed", std::to_string(std::exchange(window.suppressed_count, 0)));
-  }
-  process_log.logger.log(to_spdlog_level(level), spdlog::string_view_t{line});
+void write_audit_log(const char* message, LogFields fields) {
+  write_line(LogLevel::kInfo, message, fields, std::numeric_limits<std::uint64_t>::max());
 }
 
 }  // namespace hst

@@ -37,6 +37,8 @@ void set_log_source(std::string_view source);
 bool is_log_enabled(LogLevel level);
 // `message` must be a string literal: it is the key of the rate limit.
 void write_log(LogLevel level, const char* message, LogFields fields);
+// Like log_info(), without the rate limit. Only for lines that an authenticated operator causes.
+void write_audit_log(const char* message, LogFields fields);
 
 // While it exists and stderr is a file, another thread writes the lines, so that no caller waits for a disk.
 class BackgroundLogging {

@@ -62,6 +62,15 @@ TEST_F(MonitoringTest, MetricsPassPromtool) {
   EXPECT_NE(check_metrics("metric_without_help 1\n"), 0);
 }
 
+TEST_F(MonitoringTest, EveryControlRequestOfABurstIsLogged) {
+  constexpr int kRequestCount = 30;
+  start_cluster(1);
+  for (int index = 0; index < kRequestCount; ++index)
+    run_move("gateway-0", MoveRequest{.accounts = {fmt::format("burst-{}-account", index)}});
+  for (int index = 0; index < kRequestCount; ++index)
+    wait_for_log_text("gateway-0", fmt::format("burst-{}-account", index));
+}
+
 TEST_F(MonitoringTest, LogsNameTheConnectionAndQuoteTheAccount) {
   extra_node_arguments_ = {"--log-level", "debug"};
   start_cluster(1);
