@@ -7,5 +7,7 @@ root=$(dirname "$0")/..
 "$root/scripts/install-packages.sh" build test
 cmake -S "$root" --preset release -DHST_BUILD_TESTS=ON >&2
 cmake --build "$root/build/release" --target hst_bench >&2
+if [[ ${1-} == log_group ]]; then "$root/scripts/unpack-servers.sh" >&2; fi
+PATH=$PATH:$(realpath "$root")/build/servers/usr/bin
 ulimit -n "$(ulimit -H -n)"
 exec "$root/build/release/hst_bench" "$@"

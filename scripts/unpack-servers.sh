@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: unpack-servers.sh
-# Unpacks Debian's etcd and promtool into build/servers for the tests. Installing their packages would also
+# Unpacks Debian's etcd, etcdctl and promtool into build/servers. Installing their packages would also
 # enable and start system services.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -15,6 +15,6 @@ cd "$download_directory"
 mkdir lists
 apt_get=(apt-get -qq -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD" -o "APT::Sandbox::User=$(id -un)")
 "${apt_get[@]}" update
-"${apt_get[@]}" download '?name("^(etcd-server|prometheus|promtool)$")'
+"${apt_get[@]}" download '?name("^(etcd-client|etcd-server|prometheus|promtool)$")'
 for package in *.deb; do dpkg-deb --extract "$package" servers; done
 mv servers ..

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-hst_add_module(hst_bench_cases hst_bench_harness hst_history)
+hst_add_module(hst_bench_cases hst_bench_harness hst_bench_stores hst_history)
 
 add_executable(hst_bench main.cpp)
 set_target_properties(hst_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -66,7 +66,7 @@ void run_case(const BenchmarkCase& benchmark, const Arguments& arguments) {
       fmt::print(stderr, "{} {}/{} {}: ", benchmark.name, repetition, arguments.repetition_count, name);
       const Measurement measurement = measure(options);
       if (measurement.metrics.empty()) {
-        fmt::print(stderr, "skipped, because the system does not permit it\n");
+        fmt::print(stderr, "skipped, because a permission or a program is missing\n");
         continue;
       }
       const Metric& metric = measurement.metrics.front();

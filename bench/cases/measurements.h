@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "bench/harness/testbed.h"
+#include "bench/stores/external_store.h"
 #include "support/units.h"
 
 namespace hst::bench {
@@ -75,6 +76,11 @@ Measurement measure_background_latency(bool has_drain, const RunOptions& options
 // failover_case.cpp
 // An empty `order_rate` selects 80% of the gateway's capacity.
 Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options);
+
+// log_group_case.cpp
+using StoreFactory = std::unique_ptr<ExternalStore> (*)(Duration failure_timeout);
+Measurement measure_log_group(const RunOptions& options);
+Measurement measure_external_store(StoreFactory start_store, const RunOptions& options);
 
 // overload_case.cpp
 MeasureFunction measure_overload;
