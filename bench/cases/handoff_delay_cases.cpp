@@ -50,7 +50,7 @@ class HandoffRounds {
     relay.set_loss(loss);
     const std::uint64_t initial_wire_size = relay.get_client_wire_size();
     const Duration initial_cpu_time = testbed_.read_total_cpu_time();
-    const TimePoint start_time = start_load();
+    const TimePoint start_time = start_load() + options_.duration / 14;  // The senders measure the loss.
     run_rounds(start_time, start_time + options_.duration, kLossTimeout);
     const LoadResult result = testbed_.finish_load(read_clock() + kLossTimeout);
     const Duration cpu_time = testbed_.read_total_cpu_time() - initial_cpu_time;

@@ -50,6 +50,11 @@ TimePoint StreamWorker::write_due_bytes(TimePoint now) const {
     const bool is_input_complete =
         incoming.is_finish_received && incoming.consumed_offset == incoming.written_offset;
     if (!is_input_complete) due_offset = std::min(due_offset, incoming.consumed_offset);
+  } else if (!workload.schedule.empty()) {
+    const auto next = std::ranges::upper_bound(workload.schedule, now - history.get_start_time(), {},
+                                               &ScheduledWrite::time);
+    due_offset = std::min(due_offset, std::prev(next)->end_offset);
+    if (next != workload.schedule.end()) next_write_time = history.get_start_time() + next->time;
   } else if (workload.write_interval > Duration::zero()) {
     const std::int64_t write_count = (now - history.get_start_time()) / workload.write_interval + 1;
     due_offset = std::min(due_offset, write_count * workload.write_size);

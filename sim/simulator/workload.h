@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "hst/types.h"
 
@@ -16,13 +17,19 @@ constexpr std::string_view to_string(Side side) { return side == Side::kClient ?
 // What a side does once it has written everything and `end_time` has passed.
 enum class Ending : std::uint8_t { kFinish, kFinishAfterPeer, kClose };
 
+struct ScheduledWrite {
+  Duration time;  // From the start of the connection.
+  std::uint64_t end_offset;
+};
+
 struct SideWorkload {
   std::uint64_t total_size = 0;
   // Open loop: `write_size` more bytes become due each `write_interval`. With a zero interval all are due.
   std::uint64_t write_size = 1 << 20;
   Duration write_interval{};
-  bool is_replying = false;            // Writes only as many bytes as it has acknowledged.
-  bool flushes_before_freeze = false;  // FreezeRequested makes all bytes due.
+  std::span<const ScheduledWrite> schedule;  // If not empty, it replaces those two. Starts at time zero.
+  bool is_replying = false;                  // Writes only as many bytes as it has acknowledged.
+  bool flushes_before_freeze = false;        // FreezeRequested makes all bytes due.
 
   std::uint64_t message_size = 1;  // Only whole messages are consumed. At most the receive buffer size.
   std::uint64_t max_read_size = 1 << 30;  // At least `message_size`.

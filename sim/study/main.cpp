@@ -1,6 +1,9 @@
 // Measures handoffs in virtual time on clean, lossy and queue-limited networks. The results are deterministic
 // and exclude CPU time, so two builds show what a protocol change gains and costs by itself.
+#include <regex>
+
 #include "sim/simulator/measurement.h"
+#include "sim/simulator/order_schedule.h"
 #include "sim/simulator/simulation.h"
 #include "sim/simulator/violation.h"
 
@@ -18,7 +21,7 @@ class Study : public Simulation {
   Study(const LinkConditions& access_link, const Workload& workload, const HostConfig& config = {})
       : Simulation(/*seed=*/1),
         servers_{&add_server(config), &add_server(config)},
-        client_(add_client(config, access_link)),
+        client_(add_client({}, access_link)),
         history_(open_connection(client_, *servers_[0], workload)) {
     get_network().get_server_link() = {.loss_probability = access_link.loss_probability,
                                        .bits_per_second = 10'000'000'000,
@@ -50,6 +53,7 @@ class Study : public Simulation {
   }
 
   const StreamHistory& get_stream(Side writer) const { return history_.get_stream(writer); }
+  Duration get_connection_age() const { return get_time() - history_.get_start_time(); }
   double count_client_datagrams() {
     const EndpointStatistics& statistics = client_.get_endpoint().get_statistics();
     return static_cast<double>(statistics.datagrams_sent + statistics.datagrams_received);
@@ -76,32 +80,36 @@ std::string format_percentiles(const std::vector<Duration>& samples) {
 }
 
 void study_orders(const NetworkCase& network, Duration order_interval) {
-  constexpr int kHandoffCount = 300;
+  constexpr int kHandoffCount = 200;
+  constexpr double kIpAndUdpHeaderSize = 28;
   const Duration rtt = 2 * network.access_link.delay;
-  Study study(network.access_link, make_order_workload(1'000'000'000, order_interval));
+  const Duration handoff_interval = 5 * rtt + 120ms;
+  const std::vector<ScheduledWrite> orders =
+      draw_order_schedule(/*seed=*/1, order_interval, 3 * kHandoffCount * handoff_interval);
+  HostConfig config{.store = StoreKind::kLocal, .min_sync_delay = 300us, .log = {}};
+  Study study(network.access_link, make_order_workload(orders), config);
   const double earlier_bytes = study.count_client_bytes();
   const double earlier_datagrams = study.count_client_datagrams();
-  const std::uint64_t first_order = study.get_stream(Side::kClient).written_offset / kOrderSize;
-  std::vector<TimePoint> send_times;
+  const std::uint64_t start_offset = study.get_stream(Side::kClient).written_offset;
+  auto order = std::ranges::upper_bound(orders, start_offset, {}, &ScheduledWrite::end_offset);
   std::vector<Duration> latencies;
   std::vector<Duration> delays;
   for (int index = 0; index < kHandoffCount; ++index) {
     Duration& delay = delays.emplace_back();
-    study.run_handoff(5 * rtt + 100ms, [&] {
-      send_times.resize(study.get_stream(Side::kClient).written_offset / kOrderSize - first_order,
-                        study.get_time());
-      while (first_order + latencies.size() < study.get_stream(Side::kServer).consumed_offset / kOrderSize) {
-        delay =
-            std::max(delay, latencies.emplace_back(study.get_time() - send_times[latencies.size()] - rtt));
-      }
+    study.run_handoff(handoff_interval, [&] {
+      for (; order != orders.end() && order->end_offset <= study.get_stream(Side::kServer).consumed_offset;
+           ++order)
+        delay = std::max(delay, latencies.emplace_back(study.get_connection_age() - order->time - rtt));
     });
   }
-  fmt::print("{:22}{:8}  {}  {}  {}{:12.0f}{:12.1f}\n", network.name, 1s / order_interval,
+  const double datagram_count = study.count_client_datagrams() - earlier_datagrams;
+  const double wire_size = study.count_client_bytes() - earlier_bytes + kIpAndUdpHeaderSize * datagram_count;
+  fmt::print("{:22}{:8}  {}  {}  {}{:12.2f}{:12.2f}\n", network.name, 1s / order_interval,
              format_percentiles(delays),
              format_percentiles(
                  study.collect_durations(&HandoffAttempt::start_time, &HandoffAttempt::confirmation_time)),
-             format_percentiles(latencies), (study.count_client_bytes() - earlier_bytes) / latencies.size(),
-             (study.count_client_datagrams() - earlier_datagrams) / kHandoffCount);
+             format_percentiles(latencies), wire_size / 2 / (std::prev(order)->end_offset - start_offset),
+             datagram_count / latencies.size());
 }
 
 // The connection sends an order for every twenty handoffs, which keeps its loss estimate current.
@@ -149,11 +157,12 @@ void study_bulk(const NetworkCase& network, Side writer) {
                  study.collect_durations(&HandoffAttempt::freeze_time, &HandoffAttempt::activation_time)));
 }
 
-void run_studies(bool includes_orders, bool includes_bulk) {
+void run_studies(bool includes_orders, bool includes_bulk, const std::regex& filter) {
+  const auto is_selected = [&](const std::string& name) { return std::regex_search(name, filter); };
   const NetworkCase clean{"clean, 30 ms", {.delay = 15ms}};
   const NetworkCase lossy{"30% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.3}};
   fmt::print("Orders; times in ms as p50 / p99\n{:22}{:>8}{:>18}{:>18}{:>18}{:>12}{:>12}\n", "network",
-             "orders/s", "handoff delay", "duration", "excess latency", "bytes/order", "datagrams");
+             "orders/s", "handoff delay", "duration", "excess latency", "wire/byte", "datagrams");
   for (const NetworkCase& network :
        {clean,
         {"clean, 230 ms", {.delay = 115ms}},
@@ -163,11 +172,15 @@ void run_studies(bool includes_orders, bool includes_bulk) {
         {"1% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.01}},
         {"1% in bursts, 30 ms", {.delay = 15ms, .loss_probability = 0.01, .mean_burst_length = 3}},
         {"5% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.05}},
+        {"30% loss, 5 ms", {.delay = 2500us, .loss_probability = 0.3}},
         lossy,
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
-        {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}}}) {
+        {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}},
+        {"5 Mbit/s, 20 kB, 5%",
+         {.delay = 15ms, .loss_probability = 0.05, .bits_per_second = 5'000'000, .queue_size = 20'000}}}) {
     for (const Duration interval : {500us, 20'000us, 1'000'000us}) {
-      if (includes_orders) study_orders(network, interval);
+      if (includes_orders && is_selected(fmt::format("{} {}/s", network.name, 1s / interval)))
+        study_orders(network, interval);
     }
   }
   fmt::print("\n1 Gbit/s offered, up to 10 handoffs/s\n{:22}{:>8}{:>12}{:>12}{:>18}\n", "network", "writer",
@@ -186,9 +199,12 @@ void run_studies(bool includes_orders, bool includes_bulk) {
 }  // namespace
 }  // namespace hst::sim
 
-// Usage: hst_study [orders|bulk|handoffs]
+// Usage: hst_study [orders [REGEX]|bulk|handoffs]
+// REGEX selects rows by names such as "1% loss, 30 ms 2000/s".
 int main(int argument_count, char** arguments) {
   const std::string_view selection = argument_count > 1 ? arguments[1] : "";
   if (selection.empty() || selection == "handoffs") hst::sim::run_handoff_studies();
-  if (selection != "handoffs") hst::sim::run_studies(selection != "bulk", selection != "orders");
+  if (selection != "handoffs")
+    hst::sim::run_studies(selection != "bulk", selection != "orders",
+                          std::regex{argument_count > 2 ? arguments[2] : ""});
 }

@@ -83,14 +83,17 @@ TimePoint LossRecovery::get_loss_deadline() const {
   // A packet is lost once a later one has arrived and reordering no longer explains its absence.
   if (packets_.empty() || packets_[first_index_].number >= sacked_end_) return kNever;
   const Duration rtt = std::max(rtt_.get_smoothed(), rtt_.get_latest());
-  return packets_[first_index_].time + rtt + std::max(rtt / 8, kMinReorderingWindow);
+  return packets_[first_index_].time + rtt +
+         std::max(rtt / (is_repair_expected_ ? 3 : 8), kMinReorderingWindow);
 }
 
 PathEstimate LossRecovery::estimate_path(Duration rtt) const {
   // The same window on a much shorter path would multiply the send rate.
   const double scale = std::min(1.0, 2.0 * rtt / rtt_.get_smoothed());
-  return {rtt, static_cast<std::uint32_t>(scale * congestion_.get_measured_window()), loss_rate_,
-          loss_history_.get_counts()};
+  const auto window = static_cast<std::uint32_t>(scale * congestion_.get_measured_window());
+  // The losses of a full queue must not restart the redundancy.
+  if (is_redundancy_suspended()) return {rtt, window};
+  return {rtt, window, loss_rate_, loss_history_.get_counts()};
 }
 
 void LossRecovery::remove_from_flight(SentPacket& packet, bool is_lost) {

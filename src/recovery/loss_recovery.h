@@ -29,6 +29,8 @@ class LossRecovery {
     if (!is_in_order) loss_rate_ = std::max(loss_rate_, kSuspectedLossRate);
     loss_history_.add_packet(/*is_lost=*/!is_in_order);
   }
+  // While repair symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
+  void set_repair_expected(bool is_expected) { is_repair_expected_ = is_expected; }
   bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
 
   // When detect_losses will next find a loss.
@@ -75,6 +77,7 @@ class LossRecovery {
   OverflowDetector overflow_detector_;
   LossHistory loss_history_;
   std::uint16_t loss_rate_;  // A moving average, in units of 1/65536.
+  bool is_repair_expected_ = false;
 };
 
 }  // namespace hst::core

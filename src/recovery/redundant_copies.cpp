@@ -35,6 +35,11 @@ void RedundantCopies::retain(const OffsetRangeSet& unreceived) {
   if (is_empty()) entries_.shrink_to_fit();
 }
 
+void RedundantCopies::remove_from(StreamOffset offset) {
+  while (!is_empty() && entries_.back().range.begin >= offset) entries_.pop_back();
+  if (is_empty()) entries_.shrink_to_fit();
+}
+
 OffsetRange RedundantCopies::extend(OffsetRange range, std::size_t max_size) const {
   for (const Entry& entry : entries_) {
     const OffsetRange extended{std::min(range.begin, entry.range.begin),

@@ -16,6 +16,8 @@ class RedundantCopies {
   void handle_sent(OffsetRange range, TimePoint next_due_time);
   // Forgets the ranges that have arrived.
   void retain(const OffsetRangeSet& unreceived);
+  // Forgets the ranges that begin at `offset` or later.
+  void remove_from(StreamOffset offset);
 
   bool is_empty() const { return entries_.empty(); }
   TimePoint get_due_time() const { return is_empty() ? kNever : get_next_entry().due_time; }

@@ -8,8 +8,8 @@ namespace hst::core {
 
 // The stream is cut into blocks of this size at multiples of it. It is the width of the widest SIMD register.
 inline constexpr std::size_t kSymbolSize = 64;
-// A symbol covers at most kSymbolSize blocks, so that its coefficients fill one more register.
-inline constexpr std::size_t kMaxRepairWindow = (kSymbolSize - 1) * kSymbolSize;
+// 25 ms of a stream of 2,000 orders/s. The work for each symbol is proportional to it.
+inline constexpr std::size_t kMaxRepairWindow = 8 << 10;
 
 // The sum over GF(256) of the blocks in `range`, each times a coefficient. Other bytes count as zero.
 struct RepairSymbol {

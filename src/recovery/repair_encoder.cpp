@@ -5,33 +5,55 @@
 namespace hst::core {
 namespace {
 
-// A handoff of a busy connection spans about 1,000 packets, and 99% of handoffs should need no
-// retransmission.
-constexpr double kResidualLossRate = 1e-5;
-// The longest run of losses is repaired within this many packets, a quarter of the window for typical orders.
-constexpr double kRepairPacketCount = 6;
 // The frame's type, two sizes and the end of the frames.
 constexpr std::size_t kFrameOverhead = 6;
+// More due bytes would leave little room for data.
+constexpr std::size_t kMaxAttachedSize = 12 * kSymbolSize;
+// The share of the packets before a pause that may need a retransmission.
+constexpr double kTailLossRate = 0.01;
 
-// Repair bytes per data byte: the packets that arrive must replace that run, and their own losses.
+// Repair bytes per data byte. Those that arrive replace the mean loss plus two standard deviations.
 double get_repair_ratio(double loss_rate) {
-  const double run_length = std::log(kResidualLossRate) / std::log(loss_rate);
-  return (run_length + kRepairPacketCount * loss_rate) / (kRepairPacketCount * (1 - loss_rate));
+  return (loss_rate + 2 * std::sqrt(loss_rate * (1 - loss_rate))) / (1 - loss_rate);
+}
+
+// The packets with only symbols that follow the last data.
+std::size_t get_tail_packet_count(double loss_rate) {
+  return std::max<std::size_t>(1, static_cast<std::size_t>(std::log(kTailLossRate) / std::log(loss_rate)));
 }
 
 }  // namespace
 
-void RepairEncoder::write_frame(OutgoingPacket& packet, OffsetRange segment, ByteView window,
-                                double loss_rate, std::size_t max_size) {
-  const auto due_size = credit_ + static_cast<std::size_t>(get_repair_ratio(loss_rate) *
-                                                           static_cast<double>(segment.get_size()));
-  credit_ = due_size % kSymbolSize;
-  const std::size_t size =
-      std::min({due_size, window.size() + kSymbolSize - 1, max_size - std::min(max_size, kFrameOverhead)});
-  const std::size_t symbol_count = size / kSymbolSize;
-  if (symbol_count == 0) return;
+void RepairEncoder::handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval) {
+  const auto repair_size = static_cast<std::size_t>(get_repair_ratio(loss_rate) * static_cast<double>(size));
+  due_size_ = std::min(due_size_ + repair_size, kMaxRepairWindow);
+  peak_size_ = std::max<std::size_t>({size, kSymbolSize, peak_size_ - peak_size_ / 8U});
+  reserve_size_ = std::max<std::size_t>(reserve_size_, get_tail_packet_count(loss_rate) * peak_size_);
+  interval_us_ = std::clamp<Duration::rep>(interval / 1us, 1, UINT16_MAX);
+  write_time_ = now;
+}
 
-  const OffsetRange range{StreamOffset{segment.begin.get_value() - window.size()}, segment.begin};
+TimePoint RepairEncoder::get_due_time() const {
+  if (due_size_ >= kMaxAttachedSize) return kImmediately;
+  return reserve_size_ > 0 ? write_time_ + get_interval() : kNever;
+}
+
+void RepairEncoder::write_frame(TimePoint now, OutgoingPacket& packet, StreamOffset end, ByteView window,
+                                std::size_t max_size) {
+  if (reserve_size_ > 0) {
+    const Duration elapsed = std::min(now - std::exchange(write_time_, now), get_interval());
+    const auto timed_size = std::min<std::size_t>(reserve_size_, peak_size_ * elapsed / get_interval());
+    reserve_size_ -= timed_size;
+    due_size_ =
+        std::min(due_size_ + timed_size + (reserve_size_ == 0 ? kSymbolSize - 1 : 0), kMaxRepairWindow);
+  }
+  due_size_ = std::min<std::size_t>(due_size_, window.size() + kSymbolSize - 1);
+  const std::size_t symbol_count =
+      std::min<std::size_t>(due_size_, max_size - std::min(max_size, kFrameOverhead)) / kSymbolSize;
+  if (symbol_count == 0) return;
+  due_size_ -= symbol_count * kSymbolSize;
+
+  const OffsetRange range{StreamOffset{end.get_value() - window.size()}, end};
   std::array<std::uint8_t, kBaseDatagramSize> symbols;
   for (std::size_t index = 0; index < symbol_count; ++index) {
     RepairSymbol symbol(packet.header.number, index, range);

@@ -21,6 +21,7 @@ constexpr Duration kLossyProbeMargin = 1ms;
 // RecoveryProfile::min_send_rate applies up to this RTT, which bounds the queue on a slower path.
 constexpr Duration kMinSendRateRtt = 30ms;
 
+constexpr Duration kMaxCopyInterval = 4ms;
 // With fewer packets in a round trip, the repair symbols of later packets would come too late.
 constexpr std::size_t kMinCodedPacketCount = 4;
 // One loss in a full history is not a lossy path.
@@ -102,6 +103,7 @@ void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffe
 }
 
 void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
+  if (buffer.get_unreceived_ranges().empty()) encoder_ = {};
   if (!copies_.is_empty()) copies_.retain(buffer.get_unreceived_ranges());
   if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer.get_sent_ranges());
   if (now >= probe_deadline_) {
@@ -124,7 +126,8 @@ TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   const OffsetRange unsent = buffer.get_unsent_range();
   if (!buffer.get_lost_ranges().empty() || unsent.get_size() >= mtu_.get_datagram_size()) return window_time;
   if (!unsent.is_empty()) return std::max(window_time, batch_time_);
-  return std::max({window_time, copies_.get_due_time(), batch_time_});
+  return std::max(window_time,
+                  std::min(std::max(copies_.get_due_time(), batch_time_), encoder_.get_due_time()));
 }
 
 void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
@@ -151,25 +154,21 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
   const OffsetRangeSet& overdue = is_probe_due_ ? buffer.get_unreceived_ranges() : buffer.get_lost_ranges();
   OffsetRange range = overdue.empty() ? buffer.get_unsent_range() : overdue.front();
-  if (range.is_empty() && copies_.is_empty()) return;
+  const bool is_coded = should_send_repair_symbols(buffer);
+  recovery_.set_repair_expected(is_coded);
+  if (!is_coded || buffer.get_unreceived_ranges().empty()) encoder_ = {};
+  if (range.is_empty() && copies_.is_empty() && now < encoder_.get_due_time()) return;
   Segment& segment = packet.header.segment.emplace();
   const std::size_t max_size = mtu_.get_datagram_size() - packet.get_size();
   // A retransmission takes the new bytes along if everything up to them fits.
   const StreamOffset sendable_end = buffer.get_unsent_range().end;
   range.end =
       sendable_end - range.begin <= max_size ? sendable_end : std::min(range.end, range.begin + max_size);
-  const bool is_new = !range.is_empty() && range.begin == buffer.get_sent_offset();
-  const bool is_coded = (is_new || range.is_empty()) && should_send_repair_symbols() &&
-                        (!is_new || range.get_size() + kSymbolSize < max_size);
-  // The symbols protect the earlier packets, so only the last one of a burst gets copies.
-  if (is_coded && is_new) copies_ = {};
-  if (is_path_lossy() || !copies_.is_empty()) range = add_copies(now, range, max_size);
-  if (const OffsetRangeSet& unreceived = buffer.get_unreceived_ranges(); is_coded && !unreceived.empty()) {
-    const ByteView window = buffer.get_view({std::min(unreceived.front().begin, range.begin), range.begin});
-    encoder_.write_frame(
-        packet, range, window.last(std::min(window.size(), kMaxRepairWindow)),
-        std::min(recovery_.get_long_term_loss_rate(), kMaxCodedLossRate),
-        kBaseDatagramSize - std::min(kBaseDatagramSize, packet.get_size() + range.get_size()));
+  if (is_coded && range.begin == buffer.get_sent_offset() &&
+      (!range.is_empty() || now >= encoder_.get_due_time())) {
+    write_repair_symbols(now, packet, range, buffer);
+  } else if (is_path_lossy() || !copies_.is_empty()) {
+    range = add_copies(now, range, max_size);
   }
 
   const bool allows_late_ack = is_reply && profile_->allows_late_acks && !is_probe_due_ && !is_path_lossy() &&
@@ -182,9 +181,42 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
                         classify_traffic(*profile_, buffer));
 }
 
+void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
+                                         const SendBuffer& buffer) {
+  if (const OffsetRangeSet& unreceived = buffer.get_unreceived_ranges(); !unreceived.empty()) {
+    const std::size_t size = std::min(range.begin - unreceived.front().begin, kMaxRepairWindow);
+    const OffsetRange window{StreamOffset{range.begin.get_value() - size}, range.begin};
+    copies_.remove_from(window.begin);
+    encoder_.write_frame(
+        now, packet, window.end, buffer.get_view(window),
+        kBaseDatagramSize - std::min(kBaseDatagramSize, packet.get_size() + range.get_size()));
+  }
+  if (range.is_empty()) return;
+  encoder_.handle_new_data(now, std::min(range.get_size(), kBaseDatagramSize), get_coded_loss_rate(),
+                           get_repair_interval());
+}
+
+double SegmentSender::get_coded_loss_rate() const {
+  // The history takes seconds to show that a path has become worse. Two losses explain this much of the
+  // average.
+  constexpr double kChanceLossRate = 1.0 / 16;
+  return std::min(std::max(recovery_.get_long_term_loss_rate(), recovery_.get_loss_rate() - kChanceLossRate),
+                  kMaxCodedLossRate);
+}
+
+// The time in which the stream fills a datagram, so that the overhead is the same at any rate.
+Duration SegmentSender::get_repair_interval() const {
+  const Duration rtt = recovery_.get_rtt().get_smoothed();
+  const std::size_t flight_size =
+      std::max(recovery_.get_bytes_in_flight(), kMinCodedPacketCount * kBaseDatagramSize);
+  const Duration interval = rtt * kBaseDatagramSize / flight_size;
+  return is_path_lossy() ? std::min(interval, kMaxCopyInterval) : interval;
+}
+
 OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::size_t max_size) {
   OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
-  const TimePoint due_time = now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, 4ms);
+  const TimePoint due_time =
+      now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, kMaxCopyInterval);
   copies_.handle_sent(range, due_time);
   const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count || peer_queue_delay_ > 0s;
   const bool ignores_queue =
@@ -197,11 +229,14 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
   return range;
 }
 
-bool SegmentSender::should_send_repair_symbols() const {
+bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
+  // Symbols would only lengthen a backlog, and they do not cover FIN.
+  if (buffer.get_unsent_range().get_size() >= kBulkSize || buffer.is_finished()) return false;
   const RttEstimator& rtt = recovery_.get_rtt();
+  // A shorter queue at the peer costs less than the retransmissions would.
+  if (peer_queue_delay_ > rtt.get_minimum() / 2) return false;
   return can_send_repair_symbols_ && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
-         recovery_.get_long_term_loss_rate() >= kMinCodedLossRate && peer_queue_delay_ == 0s &&
-         !recovery_.is_redundancy_suspended() &&
+         recovery_.get_long_term_loss_rate() >= kMinCodedLossRate && !recovery_.is_redundancy_suspended() &&
          std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }
 

@@ -67,7 +67,7 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   sender_.handle_incoming_packet(is_in_order);
   // Neither an idle connection nor a bulk transfer gets repair symbols.
   if (packet.data.size() >= kBaseDatagramSize ||
-      (packet.data.empty() && packet.find_frame<PingFrame>() != nullptr)) {
+      (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
     receive_buffer_.discard_history();
   } else if (!packet.data.empty() && sender_.get_recovery().get_long_term_loss_rate() > 0) {
     receive_buffer_.keep_history();

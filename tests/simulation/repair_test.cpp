@@ -1,0 +1,53 @@
+// The venue's order traffic on lossy client links, in virtual time.
+#include "sim/simulator/order_schedule.h"
+#include "tests/simulation/testbed.h"
+
+namespace hst::sim {
+namespace {
+
+TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
+  struct TestCase {
+    const char* name;
+    double loss_probability;
+    Duration sync_delay;  // A longer one batches the replies into larger packets.
+    Duration max_excess_latency;
+    double max_overhead;  // UDP payload per stream byte.
+  };
+  const TestCase test_cases[] = {
+      {"clean", 0, 0us, 2ms, 1.35},
+      {"1%", 0.01, 0us, 10ms, 2},
+      {"1%, batched", 0.01, 1500us, kRtt / 2, 2},
+      {"30%", 0.3, 0us, kRtt, 4.5},
+      {"30%, batched", 0.3, 1500us, kRtt, 4.5},
+  };
+  const std::vector<ScheduledWrite> orders = draw_order_schedule(/*seed=*/1, 500us, 4s);
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    Testbed testbed({.server = {.store = StoreKind::kLocal,
+                                .min_sync_delay = test_case.sync_delay,
+                                .log = {.segment_size = 1 << 20}},
+                     .access_link = {.delay = kRtt / 2, .loss_probability = test_case.loss_probability}});
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(orders));
+    Duration handoff_time = 1500ms;  // The backlog of the handshake has ended by then.
+    Duration max_latency{};
+    for (const ScheduledWrite& order : orders) {
+      if (order.time > handoff_time) {
+        testbed.start_handoff(history,
+                              history.get_ownerships().size() % 2 == 1 ? testbed.target : testbed.source);
+        handoff_time += 500ms;
+      }
+      testbed.wait_until(
+          [&] { return history.get_stream(Side::kServer).consumed_offset >= order.end_offset; });
+      if (!history.get_attempts().empty())
+        max_latency = std::max(max_latency, testbed.get_time() - history.get_start_time() - order.time);
+    }
+    EXPECT_EQ(history.get_ownerships().size(), 6U);
+    EXPECT_LT(to_seconds(max_latency - kRtt), to_seconds(test_case.max_excess_latency));
+    const EndpointStatistics& statistics = testbed.client.get_endpoint().get_statistics();
+    EXPECT_LT(statistics.bytes_sent + statistics.bytes_received,
+              test_case.max_overhead * 2 * orders.back().end_offset);
+  }
+}
+
+}  // namespace
+}  // namespace hst::sim
