@@ -46,6 +46,10 @@ std::vector<BenchmarkCase> list_cases() {
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
   auto order_rate_log = add_one_copy_variant(bind_implementations(measure_order_rate_log, transports));
   order_rate_log.push_back({"hst_owner_core", measure_owner_order_rate});
+  // Only the cost of three copies depends on the terminals' RTT.
+  auto order_cpu = add_one_copy_variant(bind_implementations(measure_order_cpu, transports));
+  order_cpu.front().name = "hst_colocated";
+  order_cpu.insert(order_cpu.begin(), {"hst", std::bind_front(measure_order_cpu_at, kClientRtt, kHst)});
   return {
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
        add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods))},
@@ -95,8 +99,7 @@ std::vector<BenchmarkCase> list_cases() {
       {"order_rate_skewed", "The same with skewed rates", 10s, 10'000,
        bind_implementations(measure_order_rate_skewed, transports)},
       {"order_rate_log", "The same with the delivery log", 10s, 10'000, order_rate_log},
-      {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667,
-       add_one_copy_variant(bind_implementations(measure_order_cpu, transports))},
+      {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667, order_cpu},
       {"log_group",
        "Replicated writes per core, against Valkey and etcd",
        3s,

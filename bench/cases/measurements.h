@@ -51,6 +51,9 @@ MeasureFunction measure_order_rate_skewed;
 MeasureFunction measure_order_rate_log;
 Measurement measure_owner_order_rate(const RunOptions& options);
 MeasureFunction measure_order_cpu;
+// Without `client_rtt`, no proxy delays any link.
+Measurement measure_order_cpu_at(std::optional<Duration> client_rtt, Implementation implementation,
+                                 const RunOptions& options);
 MeasureFunction measure_bulk;
 MeasureFunction measure_bulk_handoff;
 

@@ -48,7 +48,13 @@ Measurement measure_owner_order_rate(const RunOptions& options) {
 }
 
 Measurement measure_order_cpu(Implementation implementation, const RunOptions& options) {
-  Testbed testbed({.implementation = implementation, .is_log_enabled = true}, options);
+  return measure_order_cpu_at(std::nullopt, implementation, options);
+}
+
+Measurement measure_order_cpu_at(std::optional<Duration> client_rtt, Implementation implementation,
+                                 const RunOptions& options) {
+  Testbed testbed({.implementation = implementation, .is_log_enabled = true, .client_rtt = client_rtt},
+                  options);
   testbed.connect_terminals(options.connection_count);
   const std::vector<double> rates = compute_skewed_rates(options.connection_count, kVenueGatewayRate);
   testbed.run_load({options.duration / 8, rates});
@@ -56,7 +62,7 @@ Measurement measure_order_cpu(Implementation implementation, const RunOptions& o
   testbed.verify_logs();
   return {{{"cpu_per_order", trial.cpu_us_per_order, "us"},
            {"owner_cpu_per_order", trial.owner_cpu_us_per_order, "us"},
-           {"p99_latency", trial.p99_ms, "ms"}},
+           {"p99_latency", trial.p99_ms - to_milliseconds(client_rtt.value_or(0s)), "ms"}},
           trial.is_generator_on_time};
 }
 

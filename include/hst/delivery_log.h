@@ -27,8 +27,6 @@ struct DeliveryLogConfig {
   // Recovery reads only the newest segments that add up to this size, which bounds the restart time. For
   // find_delivery() the older ones count as expired; replay still returns them.
   std::uint64_t recovery_size = std::uint64_t{2} << 30;
-  // The least time between the starts of two syncs. It trades latency for CPU time: journal/log-sync.md.
-  Duration commit_interval{};
 };
 
 struct LogStatistics {

@@ -98,7 +98,7 @@ class Endpoint {
   void handle_queued_datagrams(bool is_socket_backlogged = false);
   std::optional<Event> poll_event();
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. It first submits the new
-  // records to the delivery store, as one batch.
+  // records to the delivery store, as one batch, unless EndpointConfig::commit_interval delays that.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
@@ -193,8 +193,8 @@ class Endpoint {
   bool is_delivery_stalled() const;
   // How long the datagrams of established connections have recently waited. Zero without overload.
   Duration get_queue_delay() const;
-  // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, and no peer
-  // is waiting for a last packet.
+  // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is
+  // waiting for a last packet, and the delivery store has received every record.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;
   const EndpointStatistics& get_statistics() const;
 

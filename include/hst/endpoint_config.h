@@ -32,6 +32,9 @@ struct KeyLogRecord {
 };
 
 struct EndpointConfig {
+  // At 250 commits per second, a longer interval has little CPU left to save.
+  static constexpr Duration kMaxCommitInterval = std::chrono::milliseconds{4};
+
   // Required. An endpoint with a kServer certificate accepts connections and handoffs.
   std::shared_ptr<const Credentials> credentials;
   // Server: records every consumed byte range, answers final-offset queries and supplies the incarnation. It
@@ -57,6 +60,9 @@ struct EndpointConfig {
   Duration vote_timeout = std::chrono::milliseconds{500};
   // Client: how long to ask for the final offset after a failure.
   Duration final_offset_timeout = std::chrono::seconds{60};
+  // Server: the least time between two batches for `delivery_store`, unless a handoff or a resume waits. By
+  // default it follows the clients' RTTs and the load if the store is replicated, and is otherwise zero.
+  std::optional<Duration> commit_interval;
 
   // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.
   std::size_t send_buffer_size = std::size_t{16} << 20;

@@ -43,10 +43,6 @@ struct NodeSettings {
   Duration log_retention = Duration::max();
   std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
   std::size_t log_segment_size = std::size_t{64} << 20;
-  // The shortest time from one commit to the next. 1 ms saves a third of the CPU at 3,333 orders/s. It is
-  // zero because 1 ms also adds 0.5 ms to the median latency; set it where CPU matters more
-  // (journal/log-sync.md).
-  Duration log_commit_interval{};
 
   bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
 };

@@ -58,6 +58,7 @@ void EndpointMonitor::publish_connection_ids() {
 // --- Commits ---
 
 void EndpointMonitor::record_batch_end() {
+  if (store_.is_batch_delayed) return record_commits();
   for (const ConnectionHandle handle : batch_handles_) {
     HandleState* state = find_state(handle);
     if (!state || state->is_superseded()) continue;

@@ -189,6 +189,7 @@ std::size_t Process::flush_datagrams() {
 
 bool Process::transmit_datagram() {
   std::array<std::uint8_t, kMaxDatagramSize> buffer;
+  store_observations_.is_batch_delayed = store_observations_.has_open_batch;
   const std::optional<Transmit> transmit = program_->get_endpoint().poll_transmit(buffer);
   program_->handle_transmit();
   if (!transmit) return false;

@@ -25,6 +25,7 @@ class MonitoredStore : public Store {
 
   std::uint64_t submit_batch() override {
     SIM_REQUIRE(std::exchange(observations_.has_open_batch, false), "store: an empty batch was submitted");
+    observations_.is_batch_delayed = false;
     return advance_position(observations_.submitted_position, store_.submit_batch());
   }
 

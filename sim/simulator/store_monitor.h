@@ -12,7 +12,8 @@ struct StoreObservations {
   std::uint64_t submitted_position = 0;
   std::uint64_t committed_position = 0;
   bool has_open_batch = false;
-  DeliveryRecord last_record;  // Its payload is in `last_payload`.
+  bool is_batch_delayed = false;  // The open batch has outlasted a poll_transmit().
+  DeliveryRecord last_record;     // Its payload is in `last_payload`.
   Bytes last_payload;
   // The fenced ownerships of this incarnation, whose later records are void.
   std::vector<std::pair<OwnershipId, DeliveryAnswer>> fences;

@@ -109,7 +109,8 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   if (const auto value = table.find("log_retention_size")) settings.log_retention_size = value->as_size(4096);
   read_size(table, "log_segment_size", settings.log_segment_size, 4096);
   if (const auto value = table.find("log_commit_interval"))
-    settings.log_commit_interval = value->as_duration(Duration::zero(), std::chrono::milliseconds{4});
+    settings.endpoint.commit_interval =
+        value->as_duration(Duration::zero(), EndpointConfig::kMaxCommitInterval);
 
   if (const auto value = table.find("metrics")) settings.is_metrics_enabled = value->as_bool();
   return settings;

@@ -202,6 +202,13 @@ void Connection::start_epoch(const PathEstimate& estimate) {
       peer_capabilities_);
 }
 
+// The peer's probe timeout has room for the delay that this side reports and, on a clean path, for a batch.
+Duration Connection::get_reply_delay() const {
+  const bool can_await_batch = is_recorded_ && !stream_.has_recent_loss();
+  return std::min(get_queue_delay(), kLateAckDelay) / 2 +
+         (can_await_batch ? context_.recorder.get_client_interval(stream_.get_rtt()) : 0s);
+}
+
 void Connection::receive_packet(const Packet& packet) {
   keepalive_.reset_silence();
   if (packet.header.has_frames) {
@@ -221,7 +228,7 @@ void Connection::receive_packet(const Packet& packet) {
   }
   const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
-      stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_queue_delay());
+      stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
   if (is_in_group(context_.links) && stream_.get_latest_rtt() != earlier_rtt)
     context_.link_load.add_rtt_sample(get_route(), stream_.get_latest_rtt(), context_.now);
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);

@@ -148,6 +148,8 @@ class Connection : public HandoffHost {
   Duration get_queue_delay() const {
     return is_in_group(context_.application) ? context_.queue_delay + input_delay_ : 0s;
   }
+  // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
+  Duration get_reply_delay() const;
   Status check_writable() const;
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);

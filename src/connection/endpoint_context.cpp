@@ -57,6 +57,12 @@ EndpointConfig validate_config(EndpointConfig config) {
   require_range("receive_buffer_size", config.receive_buffer_size, 1, kMaxBufferSize);
   require_range("max_application_state_size", config.max_application_state_size, 0, kMaxApplicationStateSize);
   require_range("max_uncommitted_bytes", config.max_uncommitted_bytes, 1, kMaxBufferSize);
+  if (config.commit_interval &&
+      (*config.commit_interval < 0s || *config.commit_interval > EndpointConfig::kMaxCommitInterval)) {
+    throw Error(ErrorKind::kInvalidArgument,
+                fmt::format("commit_interval={}ns must be between 0 and {}ns",
+                            config.commit_interval->count(), EndpointConfig::kMaxCommitInterval.count()));
+  }
   require_range("application_protocol.size()", config.application_protocol.size(), 0, kMaxNameSize);
   require_range("max_connections", config.max_connections, 0, kRouteCount / 2);
   require_range("max_pending_handshakes", config.max_pending_handshakes, 1, kRouteCount / 16);
@@ -93,7 +99,7 @@ EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start
       now(start_time),
       unrecorded_incarnation(std::bit_cast<std::uint64_t>(generate_random<Token>())),
       status_secret(select_status_secret(config)),
-      recorder(config.delivery_store, config.max_uncommitted_bytes),
+      recorder(config),
       application{make_application_profile(config),
                   statistics.connection_count,
                   {.quota = {.limit = config.max_buffered_bytes}}},

@@ -10,11 +10,13 @@ constexpr std::size_t kRecordOverhead = 80;
 
 }  // namespace
 
-Recorder::Recorder(DeliveryStore* store, std::size_t max_uncommitted_size)
-    : store_(store),
-      replicated_store_(dynamic_cast<ReplicatedStore*>(store)),
-      max_uncommitted_size_(max_uncommitted_size),
-      committed_position_(store == nullptr ? 0 : store->poll_committed_position()) {}
+// One copy needs no pacing by default: everything submitted during a sync shares the next.
+Recorder::Recorder(const EndpointConfig& config)
+    : store_(config.delivery_store),
+      replicated_store_(dynamic_cast<ReplicatedStore*>(store_)),
+      max_uncommitted_size_(config.max_uncommitted_bytes),
+      pacer_(replicated_store_ != nullptr ? config.commit_interval : config.commit_interval.value_or(0s)),
+      committed_position_(store_ == nullptr ? 0 : store_->poll_committed_position()) {}
 
 void Recorder::append_record(const DeliveryRecord& record) {
   store_->append_record(record);
@@ -26,17 +28,30 @@ void Recorder::append_record(const OwnershipRecord& record, std::size_t payload_
   open_size_ += kRecordOverhead + payload_size;
 }
 
-BatchNumber Recorder::hold_output(const HeldOutput& output) {
+BatchNumber Recorder::hold_output(const HeldOutput& output, Duration client_rtt) {
   if (is_holding_open_output() && holds_.back().output.handle == output.handle) {
     holds_.back().output = output;
   } else {
     holds_.push_back({get_open_batch(), output});
+    pacer_.add_waiter(client_rtt);
   }
   return holds_.back().batch;
 }
 
+TimePoint Recorder::get_submit_time() const {
+  if (open_size_ == 0) return is_holding_open_output() ? kImmediately : kNever;
+  // During a stall no order can join the batch.
+  return is_stalled_ ? kImmediately : pacer_.get_submit_time(open_size_, uncommitted_count_);
+}
+
 void Recorder::submit_batch(TimePoint now) {
-  if (open_size_ > 0) submitted_position_ = store_->submit_batch();
+  if (open_size_ > 0) {
+    submitted_position_ = store_->submit_batch();
+    ++uncommitted_count_;
+    pacer_.handle_submission(now);
+  } else {
+    pacer_.discard_waiters();
+  }
   batches_.push_back({submitted_position_, open_size_, now});
   submitted_size_ += std::exchange(open_size_, 0);
 }
@@ -45,6 +60,7 @@ void Recorder::poll_commits(TimePoint now) {
   committed_position_ = store_->poll_committed_position();
   for (; !batches_.empty() && batches_.front().position <= committed_position_; batches_.pop_front()) {
     submitted_size_ -= batches_.front().size;
+    if (batches_.front().size > 0) --uncommitted_count_;
     committed_batch_ = BatchNumber{committed_batch_.get_value() + 1};
   }
   const bool can_commit = replicated_store_ == nullptr || replicated_store_->can_commit();

@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "connection/batch_pacer.h"
+#include "hst/endpoint_config.h"
 #include "hst/replicated_store.h"
 
 namespace hst::core {
@@ -10,7 +12,7 @@ namespace hst::core {
 using BatchNumber = StrongInteger<struct BatchNumberTag>;
 
 // The one place that appends to the delivery store. It collects the records and the output of all
-// connections between two transmissions into a batch, and releases that output when the batch has committed
+// connections into batches, and releases that output when its batch has committed
 // (protocol.md, "Durability").
 class Recorder {
  public:
@@ -21,16 +23,20 @@ class Recorder {
     StreamOffset send_end_offset;
   };
 
-  // `store` may be null.
-  Recorder(DeliveryStore* store, std::size_t max_uncommitted_size);
+  explicit Recorder(const EndpointConfig& config);
 
   void append_record(const DeliveryRecord& record);
   // Requires a replicated store. `payload_size` counts towards the limit.
   void append_record(const OwnershipRecord& record, std::size_t payload_size = 0);
   // Returns the open batch.
-  BatchNumber hold_output(const HeldOutput& output);
+  BatchNumber hold_output(const HeldOutput& output, Duration client_rtt);
+  // See BatchPacer.
+  void expedite_batch() { pacer_.expedite_batch(); }
+  Duration get_client_interval(Duration rtt) const { return pacer_.get_client_interval(rtt); }
 
   bool has_open_batch() const { return open_size_ > 0 || is_holding_open_output(); }
+  // When the open batch is due, or kNever if there is none.
+  TimePoint get_submit_time() const;
   void submit_batch(TimePoint now);
   // Reads the store's progress. Throws Error if the store has failed.
   void poll_commits(TimePoint now);
@@ -68,7 +74,9 @@ class Recorder {
   DeliveryStore* const store_;
   ReplicatedStore* const replicated_store_;
   const std::size_t max_uncommitted_size_;
-  std::deque<Batch> batches_;  // Submitted and not committed, oldest first.
+  BatchPacer pacer_;
+  std::deque<Batch> batches_;          // Submitted and not committed, oldest first.
+  std::size_t uncommitted_count_ = 0;  // Those of `batches_` that have records.
   std::deque<Hold> holds_;
   BatchNumber committed_batch_;
   std::uint64_t committed_position_;

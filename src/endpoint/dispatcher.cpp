@@ -187,7 +187,7 @@ std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
   ingress_queue_.start_slice();
-  store_poller_.submit_open_batch();
+  store_poller_.submit_due_batch();
   dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
     const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)

@@ -210,7 +210,8 @@ Duration Endpoint::get_queue_delay() const { return implementation_->get_context
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();
-  return context.statistics.connection_count <= ignored_handle_count && context.closing_count == 0;
+  return context.statistics.connection_count <= ignored_handle_count && context.closing_count == 0 &&
+         !context.recorder.has_open_batch();
 }
 
 const EndpointStatistics& Endpoint::get_statistics() const {

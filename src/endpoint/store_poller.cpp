@@ -20,8 +20,8 @@ void StorePoller::advance_time() {
   context_.is_store_poll_due = context_.config.delivery_store != nullptr;
 }
 
-void StorePoller::submit_open_batch() {
-  if (!context_.recorder.has_open_batch()) return;
+void StorePoller::submit_due_batch() {
+  if (context_.now < context_.recorder.get_submit_time()) return;
   context_.recorder.submit_batch(context_.now);
   context_.is_store_poll_due = true;
 }
@@ -66,8 +66,9 @@ void StorePoller::update_stall() {
 }
 
 TimePoint StorePoller::get_deadline() const {
-  if (context_.is_store_poll_due || context_.recorder.has_open_batch()) return context_.now;
-  return replicated_store_ == nullptr ? kNever : replicated_store_->get_next_deadline();
+  if (context_.is_store_poll_due) return context_.now;
+  return std::min(std::max(context_.recorder.get_submit_time(), context_.now),
+                  replicated_store_ == nullptr ? kNever : replicated_store_->get_next_deadline());
 }
 
 }  // namespace hst::core

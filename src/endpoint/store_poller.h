@@ -11,7 +11,7 @@ class StorePoller {
               PeerNetwork& network);
 
   void advance_time();
-  void submit_open_batch();
+  void submit_due_batch();
   // Requires EndpointContext::is_store_poll_due.
   void poll_store();
   void update_stall();

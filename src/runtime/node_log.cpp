@@ -19,8 +19,7 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
   using Log = std::variant<DeliveryLog, ReplicatedLog>;
   const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
                                   .retention_size = settings.log_retention_size,
-                                  .retention_age = settings.log_retention,
-                                  .commit_interval = settings.log_commit_interval};
+                                  .retention_age = settings.log_retention};
   if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
 
   ReplicatedLogConfig config{.node_name = name,

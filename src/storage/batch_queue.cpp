@@ -42,8 +42,7 @@ BatchQueue::Submission BatchQueue::raise_urgency(Urgency urgency) {
   return {end_position_, requires_wake};
 }
 
-std::variant<PendingBatch, Duration> BatchQueue::pop_batch(SystemTime now,
-                                                           std::optional<PendingBatch> finished) {
+std::variant<PendingBatch, Duration> BatchQueue::pop_batch(std::optional<PendingBatch> finished) {
   if (finished) finished->buffer.clear();
   const std::lock_guard lock(mutex_);
   if (finished && free_buffers_.size() < kMaxFreeBufferCount)
@@ -59,11 +58,6 @@ std::variant<PendingBatch, Duration> BatchQueue::pop_batch(SystemTime now,
     return Duration::max();
   }
   worker_state_ = WorkerState::kBusy;
-  const Duration elapsed = now - last_pop_time_;  // Negative if the clock was set back.
-  if (urgency_ != Urgency::kImmediate && elapsed >= Duration::zero() && elapsed < commit_interval_)
-    return commit_interval_ - elapsed;
-
-  last_pop_time_ = now;
   PendingBatch batch = std::move(batches_.front());
   batches_.pop_front();
   size_ -= batch.buffer.get_body().size();

@@ -9,7 +9,7 @@ namespace hst::storage {
 
 enum class Urgency : std::uint8_t {
   kLazy,       // Waits briefly for another submission, to share its sync.
-  kNormal,     // Waits only for the commit interval.
+  kNormal,     // Waits only for the running sync.
   kImmediate,  // The caller is blocked.
 };
 
@@ -19,8 +19,7 @@ enum class Urgency : std::uint8_t {
 class BatchQueue {
  public:
   // Only batches of `data_kind` are merged. `lazy_delay` is zero if no submission is lazy.
-  BatchQueue(BatchKind data_kind, Duration commit_interval, Duration lazy_delay)
-      : data_kind_(data_kind), commit_interval_(commit_interval), lazy_delay_(lazy_delay) {}
+  BatchQueue(BatchKind data_kind, Duration lazy_delay) : data_kind_(data_kind), lazy_delay_(lazy_delay) {}
 
   struct Submission {
     std::uint64_t end_position = 0;  // The number of batches so far.
@@ -33,7 +32,7 @@ class BatchQueue {
   std::uint64_t get_size() const { return size_.load(std::memory_order_relaxed); }
 
   // The next batch, or the delay after which the worker must ask again. `finished` is the previous batch.
-  std::variant<PendingBatch, Duration> pop_batch(SystemTime now, std::optional<PendingBatch> finished);
+  std::variant<PendingBatch, Duration> pop_batch(std::optional<PendingBatch> finished);
 
  private:
   enum class WorkerState : std::uint8_t {
@@ -45,7 +44,6 @@ class BatchQueue {
   Submission raise_urgency(Urgency urgency);
 
   const BatchKind data_kind_;
-  const Duration commit_interval_;
   const Duration lazy_delay_;
   std::mutex mutex_;
   std::deque<PendingBatch> batches_;
@@ -54,7 +52,6 @@ class BatchQueue {
   std::uint64_t end_position_ = 0;
   Urgency urgency_ = Urgency::kLazy;  // The highest in `batches_`.
   WorkerState worker_state_ = WorkerState::kSleeping;
-  SystemTime last_pop_time_;
 };
 
 }  // namespace hst::storage

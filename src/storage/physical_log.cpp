@@ -13,8 +13,9 @@ namespace {
 constexpr std::uint64_t kMinSegmentSize = 4 << 10;
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
 constexpr Duration kMaintenanceInterval = std::chrono::seconds{1};
-// Lazy submissions cause at most 500 syncs per second, and only on a node that is almost idle.
-constexpr Duration kLazyDelay = std::chrono::milliseconds{2};
+// It exceeds the longest interval between the batches of a busy owner, so only a node that is almost idle
+// syncs for lazy submissions.
+constexpr Duration kLazyDelay = std::chrono::milliseconds{5};
 // About a second of back-to-back syncs on a fast disk.
 constexpr std::size_t kMaxSyncDurationCount = 8192;
 
@@ -49,7 +50,7 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       recovered_(recover_log(file_system, config, catalog_)),
       retention_(file_system, catalog_, config),
       preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
-      queue_(data_kind_, config.commit_interval, cache ? kLazyDelay : Duration::zero()),
+      queue_(data_kind_, cache ? kLazyDelay : Duration::zero()),
       writer_(file_system, preparer_, catalog_, config.retention_age),
       sync_durations_(kMaxSyncDurationCount),
       source_(file_system, incarnation_, catalog_, cache, [this] { report_progress(); }),
@@ -177,11 +178,10 @@ Duration PhysicalLog::run_sync_step() {
       }
       finish_commit();
     }
-    const SystemTime now = file_system_.get_time();
-    auto next = queue_.pop_batch(now, std::exchange(current_batch_, std::nullopt));
+    auto next = queue_.pop_batch(std::exchange(current_batch_, std::nullopt));
     if (auto* batch = std::get_if<PendingBatch>(&next)) {
       current_batch_ = std::move(*batch);
-      commit_start_time_ = now;
+      commit_start_time_ = file_system_.get_time();
       continue;
     }
     const Duration time_to_rotation = writer_.get_time_to_rotation();

@@ -63,7 +63,7 @@ RepeatSchedule Stream::get_minimal_repeat_schedule(int round_trip_count) const {
   return {.rtt = get_current_rtt(), .min_interval = timeout + handoff_queue_delay_};
 }
 
-bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration queue_delay) {
+bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {
   sender_.handle_incoming_packet(is_in_order);
   // Neither an idle connection nor a bulk transfer gets repair symbols.
   if (packet.data.size() >= kBaseDatagramSize ||
@@ -84,7 +84,7 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   }
   const auto& segment = packet.header.segment;
   if (!segment) return true;
-  schedule_acknowledgement(now, packet, is_in_order, queue_delay);
+  schedule_acknowledgement(now, packet, is_in_order, reply_delay);
   return receive_buffer_.insert(segment->offset, packet.data, segment->has_fin);
 }
 
@@ -97,12 +97,9 @@ OffsetRangeSet Stream::apply_repair_symbols(const Packet& packet) {
 }
 
 void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order,
-                                      Duration queue_delay) {
+                                      Duration reply_delay) {
   unacknowledged_size_ += packet.data.size();
-  // Commits take longer under overload. The peer's probe timeout has room to wait for the reply.
-  Duration delay = packet.header.segment->allows_late_ack
-                       ? kLateAckDelay
-                       : kAckDelay + std::min(queue_delay, kLateAckDelay) / 2;
+  Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
   delay = std::max(is_in_order ? delay : 0s, sender_.get_measured_queue_delay() / 2);
   if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);

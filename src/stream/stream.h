@@ -22,6 +22,7 @@ class Stream {
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   double get_long_term_loss_rate() const { return sender_.get_recovery().get_long_term_loss_rate(); }
+  bool has_recent_loss() const { return sender_.get_recovery().has_recent_loss(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }
@@ -46,9 +47,9 @@ class Stream {
                    Capabilities peer_capabilities);
 
   // Returns whether the packet may be SACKed. `is_in_order` says that it has the next expected number.
-  // `queue_delay` is what this side reports.
+  // Its acknowledgement waits `reply_delay` longer than usual.
   [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order,
-                                   Duration queue_delay);
+                                   Duration reply_delay);
   // Call it for a packet whose segment was kept. Returns the ranges that its repair symbols have recovered.
   OffsetRangeSet apply_repair_symbols(const Packet& packet);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
@@ -65,7 +66,7 @@ class Stream {
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 
  private:
-  void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order, Duration queue_delay);
+  void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay);
 
   ReceiveBuffer receive_buffer_;
   SendBuffer send_buffer_;

@@ -51,23 +51,6 @@ TEST_F(AsyncCommitTest, BatchesSubmittedDuringSyncShareTheNext) {
   EXPECT_EQ(log->get_statistics().current_sync_duration, 0ms);
 }
 
-TEST_F(AsyncCommitTest, CommitIntervalDelaysSyncsButNoFlush) {
-  config.commit_interval = 4ms;
-  sync_delay = 1ms;
-  restart_log();
-  advance_time(1s);
-  submit_text("a");
-  advance_time(1ms);
-  EXPECT_FALSE(log->has_uncommitted_records());
-  submit_text("b");
-  advance_time(3ms);
-  EXPECT_TRUE(log->has_uncommitted_records());
-  advance_time(1ms);
-  EXPECT_FALSE(log->has_uncommitted_records());
-  commit_text(1, "c");
-  EXPECT_EQ(replay_text(disk).text, "abc");
-}
-
 TEST_F(AsyncCommitTest, FailedSyncIsReportedThroughTheCallback) {
   restart_log();
   int callback_count = 0;

@@ -55,7 +55,7 @@ TEST_F(GroupStorageTest, CommitMarkSharesNextSyncOrGetsItsOwn) {
   group->mark_committed(kFirst, 2);
   EXPECT_EQ(group->get_statistics().sync_count, sync_count + 1);
   EXPECT_EQ(replay_text(disk).text, "a");
-  advance_time(2ms);
+  advance_time(5ms);
   EXPECT_EQ(replay_text(disk).text, "ab");
 }
 
