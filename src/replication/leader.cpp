@@ -9,6 +9,8 @@ constexpr std::size_t kMaxMemberBacklogSize = std::size_t{16} << 20;
 // From 200 batches per second on, the commit index needs no message of its own. Only a feed that reads from
 // a follower sees this delay.
 constexpr Duration kCommitIndexDelay = 5ms;
+// A member on standby can receive this much within a link's initial congestion window, when a commit is late.
+constexpr std::size_t kMaxWithheldSize = std::size_t{64} << 10;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Leader::append_entry(std::uint8_t kind, std::uint64_t position, SharedBytes
 
 void Leader::append_records(std::uint64_t position, SharedBytes records) {
   append_entry(kRecordsEntryKind, position, std::move(records));
+  fast_quorum_.handle_append(replica_.get_end_index(), context_.schedule.get_time());
 }
 
 void Leader::append_command(const Command& command) {
@@ -71,12 +74,14 @@ void Leader::run_update(const SyncedState& synced) {
   for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot) {
     Stream& stream = streams_[slot];
     Peer& peer = group_.get_member(slot);
-    if (!context_.peers.is_connected(peer) || !is_append_due(stream) ||
+    if (!context_.peers.is_connected(peer) || !is_append_due(slot) ||
         context_.peers.get_backlog_size(peer) >= kMaxMemberBacklogSize) {
       continue;
     }
     context_.peers.send_message(peer, replica_.make_append(stream.sent, stream.id));
     stream.sent = replica_.get_progress();
+    if (replica_.get_commit_index() < replica_.get_end_index())
+      stream.send_time = context_.schedule.get_time();
     stream.is_probe_due = false;
     stream.commit_deadline = kNever;
   }
@@ -91,16 +96,26 @@ void Leader::advance_commit_index() {
       const Stream& stream = streams_[slot];
       if (stream.synced_index >= candidate.synced_index) supporters[slot] = stream.incarnation;
     }
-    if (group_.is_quorum(supporters)) replica_.advance_commit_index(candidate.synced_index);
+    if (!group_.is_quorum(supporters)) continue;
+    replica_.advance_commit_index(candidate.synced_index);
+    fast_quorum_.handle_commit(candidate.synced_index, supporters, context_.schedule.get_time());
   }
   if (!could_append && can_append()) context_.schedule.request_update();
 }
 
-bool Leader::is_append_due(Stream& stream) {
-  if (stream.is_probe_due || stream.sent.end_index < replica_.get_end_index()) return true;
+bool Leader::is_append_due(std::size_t slot) {
+  Stream& stream = streams_[slot];
+  if (stream.is_probe_due || stream.sent.end_index < awaited_index_) return true;
+  const bool lacks_entries = stream.sent.end_index < replica_.get_end_index();
+  if (lacks_entries &&
+      (replica_.get_size_from(stream.sent.end_index) >= kMaxWithheldSize ||
+       context_.schedule.poll_deadline(fast_quorum_.get_send_time(slot, stream.send_time)))) {
+    return true;
+  }
   if (stream.sent.commit_index >= replica_.get_commit_index()) return false;
   if (stream.sent.commit_index < awaited_index_) return true;
-  stream.commit_deadline = std::min(stream.commit_deadline, context_.schedule.get_time() + kCommitIndexDelay);
+  const Duration delay = kCommitIndexDelay + (lacks_entries ? FastQuorum::kRaceInterval : 0s);
+  stream.commit_deadline = std::min(stream.commit_deadline, context_.schedule.get_time() + delay);
   return context_.schedule.poll_deadline(stream.commit_deadline);
 }
 

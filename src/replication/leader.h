@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "replication/fast_quorum.h"
 #include "replication/group.h"
 #include "replication/replica_writer.h"
 
@@ -42,14 +43,15 @@ class Leader {
     std::uint64_t id = Append::kRelayed + 1;
     Progress sent;  // What the member has once the messages in flight have arrived, unless it reports a gap.
     bool is_probe_due = true;
-    TimePoint commit_deadline = kNever;  // For sending the commit index without an entry.
-    Incarnation incarnation;             // The process that has acknowledged `synced_index`.
+    TimePoint send_time = core::kImmediately;  // Of the last Append with an uncommitted entry.
+    TimePoint commit_deadline = kNever;        // For sending only what is committed.
+    Incarnation incarnation;                   // The process that has acknowledged `synced_index`.
     std::uint64_t synced_index = 0;
   };
 
   void append_entry(std::uint8_t kind, std::uint64_t position, SharedBytes data);
   void advance_commit_index();
-  bool is_append_due(Stream& stream);
+  bool is_append_due(std::size_t slot);
 
   Context& context_;
   Group& group_;
@@ -58,6 +60,7 @@ class Leader {
   std::uint64_t barrier_index_;
   std::uint64_t awaited_index_;  // Members wait for the commit of the entries before it.
   std::array<Stream, kMaxMemberCount> streams_;
+  FastQuorum fast_quorum_;
   absl::flat_hash_set<OwnershipKey> uncommitted_fences_;
 };
 

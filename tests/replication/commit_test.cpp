@@ -52,6 +52,39 @@ TEST(CommitTest, PipelinesBatchesWithOneMessageForEachMember) {
   EXPECT_LE(group.cluster.get_process(0).sent_message_count - initial_count, 2010U);
 }
 
+// Member 2 is slower than member 1, and therefore on standby.
+struct StandbyFixture : GroupFixture {
+  StandbyFixture() {
+    cluster.set_sync_delay(members[2], 400us);
+    commit_orders(20);
+  }
+  void commit_orders(int order_count) {
+    for (int count = 0; count < order_count; ++count) ASSERT_TRUE(commit_order(3ms)) << count;
+  }
+};
+
+TEST(CommitTest, MemberOnStandbySyncsManyBatchesTogether) {
+  StandbyFixture group;
+  const auto count_syncs = [&] {
+    return group.cluster.get_log(group.members[2]).get_statistics().sync_count;
+  };
+  const std::uint64_t initial_count = count_syncs();
+  group.commit_orders(1000);
+  EXPECT_LT(count_syncs() - initial_count, 150U);
+  group.cluster.run_for(25ms);
+  EXPECT_EQ(group.cluster.get_log(0).get_status().members[2].lag_size, 0U);
+}
+
+TEST(CommitTest, MemberOnStandbyReplacesASlowDiskWithinThreeCommitTimes) {
+  for (const std::size_t slot : {0, 1}) {
+    SCOPED_TRACE(slot);
+    StandbyFixture group;
+    group.cluster.set_sync_delay(group.members[slot], 1s);
+    group.commit_orders(2);
+    for (int count = 0; count < 100; ++count) ASSERT_TRUE(group.commit_order(1200us)) << count;
+  }
+}
+
 TEST(CommitTest, CarriesABatchThatExceedsTheLinkBacklog) {
   GroupFixture group;
   constexpr std::size_t kSize = PeerNetwork::kMaxBacklogSize + 1;
