@@ -24,7 +24,7 @@ run_tests() {
   local targets=("${@/%/_test}")
   cmake --preset "$preset" >/dev/null
   cmake --build "build/$preset" --target "${targets[@]}"
-  ctest --test-dir "build/$preset" --output-on-failure --parallel "$((($(nproc) + 1) / 2))" \
+  ctest --test-dir "build/$preset" --output-on-failure --parallel "$(nproc)" \
     --tests-regex "^($(IFS='|' && echo "${targets[*]}"))"
 }
 

@@ -1,1 +1,1 @@
-hst_add_test(connect_test hst_cluster hst_connect hst_program_support)
+hst_add_test(connect_test hst_cluster hst_connect hst_program_support SHARD_COUNT 2)

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <iostream>
+
 #include "tests/support/program.h"
 
 namespace hst::runner {
@@ -19,7 +21,8 @@ class RunFixture : public testing::Test {
   // The scenario's [expect] table holds the assertions.
   ProgramResult expect_pass(const std::string& scenario) const {
     ProgramResult result = RunningProgram(make_arguments(scenario)).wait_for_result(timeout_);
-    EXPECT_EQ(result.exit_status, 0) << result.errors << result.output;
+    EXPECT_EQ(result.exit_status, 0) << result.errors;
+    std::cout << result.output;  // After a pass, it shows the margin of each expectation.
     return result;
   }
 
