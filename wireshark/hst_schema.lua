@@ -39,7 +39,7 @@ return {
     "REASON code retry_delay_us",
     "LOG_GROUP epoch" .. GROUP,
     "STALL duration_us",
-    "RESUME epoch incarnation:id secret:secret",
+    "RESUME epoch incarnation:id secret:secret final_offset outage_duration_us",
     "QUEUE_DELAY delay_us",
     "REPAIR window_size symbols:bytes",
   },

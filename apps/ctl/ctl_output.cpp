@@ -45,6 +45,7 @@ void add_attempt(Output& output, const std::string& name, const PastAttempt& att
       "attempts",
       {{"node", name},
        {"connection_id", format_id(attempt.connection)},
+       {"source", attempt.source},
        {"target", attempt.target},
        {"outcome", attempt.outcome},
        {"reason", attempt.reason},
@@ -54,8 +55,8 @@ void add_attempt(Output& output, const std::string& name, const PastAttempt& att
        {"age_ms", to_milliseconds(attempt.age)}},
       fmt::format(
           "{:.1f}s ago: {} {} from={} to={} wait={:.1f}ms prepare={:.1f}ms freeze={:.1f}ms reason={:?}",
-          to_seconds(attempt.age), format_id(attempt.connection), attempt.outcome, name, attempt.target,
-          wait_ms, prepare_ms, freeze_ms, attempt.reason));
+          to_seconds(attempt.age), format_id(attempt.connection), attempt.outcome, attempt.source,
+          attempt.target, wait_ms, prepare_ms, freeze_ms, attempt.reason));
 }
 
 void add_connections(Output& output, const char* list_name, std::string_view label, const std::string& name,

@@ -119,12 +119,13 @@ struct LocatedConnection {
 // A handoff attempt from the node, or a resume at it.
 struct PastAttempt {
   ConnectionId connection;
+  std::string source;  // For a resume, the lost owner.
   std::string target;
   std::string outcome;  // A HandoffOutcome, or "resumed".
   std::string reason;
   Duration wait_duration{};     // Since the move was requested, earlier attempts included.
-  Duration prepare_duration{};  // Until the freeze, or the resume's activation.
-  Duration freeze_duration{};
+  Duration prepare_duration{};  // Until the freeze.
+  Duration freeze_duration{};   // For a resume, since the lost owner fell silent.
   Duration age{};
 };
 

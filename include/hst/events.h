@@ -33,9 +33,10 @@ struct Writable {};
 // Target: the first event of its handle. Answer with accept_handoff() or refuse_handoff(). Either
 // HandoffActivated or Closed follows.
 struct HandoffOffered {
-  std::string source_name;          // Empty for a resume.
+  std::string source_name;          // For a resume, the lost owner.
   std::uint32_t state_version = 0;  // The EndpointConfig::state_version of the state's author.
   bool is_resume = false;           // The client has lost its owner, and the state comes from the log.
+  Duration outage_duration{};  // For a resume: since the lost owner fell silent, as the client reports it.
 };
 
 // Source: delivery has stopped. Write the remaining replies, then call freeze().

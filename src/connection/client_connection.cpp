@@ -22,18 +22,22 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
           context.config.liveness_timeout)) {}
 
 ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle,
-                                   const ResumeState& state)
+                                   const ResumeState& state, std::unique_ptr<ClientHandshake> early_handshake)
     : Connection(context, context.application, handle, Side::kClient),
       failover_(std::make_unique<Failover>(context, get_route(), state)),
-      checkpoint_offset_(state.point.final_offset) {
-  const LogMember member = failover_->select_member();
-  handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
-                                                 group_.profile, failover_->make_parameters(),
-                                                 failover_->get_handshake_timeout());
+      handshake_(std::move(early_handshake)),
+      checkpoint_offset_(state.point.saved_offset) {
+  if (!handshake_) {
+    const LogMember member = failover_->select_member();
+    handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
+                                                   group_.profile, failover_->make_parameters(),
+                                                   failover_->get_handshake_timeout());
+  }
   id_ = state.point.connection;
-  skip_stream_to(state.point.final_offset, state.point.consumed_offset, state.point.consumed_offset);
+  skip_stream_to(state.point.saved_offset, state.point.consumed_offset, state.point.consumed_offset);
   stream_.get_send_buffer().write(state.unsaved_bytes);
   if (state.is_finished) stream_.get_send_buffer().finish();
+  open_channel_if_complete();
 }
 
 // --- Incoming packets ---
@@ -42,6 +46,10 @@ void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
   if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
   keepalive_.reset_silence();
   handshake_->handle_packet(packet);
+  open_channel_if_complete();
+}
+
+void ClientConnection::open_channel_if_complete() {
   if (channel_ || !handshake_->is_complete() || handshake_->get_failure()) return;
   const KeyLogRecord keys = handshake_->derive_keys();
   id_ = keys.connection;
@@ -56,7 +64,7 @@ void ClientConnection::start_resumed_epoch(const ResumeOffer& offer) {
   owner_.emplace(context_, get_route(), ConnectionEpoch{id_, offer.epoch}, channel_->get_peer_address(),
                  offer.ticket);
   owner_->update_group(offer.group);
-  stream_.get_send_buffer().raise_limit(offer.receive_limit);
+  stream_.get_send_buffer().raise_limit(get_info().saved_offset + offer.window_size);
   start_epoch({.rtt = handshake_->get_rtt()});
   is_established_ = true;
 }
@@ -137,6 +145,7 @@ void ClientConnection::apply_handoff_frames(Epoch epoch, const Packet& packet) {
 
 void ClientConnection::handle_owner_packet(const Packet& packet) {
   if (failover_ && packet.header.acknowledgement && !has_ended()) failover_->handle_committed_activation();
+  if (failover_ && packet.header.segment) failover_->handle_owner_data();
   if (channel_->is_newest(packet)) {
     const auto* stall = packet.find_frame<StallFrame>();
     stall_start_time_ = stall == nullptr ? kNever : context_.now - stall->duration;
@@ -305,7 +314,7 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
         context_, OffsetRange{info.saved_offset, info.sent_offset},
         cause == CloseCause::kClosedLocally && !has_consented() ? kFenceDelay : 0s);
     if (failover_ && is_failure) {
-      failover_->save_stream({id_, channel_ ? get_last_epoch() : Epoch{}}, stream_);
+      failover_->save_stream(get_resume_point(), stream_.get_send_buffer());
       if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
     }
     if (owner_)
@@ -339,15 +348,26 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
   const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
+  if (failover_ && !has_ended() && failover_->poll_ping(keepalive_.get_silence_start_time())) {
+    packet.frames.write_tagged(PingFrame{});
+    keepalive_.record_ping(context_.now);
+  }
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
   if (!transmit) return poll_non_owner_channels(buffer);
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && !handshake_ && get_silence() >= get_expected_rtt() + kOverdueSilence) {
+  } else if (owner_ && is_answer_overdue()) {
     owner_->send_liveness_query(context_);
   }
   return transmit;
+}
+
+// The server of a resume denies the ownership until the last handshake flight has reached it.
+bool ClientConnection::is_answer_overdue() const {
+  const bool may_lack_flight = handshake_ && failover_ && failover_->is_resuming();
+  return get_silence() >=
+         get_expected_rtt() + (may_lack_flight ? failover_->get_handshake_timeout() : kOverdueSilence);
 }
 
 void ClientConnection::update_timers() {
@@ -373,6 +393,12 @@ void ClientConnection::monitor_owner() {
     return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
   failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,
                            std::min(keepalive_.get_silence_start_time(), stall_start_time_), rtt);
+  if (failover_->is_fencing()) failover_->prepare_resume(*owner_, get_resume_point());
+}
+
+ResumePoint ClientConnection::get_resume_point() const {
+  return {id_, channel_ ? get_last_epoch() : Epoch{}, stream_.get_send_buffer().get_unsaved_range().begin,
+          stream_.get_receive_buffer().get_consumed_offset()};
 }
 
 void ClientConnection::report_final_offset(FinalOffsetResolved result) {
@@ -402,6 +428,8 @@ TimePoint ClientConnection::get_deadline() const {
   TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
   if (failover_) deadline = std::min(deadline, failover_->get_deadline());
+  if (failover_ && !has_ended())
+    deadline = std::min(deadline, failover_->get_ping_time(keepalive_.get_silence_start_time()));
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
   return deadline;

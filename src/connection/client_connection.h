@@ -15,7 +15,9 @@ class ClientConnection final : public Connection {
   ClientConnection(EndpointContext& context, ConnectionHandle handle, ConnectionGroup& group,
                    const SocketAddress& address, const std::string& server_name,
                    const ConnectOptions& options = {});
-  ClientConnection(EndpointContext& context, ConnectionHandle handle, const ResumeState& state);
+  // `early_handshake` may be null.
+  ClientConnection(EndpointContext& context, ConnectionHandle handle, const ResumeState& state,
+                   std::unique_ptr<ClientHandshake> early_handshake);
 
   void handle_datagram(const SocketAddress& source, ByteView datagram) override;
   void handle_cleartext_packet(const HandshakePacket& packet);
@@ -50,6 +52,7 @@ class ClientConnection final : public Connection {
   bool defers_close() const override { return has_consented(); }
   void attach_frames(Writer& frames) override;
 
+  void open_channel_if_complete();
   void start_resumed_epoch(const ResumeOffer& offer);
   void handle_query_reply(const auto& reply);
   // Returns whether `datagram` belongs to `channel`.
@@ -79,6 +82,8 @@ class ClientConnection final : public Connection {
 
   void update_timers();
   void monitor_owner();
+  bool is_answer_overdue() const;
+  ResumePoint get_resume_point() const;
   void report_final_offset(FinalOffsetResolved result);
   std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);
 

@@ -4,8 +4,9 @@ namespace hst::core {
 
 // The count starts at a random 39-bit value, so that another endpoint's handles are not valid here.
 ConnectionTable::ConnectionTable(EndpointContext& context)
-    : context_(context),
-      handle_count_(std::bit_cast<std::uint64_t>(context.generate_random<Token>()) >> 25) {}
+    : context_(context), handle_count_(std::bit_cast<std::uint64_t>(context.generate_random<Token>()) >> 25) {
+  context.early_handshakes = &early_handshakes_;
+}
 
 ConnectionHandle ConnectionTable::allocate_handle() {
   if (free_routes_.empty()) {
@@ -23,6 +24,13 @@ ConnectionHandle ConnectionTable::allocate_handle() {
   free_routes_.pop_front();
   ++context_.statistics.record_count;
   return handle;
+}
+
+ConnectionHandle ConnectionTable::add_resumed_client(const ResumeState& state) {
+  std::optional<EarlyHandshakes::Entry> early = early_handshakes_.take_handshake(state);
+  if (!early) return add_client(state, nullptr);
+  insert(std::make_unique<ClientConnection>(context_, early->handle, state, std::move(early->handshake)));
+  return early->handle;
 }
 
 void ConnectionTable::insert(std::unique_ptr<Connection> connection) {

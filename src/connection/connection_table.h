@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "connection/client_connection.h"
+#include "connection/early_handshakes.h"
 #include "connection/server_connection.h"
 
 namespace hst::core {
@@ -21,6 +22,7 @@ class ConnectionTable {
     insert(std::make_unique<ClientConnection>(context_, handle, std::forward<Arguments>(arguments)...));
     return handle;
   }
+  ConnectionHandle add_resumed_client(const ResumeState& state);
   template <typename... Arguments>
   ServerConnection& add_server(ConnectionHandle handle, Arguments&&... arguments) {
     auto connection =
@@ -54,6 +56,7 @@ class ConnectionTable {
   std::deque<Route> free_routes_;  // Reused oldest first, after late packets have ceased.
   std::uint64_t handle_count_;
   absl::flat_hash_map<ConnectionEpoch, ServerConnection*> ownerships_;
+  EarlyHandshakes early_handshakes_{context_, *this};
 };
 
 // These return null if `connection` is null or of the other side.

@@ -20,6 +20,8 @@ namespace hst::core {
 // Throws Error unless `timeout`, the setting `name`, is in the supported range.
 void require_timeout(std::string_view name, Duration timeout);
 
+class EarlyHandshakes;
+
 struct TicketIssuer {
   Incarnation incarnation;
   Secret secret;
@@ -87,6 +89,7 @@ struct EndpointContext {
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;
   absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;
+  EarlyHandshakes* early_handshakes = nullptr;  // The ConnectionTable owns and sets it.
   EndpointStatistics statistics;
   ConnectionGroup application;
   ConnectionGroup links;

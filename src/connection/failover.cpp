@@ -1,14 +1,10 @@
 #include "connection/failover.h"
 
+#include "connection/early_handshakes.h"
+#include "connection/keepalive_timer.h"
 #include "crypto/key_schedule.h"
 
 namespace hst::core {
-namespace {
-
-// A live member completes a handshake in this time, also at 30% loss and with a lost owner's other clients.
-constexpr Duration kFirstHandshakeTimeout = 1s;
-
-}  // namespace
 
 Failover::Failover(EndpointContext& context, Duration timeout)
     : context_(context), timeout_(timeout), secret_(context.generate_random<Secret>()) {}
@@ -18,7 +14,8 @@ Failover::Failover(EndpointContext& context, Route client_route, const ResumeSta
       timeout_(state.failover_timeout),
       secret_(state.secret),
       former_owner_(state.predecessor),
-      attempt_(Attempt{state.point, state.failed_attempt_count, state.expiry_time}) {
+      attempt_(Attempt{state.point, state.failed_attempt_count, state.expiry_time}),
+      outage_start_time_(state.outage_start_time) {
   former_owner_->set_client_route(client_route);
 }
 
@@ -33,16 +30,20 @@ LogMember Failover::select_member() const {
 }
 
 Duration Failover::get_handshake_timeout() const {
-  return kFirstHandshakeTimeout * static_cast<Duration::rep>(attempt_->index + 1);
+  return kFirstResumeHandshakeTimeout * static_cast<Duration::rep>(attempt_->index + 1);
 }
 
 void Failover::write_frames(Writer& frames) const {
-  if (attempt_)
-    frames.write_tagged(ResumeFrame{former_owner_->get_epoch(), former_owner_->get_incarnation(), secret_});
+  if (!attempt_) return;
+  frames.write_tagged(ResumeFrame{former_owner_->get_epoch(), former_owner_->get_incarnation(), secret_,
+                                  attempt_->point.saved_offset,
+                                  clamp_to_wire_range(context_.now - outage_start_time_)});
 }
 
 void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, Duration rtt) {
   query_deadline_ = kNever;
+  is_fencing_ = false;
+  if (owner != nullptr && !attempt_) outage_start_time_ = silence_start_time;
   if (owner == nullptr || !owner->has_group() || silence_start_time == kNever) return;
   // The probes let the members check the owner during the second half. No answer is overdue before that.
   const Duration base_timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
@@ -56,21 +57,37 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
     const TimePoint time = last_query_time_ + get_repeat_interval(timeout, last_query_time_ - probe_time);
     return last_query_time_ < fence_time ? std::min(time, fence_time) : time;
   };
+  is_fencing_ = context_.now >= fence_time;
   if (context_.now >= get_next_time()) {
     last_query_time_ = context_.now;
-    owner->query_group(context_, context_.now >= fence_time ? QueryKind::kFenceIfSilent : QueryKind::kProbe,
-                       timeout);
+    owner->query_group(context_, is_fencing_ ? QueryKind::kFenceIfSilent : QueryKind::kProbe, timeout);
   }
   query_deadline_ = get_next_time();
 }
 
-void Failover::save_stream(const ConnectionEpoch& last_ownership, const Stream& stream) {
-  const SendBuffer& output = stream.get_send_buffer();
+void Failover::prepare_resume(const PossibleOwner& owner, const ResumePoint& point) {
+  if (attempt_ || context_.now < next_early_handshake_time_) return;
+  // The member keeps an unused handshake this long, so false suspicions cost it at most one at a time.
+  next_early_handshake_time_ = context_.now + context_.config.liveness_timeout;
+  context_.early_handshakes->start_handshake(owner.rank_members().front(),
+                                             {make_parameters().properties, point});
+}
+
+bool Failover::poll_ping(TimePoint silence_start_time) {
+  if (context_.now < get_ping_time(silence_start_time)) return false;
+  input_monitor_.record_ping(context_.now);
+  return true;
+}
+
+TimePoint Failover::get_ping_time(TimePoint silence_start_time) const {
+  return input_monitor_.get_ping_time(
+      timeout_, KeepaliveTimer::get_idle_time(Side::kClient, context_.config.liveness_timeout),
+      silence_start_time);
+}
+
+void Failover::save_stream(const ResumePoint& point, const SendBuffer& output) {
   const ByteView unsaved_bytes = output.get_view(output.get_unsaved_range());
-  saved_stream_ = {{last_ownership.connection, last_ownership.epoch, output.get_unsaved_range().begin,
-                    stream.get_receive_buffer().get_consumed_offset()},
-                   Bytes(unsaved_bytes.begin(), unsaved_bytes.end()),
-                   output.is_finished()};
+  saved_stream_ = {point, Bytes(unsaved_bytes.begin(), unsaved_bytes.end()), output.is_finished()};
 }
 
 std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwner& predecessor,
@@ -79,7 +96,7 @@ std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwn
   if (!stream || !predecessor.has_group() || (attempt_ && context_.now >= attempt_->expiry_time))
     return nullptr;
   Bytes& bytes = stream->unsaved_bytes;
-  const StreamOffset saved_offset = std::exchange(stream->point.final_offset, final_offset);
+  const StreamOffset saved_offset = std::exchange(stream->point.saved_offset, final_offset);
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(final_offset - saved_offset));
   ResumeState state{timeout_, secret_, predecessor, stream->point, std::move(bytes), stream->is_finished};
   if (attempt_) {
@@ -87,6 +104,7 @@ std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwn
     state.failed_attempt_count = attempt_->index + 1;
   }
   state.expiry_time = attempt_ ? attempt_->expiry_time : context_.now + context_.config.final_offset_timeout;
+  state.outage_start_time = std::min(outage_start_time_, context_.now);
   return std::make_shared<const ResumeState>(std::move(state));
 }
 

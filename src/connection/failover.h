@@ -1,5 +1,6 @@
 #pragma once
 
+#include "connection/input_monitor.h"
 #include "connection/possible_owner.h"
 #include "stream/stream.h"
 
@@ -9,15 +10,19 @@ struct ResumeState {
   Duration failover_timeout;
   Secret secret;
   core::PossibleOwner predecessor;
-  core::ResumePoint point;
-  Bytes unsaved_bytes;  // From the final offset on.
+  core::ResumePoint point;  // Its saved offset is the final offset.
+  Bytes unsaved_bytes;      // From the final offset on.
   bool is_finished = false;
   // Of the attempts since the connection was last active.
   std::size_t failed_attempt_count = 0;
   TimePoint expiry_time;
+  TimePoint outage_start_time;
 };
 
 namespace core {
+
+// A live member completes a handshake in this time, also at 30% loss and with a lost owner's other clients.
+inline constexpr Duration kFirstResumeHandshakeTimeout = 1s;
 
 // What a client with a failover_timeout adds to its connection: it asks the log group to fence a silent
 // owner, and carries the right to resume from one handle to the next (protocol.md, "Failover").
@@ -47,12 +52,19 @@ class Failover {
 
   // `silence_start_time` is kNever while `owner` answers.
   void monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, Duration rtt);
+  // Requires is_fencing(). Starts the handshake of a resume at `point`, unless it has recently started one.
+  void prepare_resume(const PossibleOwner& owner, const ResumePoint& point);
+  bool is_fencing() const { return is_fencing_; }
+  void handle_owner_data() { input_monitor_.record_data(context_.now); }
+  // Returns whether the client must ping its owner now.
+  bool poll_ping(TimePoint silence_start_time);
+  TimePoint get_ping_time(TimePoint silence_start_time) const;
   TimePoint get_deadline() const { return query_deadline_; }
 
   // --- After a failure ---
 
   // Copies what a resume needs of `stream`, which will not change any more.
-  void save_stream(const ConnectionEpoch& last_ownership, const Stream& stream);
+  void save_stream(const ResumePoint& point, const SendBuffer& output);
   // Returns null if the stream was not saved, or the attempts have lasted for final_offset_timeout.
   std::shared_ptr<const ResumeState> make_resume_state(const PossibleOwner& predecessor,
                                                        StreamOffset final_offset);
@@ -64,7 +76,7 @@ class Failover {
     TimePoint expiry_time;
   };
   struct SavedStream {
-    ResumePoint point;  // With the saved offset in place of the final offset.
+    ResumePoint point;
     Bytes unsaved_bytes;
     bool is_finished = false;
   };
@@ -77,6 +89,10 @@ class Failover {
   std::optional<SavedStream> saved_stream_;
   TimePoint last_query_time_ = TimePoint::min();
   TimePoint query_deadline_ = kNever;
+  TimePoint outage_start_time_ = kNever;
+  TimePoint next_early_handshake_time_ = kImmediately;
+  InputMonitor input_monitor_;
+  bool is_fencing_ = false;
 };
 
 }  // namespace core

@@ -38,12 +38,16 @@ class KeepaliveTimer {
     // The client ends first, so it never uses a connection that its server has forgotten.
     return last_receive_time + (side == Side::kClient ? kDormantLifetime : 2 * kDormantLifetime);
   }
+  // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
+  static Duration get_idle_time(Side side, Duration liveness_timeout) {
+    return side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
+  }
+
   // The time of the next keepalive.
   TimePoint get_deadline(Side side, bool repeats_early, TimePoint last_receive_time, Duration rtt,
                          Duration liveness_timeout) const {
     if (is_dormant_ && silence_start_time_ == kNever) return kNever;
-    // The server waits longer, so it sends keepalives only to a client whose liveness timeout is longer.
-    const Duration idle_time = side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
+    const Duration idle_time = get_idle_time(side, liveness_timeout);
     Duration interval = liveness_timeout / 64;
     if (repeats_early && side == Side::kClient)
       interval = std::min(interval, get_repeat_interval(rtt, get_silence(last_ping_time_)));

@@ -22,26 +22,31 @@ ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context, const SocketA
 std::optional<ResumeOffer> ResumeOfferMaker::make_offer(const ResumePoint& point) const {
   if (point.last_epoch.get_value() > kMaxStreamOffset) return std::nullopt;
   const Epoch epoch{point.last_epoch.get_value() + epoch_gap_};
-  return ResumeOffer{epoch, ticket_issuer_.make_ticket({point.connection, epoch}), group_,
-                     point.final_offset + window_size_};
+  return ResumeOffer{epoch, ticket_issuer_.make_ticket({point.connection, epoch}), group_, window_size_};
 }
 
 ResumeAcceptor::ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point,
-                               Epoch epoch)
-    : context_(context), handle_(handle), point_(point), epoch_(epoch) {
+                               const ResumeOffer& offer)
+    : context_(context),
+      handle_(handle),
+      point_(point),
+      epoch_(offer.epoch),
+      window_size_(offer.window_size) {
   context_.pending_resumes.emplace(point_.connection, handle_);
   timeout_.start(context.config.prepare_timeout);
 }
 
 ResumeAcceptor::~ResumeAcceptor() { context_.pending_resumes.erase({point_.connection, handle_}); }
 
-void ResumeAcceptor::handle_client_frames(const Packet& packet) {
-  const auto* frame = packet.find_frame<ResumeFrame>();
-  if (frame == nullptr || !std::holds_alternative<AwaitingProof>(state_)) return;
+std::optional<OffsetRange> ResumeAcceptor::handle_resume_frame(const ResumeFrame& frame) {
+  if (has_proof() || !point_.allows_final_offset(frame.final_offset)) return std::nullopt;
+  final_offset_ = frame.final_offset;
+  outage_start_time_ = context_.now - frame.outage_duration;
   state_ = ResumeRequest{
-      {point_.connection, frame->epoch, frame->incarnation}, hash_resume_secret(frame->secret), epoch_};
+      {point_.connection, frame.epoch, frame.incarnation}, hash_resume_secret(frame.secret), epoch_};
   // A retry needs more commits than the attempt before it, so on a slow disk an early one cannot succeed.
   timeout_.start(context_.config.liveness_timeout);
+  return OffsetRange{final_offset_, final_offset_ + window_size_};
 }
 
 std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
@@ -50,6 +55,7 @@ std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
     refuse({ReasonCode::kTimeout, "the resume was not accepted in time"});
   const auto* request = std::get_if<ResumeRequest>(&state_);
   if (request == nullptr) return std::nullopt;
+  const Incarnation lost_log = request->predecessor.incarnation;
   std::visit(
       Overloaded{
           [](ResumePending) {},
@@ -67,12 +73,16 @@ std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
   is_announced_ = true;
   timeout_.start(context_.config.prepare_timeout);
   timeout_.anchor(context_.now);
-  return HandoffOffered{.state_version = grant->state_version, .is_resume = true};
+  const LogGroup* group = context_.recorder.get_replicated_store()->find_group(lost_log);
+  return HandoffOffered{.source_name = group == nullptr ? "" : group->members.at(0).name,
+                        .state_version = grant->state_version,
+                        .is_resume = true,
+                        .outage_duration = context_.now - outage_start_time_};
 }
 
 ResumeAcceptor::State ResumeAcceptor::verify_grant(ResumeGranted grant) const {
   const OffsetRange output{grant.output_offset, grant.output_offset + grant.output.size()};
-  if (point_.final_offset == grant.delivered_offset && point_.consumed_offset >= output.begin &&
+  if (final_offset_ == grant.delivered_offset && point_.consumed_offset >= output.begin &&
       point_.consumed_offset <= output.end) {
     return grant;
   }
@@ -80,7 +90,7 @@ ResumeAcceptor::State ResumeAcceptor::verify_grant(ResumeGranted grant) const {
       /*is_permanent=*/true,
       {ReasonCode::kNotResumable,
        fmt::format("final_offset={} and consumed_offset={} do not match the log's {} and [{}, {}]",
-                   point_.final_offset.get_value(), point_.consumed_offset.get_value(),
+                   final_offset_.get_value(), point_.consumed_offset.get_value(),
                    grant.delivered_offset.get_value(), output.begin.get_value(), output.end.get_value())}};
 }
 

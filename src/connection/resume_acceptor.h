@@ -17,7 +17,7 @@ class ResumeOfferMaker {
   std::uint64_t epoch_gap_;
   TicketIssuer ticket_issuer_;
   LogGroup group_;
-  std::size_t window_size_;
+  std::uint32_t window_size_;
 };
 
 // The server's side of a resume, from the end of the handshake to the activation (protocol.md, "Resume").
@@ -34,12 +34,14 @@ class ResumeAcceptor {
   struct AwaitingProof {};
   using State = std::variant<AwaitingProof, ResumeRequest, ResumeGranted, Activation, Refusal>;
 
-  ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point, Epoch epoch);
+  ResumeAcceptor(EndpointContext& context, ConnectionHandle handle, const ResumePoint& point,
+                 const ResumeOffer& offer);
   ~ResumeAcceptor();
   ResumeAcceptor(const ResumeAcceptor&) = delete;
   ResumeAcceptor& operator=(const ResumeAcceptor&) = delete;
 
-  void handle_client_frames(const Packet& packet);
+  // For the first valid ResumeFrame, returns the stream's receive window.
+  std::optional<OffsetRange> handle_resume_frame(const ResumeFrame& frame);
   // Asks the store for its decision and applies the timeout. Returns the application's event for a new grant.
   std::optional<HandoffOffered> poll_grant();
   void refuse(const Reason& reason) { state_ = Refusal{/*is_permanent=*/false, reason}; }
@@ -47,6 +49,7 @@ class ResumeAcceptor {
   void accept(SendBuffer& output);
   std::optional<Activation> take_activation();
 
+  bool has_proof() const { return !std::holds_alternative<AwaitingProof>(state_); }
   bool is_announced() const { return is_announced_; }
   const Refusal* get_refusal() const { return std::get_if<Refusal>(&state_); }
   TimePoint get_deadline() const { return timeout_.get_deadline(); }
@@ -58,6 +61,9 @@ class ResumeAcceptor {
   const ConnectionHandle handle_;
   const ResumePoint point_;
   const Epoch epoch_;
+  const std::uint32_t window_size_;
+  StreamOffset final_offset_;
+  TimePoint outage_start_time_;
   State state_;
   bool is_announced_ = false;
   Timeout timeout_;

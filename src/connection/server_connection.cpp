@@ -16,8 +16,8 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
   channel_.emplace(context, Side::kServer, handshake.keys, handshake.client_address);
   if (const std::optional<ResumeOffer>& offer = handshake.resume_offer) {
     const ResumePoint& point = *handshake.parameters.resume;
-    skip_stream_to(point.consumed_offset, point.final_offset, offer->receive_limit);
-    state_ = std::make_unique<ResumeAcceptor>(context, handle, point, offer->epoch);
+    skip_stream_to(point.consumed_offset, point.saved_offset, point.saved_offset);
+    state_ = std::make_unique<ResumeAcceptor>(context, handle, point, *offer);
   } else {
     activate({}, {.state_version = context.config.state_version});
     welcome_timer_.start();
@@ -49,15 +49,17 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
 // --- State ---
 
 Connection::Access ServerConnection::get_access() const {
-  return std::visit(
-      Overloaded{[](const Owning&) { return Access::kFull; }, [](const Resuming&) { return Access::kFrozen; },
-                 [](const Arriving&) { return Access::kNone; },
-                 [](const Leaving& source) {
-                   if (source->is_frozen()) return Access::kFrozen;
-                   return source->stops_delivery() ? Access::kSendOnly : Access::kFull;
-                 },
-                 [](const Ended& ended) { return ended.last_access; }},
-      state_);
+  return std::visit(Overloaded{[](const Owning&) { return Access::kFull; },
+                               [](const Resuming& acceptor) {
+                                 return acceptor->has_proof() ? Access::kFrozen : Access::kNone;
+                               },
+                               [](const Arriving&) { return Access::kNone; },
+                               [](const Leaving& source) {
+                                 if (source->is_frozen()) return Access::kFrozen;
+                                 return source->stops_delivery() ? Access::kSendOnly : Access::kFull;
+                               },
+                               [](const Ended& ended) { return ended.last_access; }},
+                    state_);
 }
 
 template <typename Alternative>
@@ -210,8 +212,8 @@ void ServerConnection::handle_frames(const Packet& packet) {
   if (const auto* response = packet.find_frame<PathResponseFrame>())
     path_validator_.handle_response(response->token, *channel_);
   if (const auto* probe = packet.find_frame<ProbeFrame>()) probe_timestamp_ = probe->timestamp;
+  if (const auto* resume = packet.find_frame<ResumeFrame>()) handle_resume_frame(*resume);
   const auto handle_client_frames = [&](auto& machine) { machine.handle_client_frames(packet); };
-  apply_input<Resuming>(handle_client_frames);
   apply_input<Arriving>(handle_client_frames);
   apply_input<Leaving>(handle_client_frames);
   channel_->get_votes().handle_packet(packet);
@@ -219,6 +221,13 @@ void ServerConnection::handle_frames(const Packet& packet) {
     stream_.get_send_buffer().mark_saved(close->saved_offset);
     end_connection(get_close_cause(*close, CloseCause::kFenced), get_close_reason(packet));
   }
+}
+
+void ServerConnection::handle_resume_frame(const ResumeFrame& frame) {
+  apply_input<Resuming>([&](ResumeAcceptor& acceptor) {
+    if (const std::optional<OffsetRange> window = acceptor.handle_resume_frame(frame))
+      skip_stream_to(stream_.get_send_buffer().get_written_offset(), window->begin, window->end);
+  });
 }
 
 std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) {

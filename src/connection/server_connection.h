@@ -93,6 +93,7 @@ class ServerConnection final : public Connection {
   void record_output(ByteView data) override;
 
   void handle_frames(const Packet& packet);
+  void handle_resume_frame(const ResumeFrame& frame);
   OwnerTicket make_ticket() const;
 
   // Returns null in any other state.

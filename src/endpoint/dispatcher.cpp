@@ -39,6 +39,7 @@ void Dispatcher::advance_time(TimePoint now) {
   }
   if (!context_.application.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
   listener_.expire_handshakes();
+  context_.early_handshakes->expire_handshakes();
   store_poller_.advance_time();
   dispatch_pending();
 }
@@ -137,7 +138,7 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
   };
   const auto pass_to_handshake = [&](const auto& packet) {
     if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
-    pass_to_client(packet.id.client_route, packet);
+    if (!context_.early_handshakes->handle_packet(packet)) pass_to_client(packet.id.client_route, packet);
   };
   const bool is_server = context_.status_secret.has_value();
   const auto answer_query = [&](const auto& query) {
@@ -147,8 +148,8 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
   std::visit(
       Overloaded{
           [&](const HandshakePacket& packet) {
+            if (!packet.is_from_client) return pass_to_handshake(packet);
             if (!has_valid_mac(kPublicMacKey, packet)) return context_.count_drop(DropReason::kMalformed);
-            if (!packet.is_from_client) return pass_to_client(packet.id.client_route, packet);
             if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
             listener_.handle_packet(source, packet, datagram.size());
           },
@@ -239,7 +240,8 @@ TimePoint Dispatcher::get_next_deadline() const {
       !ingress_queue_.is_empty())
     return context_.now;
   return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
-                   store_poller_.get_deadline(), peer_router_.get_deadline()});
+                   context_.early_handshakes->get_deadline(), store_poller_.get_deadline(),
+                   peer_router_.get_deadline()});
 }
 
 }  // namespace hst::core

@@ -69,7 +69,7 @@ ConnectionHandle Endpoint::connect(const SocketAddress& address, const std::stri
 }
 
 ConnectionHandle Endpoint::resume(const ResumeState& state) {
-  return implementation_->get_table().add_client(state);
+  return implementation_->get_table().add_resumed_client(state);
 }
 
 WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {

@@ -89,6 +89,7 @@ void Admission::apply_result(SessionHost& host, Result& result) {
   if (authenticated == nullptr) return reject_logon(host, std::get<Reason>(result.result));
   Logon logon{std::move(authenticated->account), std::move(result.parameters),
               std::move(authenticated->attributes)};
+  if (is_valid_account(logon.account)) host.state.account = logon.account;
   if (const std::optional<Reason> reason = check_logon(host, logon)) return reject_logon(host, *reason);
   // The record has no payload, because the request contains a credential.
   if (context_.endpoint.consume(host.handle, result.request_size) != Status::kOk) return;
@@ -97,7 +98,6 @@ void Admission::apply_result(SessionHost& host, Result& result) {
   context_.timers.cancel_timer(host.timer);
   host.phase = SessionPhase::kActive;
   host.activation_time = context_.get_time();
-  host.state.account = logon.account;
   host.state.logon = std::make_unique<Logon>(std::move(logon));
   context_.sessions.index_account(host);
   context_.endpoint.record_checkpoint(host.handle, encode_session_state(host.state, {}, context_.get_time()));

@@ -15,6 +15,7 @@ class AttemptHistory {
     if (attempt.prepare_duration + attempt.freeze_duration >= kSlowDuration) {
       log_info("slow handoff or resume", {{"account", account},
                                           {"connection", attempt.connection},
+                                          {"source", attempt.source},
                                           {"target", attempt.target},
                                           {"outcome", attempt.outcome},
                                           {"prepare", format_duration(attempt.prepare_duration)},

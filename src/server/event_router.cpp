@@ -97,9 +97,21 @@ void EventRouter::handle_offer(ConnectionHandle handle, const HandoffOffered& of
     return;
   }
   SessionHost& host = add_host(handle, SessionPhase::kOffered);
-  host.activation_time = context.get_time();
   host.activation_cause = offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
   context.endpoint.accept_handoff(handle);
+  if (offer.is_resume) record_resume(host, offer);
+}
+
+// The acceptance of a resume has validated its state, which names the account.
+void EventRouter::record_resume(const SessionHost& host, const HandoffOffered& offer) const {
+  targets.record_refusal(offer.source_name, {ReasonCode::kTimeout, "the node has just lost a connection"});
+  if (host.state.account.empty()) return;
+  context.attempts.add_attempt(host.state.account, context.get_time(),
+                               {.connection = host.connection_id,
+                                .source = offer.source_name,
+                                .target = context.self.name,
+                                .outcome = "resumed",
+                                .freeze_duration = offer.outage_duration});
 }
 
 // The version is checked here and not at the offer, because a logon is the same in every version.
@@ -125,14 +137,7 @@ void EventRouter::serve_host(SessionHost& host) const {
 }
 
 void EventRouter::handle_activation(SessionHost& host) const {
-  if (host.activation_cause == ActivationCause::kResume) {
-    ++context.metrics.resume_count;
-    context.attempts.add_attempt(host.state.account, context.get_time(),
-                                 {.connection = host.connection_id,
-                                  .target = context.self.name,
-                                  .outcome = "resumed",
-                                  .prepare_duration = context.get_time() - host.activation_time});
-  }
+  if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
   if (host.state.account.empty()) return admission.wait_for_logon(host, {});
   if (host.session && host.state.logon &&
       context.sessions.count_hosts(host.state.account) >= context.settings.max_account_connections)

@@ -15,6 +15,7 @@ struct EventRouter {
 
   const Context& context;
   SessionRunner& runner;
+  TargetSelector& targets;
   HandoffScheduler& scheduler;
   Admission& admission;
   Drainer& drainer;
@@ -30,6 +31,7 @@ struct EventRouter {
   void handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const;
   void handle_offer(ConnectionHandle handle, const HandoffOffered& offer) const;
   std::unique_ptr<Session> restore_session(const DecodedState& decoded, std::uint32_t state_version) const;
+  void record_resume(const SessionHost& host, const HandoffOffered& offer) const;
   void serve_host(SessionHost& host) const;
   void handle_activation(SessionHost& host) const;
   void handle_freeze_request(SessionHost& host, Epoch epoch) const;

@@ -87,6 +87,7 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
   context_.attempts.add_attempt(
       host.state.account, now,
       {.connection = host.connection_id,
+       .source = context_.self.name,
        .target = request.target.name,
        .outcome = std::string{to_string(event.outcome)},
        .reason = event.reason,

@@ -100,8 +100,8 @@ class Server::Implementation {
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
   server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
-  const server::EventRouter router{context, runner,     scheduler, admission,
-                                   drainer, reconciler, control,   disconnector};
+  const server::EventRouter router{context, runner,     targets, scheduler,   admission,
+                                   drainer, reconciler, control, disconnector};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {

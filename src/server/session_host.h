@@ -62,7 +62,7 @@ class SessionHost {
   TurnFlags flags;
   AccountKey account_key;
   std::vector<MoveOperation*> scheduled_operations;  // Those that have yet to request its move.
-  TimePoint activation_time;                         // In kOffered, the time of the offer.
+  TimePoint activation_time;
   SessionState state;
   // The size of `state.output` at the freeze, or when the last handler of this turn returned. The later bytes
   // are discarded if the session leaves, or if the running handler throws.

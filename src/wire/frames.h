@@ -194,7 +194,9 @@ struct ResumeFrame {
   Epoch epoch;
   Incarnation incarnation;
   Secret secret{};
-  HST_WIRE_FIELDS(epoch, incarnation, secret)
+  StreamOffset final_offset;
+  Duration outage_duration{};  // Since the lost owner fell silent. Only for diagnosis.
+  HST_WIRE_FIELDS(epoch, incarnation, secret, final_offset, outage_duration)
 };
 
 // The sender is overloaded, and the receiver's packets wait for `delay`.

@@ -31,11 +31,18 @@ struct ClientProperties {
 
 // Where a failed connection continues. Only the ResumeFrame proves the client's right to it.
 struct ResumePoint {
+  // Within this distance, the server expands the truncated offset of the client's first packets correctly.
+  static constexpr std::uint64_t kMaxFinalOffsetDistance = 1 << 14;
+
   ConnectionId connection;
   Epoch last_epoch;              // The highest that the client knows.
-  StreamOffset final_offset;     // Of the direction from the client.
+  StreamOffset saved_offset;     // Of the direction from the client. The final offset may not be known yet.
   StreamOffset consumed_offset;  // Of the direction to the client.
-  HST_WIRE_FIELDS(connection, last_epoch, final_offset, consumed_offset)
+  HST_WIRE_FIELDS(connection, last_epoch, saved_offset, consumed_offset)
+
+  bool allows_final_offset(StreamOffset final_offset) const {
+    return final_offset >= saved_offset && final_offset - saved_offset < kMaxFinalOffsetDistance;
+  }
 };
 
 // The ownership that a resume creates. With it, the client can fence the server before it has sent a byte.
@@ -43,8 +50,8 @@ struct ResumeOffer {
   Epoch epoch;
   OwnerTicket ticket;
   LogGroup group;
-  StreamOffset receive_limit;
-  HST_WIRE_FIELDS(epoch, ticket, group, receive_limit)
+  std::uint32_t window_size = 0;  // From the final offset on.
+  HST_WIRE_FIELDS(epoch, ticket, group, window_size)
 };
 
 struct ClientParameters {

@@ -136,5 +136,22 @@ TEST_F(FailoverTest, LogonOutlastsAStallOfTheAdmissionNodesLog) {
   EXPECT_TRUE(terminal.is_logged_on);
 }
 
+TEST_F(FailoverTest, ResumeNamesTheLostOwnerAndIsNotOfferedToIt) {
+  // The client's choice of a member is random.
+  for (const TestNode* node = nullptr; node != &get_admission();) {
+    const std::string account = choose_account(0);
+    node = &crash_and_resume(get_gateway(0), log_on(account));
+    run_for(100ms);
+    EXPECT_EQ(get_gateway(1).server->find_sessions(account).size(), 1);
+    const auto attempts = std::get<AccountLocation>(send_request(*node, LocateRequest{account})).attempts;
+    const auto resume = std::ranges::find(attempts, "resumed", &PastAttempt::outcome);
+    ASSERT_NE(resume, attempts.end());
+    EXPECT_EQ(resume->source, "gateway-0");
+    EXPECT_GE(resume->freeze_duration, connect_options_.failover_timeout);
+    start_node(get_gateway(0));
+    run_for(3s);
+  }
+}
+
 }  // namespace
 }  // namespace hst::server

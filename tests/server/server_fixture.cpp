@@ -129,18 +129,23 @@ MoveProgress ServerFixture::run_move(TestNode& node, const MovePolicy& policy) {
 }
 
 MoveProgress ServerFixture::run_control_request(const TestNode& node, const ControlRequest::Body& request) {
+  return std::get<MoveProgress>(send_request(node, request));
+}
+
+ControlReply::Body ServerFixture::send_request(const TestNode& node, const ControlRequest::Body& request) {
   TestTerminal& client = connect_terminal(
       node, {.credentials = create_credentials({PeerRole::kClient, std::string{kOperatorName}})});
   client.is_logged_on = true;
   client.write_text(encode_control_request({1, request}) + '\n');
-  MoveProgress progress;
-  while (!progress.is_finished) {
+  while (true) {
     run_until([&] { return client.output.find('\n') != std::string::npos; });
     const std::size_t size = client.output.find('\n');
-    progress = std::get<MoveProgress>(decode_control_reply(client.output.substr(0, size)).body);
+    ControlReply::Body reply = decode_control_reply(client.output.substr(0, size)).body;
+    if (const auto* progress = std::get_if<MoveProgress>(&reply);
+        progress == nullptr || progress->is_finished)
+      return reply;
     client.output.erase(0, size + 1);
   }
-  return progress;
 }
 
 void ServerFixture::run_until(const std::function<bool()>& condition, int line) {

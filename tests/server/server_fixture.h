@@ -67,7 +67,8 @@ class ServerFixture : public testing::Test, private Authenticator {
   void expect_output(TestTerminal& terminal, std::string_view expected_output);
   // Moves all sessions of `node`.
   MoveProgress run_move(TestNode& node, const MovePolicy& policy = {});
-  // Returns the last reply.
+  // Both return the last reply.
+  ControlReply::Body send_request(const TestNode& node, const ControlRequest::Body& request);
   MoveProgress run_control_request(const TestNode& node, const ControlRequest::Body& request);
 
   // Throws after two minutes of virtual time.

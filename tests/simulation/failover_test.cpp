@@ -1,6 +1,6 @@
 // The counterparts of crash_test.cpp with three copies of each log.
 #include "sim/simulator/replica_checks.h"
-#include "tests/simulation/testbed.h"
+#include "tests/simulation/scripted_testbed.h"
 
 namespace hst::sim {
 namespace {
@@ -76,6 +76,72 @@ TEST(FailoverTest, ClientTradesAgainWithinTheTimeoutAndFourRtts) {
     EXPECT_LE(delay_seconds, to_seconds(kFailoverTimeout + 4 * kRtt + 5ms));
     EXPECT_EQ(history.get_resume_count(), 1U);
   }
+}
+
+TEST(FailoverTest, HandshakeBesideTheFenceSavesARoundTrip) {
+  // The cut hides the last ACKs, so the handshake starts with an offset below the final one.
+  for (const Duration cut_time : {0ms, 10ms}) {
+    Testbed testbed(make_replicated_config());
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 2ms));
+    testbed.run_for(1s);
+    history.allow_failure();
+    testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 1s);
+    testbed.run_for(cut_time);
+    testbed.source.kill_process();
+    EXPECT_LE(to_seconds(measure_max_delay(testbed, history)),
+              to_seconds(kFailoverTimeout + 2 * kRtt + 10ms));
+  }
+}
+
+TEST(FailoverTest, ClientThatOnlyReceivesNoticesADeadOwnerBeforeItsKeepalive) {
+  ScriptedTestbed testbed(make_replicated_config());
+  const ConnectionHandle handle = testbed.client.get_endpoint().connect(
+      testbed.source.get_target().public_address, {}, {kFailoverTimeout});
+  const ConnectionHandle owner_handle = testbed.wait_for_event<Accepted>(testbed.source).handle;
+  for (int count = 0; count < 20; ++count) {
+    write_text(testbed.source, owner_handle, "report");
+    testbed.run_for(50ms);
+  }
+  testbed.source.kill_process();
+  testbed.run_for(3 * 50ms + kFailoverTimeout + 2 * kRtt);
+  EXPECT_TRUE(testbed.take_event<FinalOffsetResolved>(testbed.client, handle));
+}
+
+TEST(FailoverTest, ResumeFailsPromptlyIfItsMemberHasForgottenTheHandshake) {
+  TestbedConfig config = make_replicated_config();
+  config.server.endpoint.liveness_timeout = 6s;
+  ScriptedTestbed testbed(config);
+  Endpoint& client = testbed.client.get_endpoint();
+  const ConnectionHandle handle =
+      client.connect(testbed.source.get_target().public_address, {}, {kFailoverTimeout});
+  testbed.run_for(1s);
+  testbed.source.kill_process();
+  write_text(testbed.client, handle, "order");
+  const auto state = testbed.wait_for_event<FinalOffsetResolved>(testbed.client).resume_state;
+  ASSERT_NE(state, nullptr);
+  for (const Host* member : {&testbed.target, &testbed.third_server})
+    testbed.get_network().cut_link(testbed.client.get_index(), member->get_index(), 7s);
+  const ConnectionHandle resumed_handle = client.resume(*state);
+  testbed.run_for(9s);
+  EXPECT_TRUE(testbed.take_event<Closed>(testbed.client, resumed_handle));
+}
+
+TEST(FailoverTest, RepeatedFalseSuspicionsCostOneHandshake) {
+  Testbed testbed(make_replicated_config());
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
+  testbed.run_for(1s);
+  const auto count_member_records = [&] {
+    return testbed.target.get_endpoint().get_statistics().record_count +
+           testbed.third_server.get_endpoint().get_statistics().record_count;
+  };
+  const std::uint64_t initial_count = count_member_records();
+  for (int count = 0; count < 4; ++count) {
+    testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 300ms);
+    testbed.run_for(2s);
+  }
+  EXPECT_EQ(count_member_records(), initial_count + 1);
+  testbed.expect_exact_streams(history);
+  EXPECT_EQ(history.get_resume_count(), 0U);
 }
 
 TEST(FailoverTest, LossBetweenServersAddsLessThanOneRtt) {
