@@ -17,6 +17,7 @@ struct FailoverResult {
   LatencyHistogram delays;
   double order_rate = 0;
   double owner_cpu_percent = 0;
+  double generator_lag_ms = 0;
   bool is_generator_on_time = true;
 };
 
@@ -27,14 +28,17 @@ FailoverResult run_failover(int signal, std::optional<double> order_rate, const 
                    .is_log_enabled = true,
                    .client_rtt = kClientRtt,
                    .failover_timeout = kFailoverTimeout,
-                   // All terminals make their TLS handshakes at the same time.
-                   .max_generator_thread_count = 24},
+                   // One terminal's TLS handshake must not delay the orders of another.
+                   .has_thread_per_terminal = true},
                   options);
   testbed.connect_terminals(options.connection_count);
   testbed.gather_terminals();
+  bool is_capacity_valid = true;
   if (!order_rate) {
     RateSearch search(testbed, options.connection_count, compute_skewed_rates, kClientRtt);
     order_rate = kLoadFraction * search.find_rate(options.duration / 4);
+    // Otherwise the search has found the generator's capacity, and the load would be too low.
+    is_capacity_valid = search.get_last_failed_trial().is_generator_on_time;
   }
   const Load load{.duration = options.duration,
                   .order_rates = compute_skewed_rates(options.connection_count, *order_rate),
@@ -54,7 +58,8 @@ FailoverResult run_failover(int signal, std::optional<double> order_rate, const 
 
   FailoverResult result{.order_rate = *order_rate,
                         .owner_cpu_percent = 100.0 * cpu_time / (load.duration / 4),
-                        .is_generator_on_time = is_generator_on_time(load_result)};
+                        .generator_lag_ms = get_p99_ms(load_result.generator_lag),
+                        .is_generator_on_time = is_capacity_valid && is_generator_on_time(load_result)};
   for (const auto& [terminal, trace] : load_result.traces) {
     if (const std::optional<Duration> latency = find_outage_latency(trace.orders, failure_time))
       result.delays.record(*latency - kClientRtt);
@@ -74,6 +79,7 @@ Measurement measure_failover_delay(std::optional<double> order_rate, const RunOp
            {"paused_p50", get_percentile_ms(paused.delays, 0.5), "ms"},
            {"sample_count", static_cast<double>(killed.delays.get_count()), "connections"},
            {"order_rate", killed.order_rate, "orders/s"},
+           {"generator_lag_p99", std::max(killed.generator_lag_ms, paused.generator_lag_ms), "ms"},
            {"owner_cpu", killed.owner_cpu_percent, "%"}},
           killed.is_generator_on_time && paused.is_generator_on_time};
 }

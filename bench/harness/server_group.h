@@ -23,6 +23,7 @@ struct ServerLayout {
   bool has_packet_relay = false;
   std::optional<Duration> failover_timeout;
   std::size_t max_generator_thread_count = 12;
+  bool has_thread_per_terminal = false;  // Overrides that limit and the number of CPUs.
   std::string pinned_node = "gateway-0";
   bool are_all_nodes_pinned = false;  // To the same CPU.
   std::string application = "orders";

@@ -59,7 +59,10 @@ Testbed::Testbed(const ServerLayout& layout, const RunOptions& options, bool is_
       control_socket_(create_socket(SOCK_DGRAM)),
       generator_(servers_.get_cluster(),
                  create_terminal_config(layout, servers_.get_cluster(), is_logon_skipped),
-                 std::min(cpus_.get_other_cpu_count(), layout.max_generator_thread_count), options.seed) {
+                 layout.has_thread_per_terminal
+                     ? options.connection_count
+                     : std::min(cpus_.get_other_cpu_count(), layout.max_generator_thread_count),
+                 options.seed) {
   if (layout.implementation != Implementation::kHst) return;
   controller_.emplace(loop_, servers_.get_cluster(), kProgressTimeout);
   wait_for_replication();
