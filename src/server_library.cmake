@@ -1,7 +1,6 @@
 # libhst-server, which uses only the public API of libhst.
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED GLOBAL)
-find_package(cpp-jwt REQUIRED GLOBAL)
 find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED GLOBAL)
 find_package(tomlplusplus REQUIRED GLOBAL)
@@ -17,7 +16,7 @@ hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)
 hst_add_layer(runtime hst_cluster)
-target_link_libraries(hst_runtime PRIVATE cpp-jwt::cpp-jwt PkgConfig::prometheus)
+target_link_libraries(hst_runtime PRIVATE OpenSSL::Crypto PkgConfig::prometheus)
 add_library(hst::server ALIAS hst_runtime)
 
 # The installed hst::server is only a shared library, because Debian ships four of its dependencies only so.
