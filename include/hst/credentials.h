@@ -44,7 +44,9 @@ class Credentials {
 };
 
 struct TlsConfig {
-  std::string authority_pem;    // One or more trusted authorities, root or intermediate.
+  // One or more trusted authorities, root or intermediate. A certificate in it that is marked by
+  // `openssl x509 -addreject anyExtendedKeyUsage` revokes that certificate's key instead.
+  std::string authority_pem;
   std::string certificate_pem;  // Then any intermediate certificates. Empty for an anonymous client.
   std::string private_key_pem;  // ECDSA P-256 or P-384, Ed25519 or RSA, unencrypted.
   std::string key_exchange_group = "X25519";

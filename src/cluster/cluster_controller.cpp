@@ -4,6 +4,7 @@
 
 #include "cluster/control_client.h"
 #include "cluster/etcd_store.h"
+#include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/logging.h"
 
@@ -63,7 +64,11 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
     : loop_(loop),
       store_(open_directory_store(cluster)),
       directory_(load_initial_state(*store_, cluster)),
-      client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {}
+      client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
+  // The nodes would refuse the requests, but not the changes that a command writes to the store.
+  if (directory_.is_key_revoked(load_operator_credentials(cluster)->get_identity().key_fingerprint))
+    throw Error(ErrorKind::kCredentials, "the operator's certificate is revoked; replace operator.pem");
+}
 
 ClusterController::~ClusterController() = default;
 
@@ -118,6 +123,10 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
           if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
             result.replies.erase(name);
             result.failures[name] = failure->reason;
+          } else if (is_last_reply(reply) && !std::holds_alternative<Acknowledged>(reply) &&
+                     directory_.is_key_revoked(client_->get_key_fingerprint(name))) {
+            result.replies.erase(name);
+            result.failures[name] = "the node's certificate is revoked";
           }
           result.duration = read_clock() - operation->start_time;
           if (is_first_reply && is_running && --operation->unstarted_count == 0 && operation->start_callback)

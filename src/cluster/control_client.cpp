@@ -66,6 +66,11 @@ void ControlClient::disconnect_node(const std::string& name) {
     abort_connection(entry->second);
 }
 
+std::string ControlClient::get_key_fingerprint(const std::string& name) const {
+  const auto entry = key_fingerprints_.find(name);
+  return entry == key_fingerprints_.end() ? "" : entry->second;
+}
+
 void ControlClient::abort_connection(ConnectionHandle handle) {
   const auto entry = handle_by_name_.find(connections_.at(handle).name);
   if (entry != handle_by_name_.end() && entry->second == handle) handle_by_name_.erase(entry);
@@ -74,7 +79,10 @@ void ControlClient::abort_connection(ConnectionHandle handle) {
 
 void ControlClient::handle_event(const Event& event) {
   std::visit(
-      Overloaded{[&](const Connected&) { ++handshake_count_; },
+      Overloaded{[&](const Connected& connected) {
+                   ++handshake_count_;
+                   key_fingerprints_[connections_.at(event.handle).name] = connected.peer.key_fingerprint;
+                 },
                  [&](const Readable&) { read_replies(event.handle); },
                  [&](const Writable&) { connections_.at(event.handle).channel.flush_output(); },
                  [&](const Closed& closed) { handle_close(event.handle, closed); }, [](const auto&) {}},

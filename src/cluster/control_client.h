@@ -28,6 +28,8 @@ class ControlClient {
   void send_request(const ClusterNode& node, const ControlRequest::Body& request, ReplyCallback callback);
   // Its requests in progress fail in a later callback of the loop.
   void disconnect_node(const std::string& name);
+  // Of the certificate in the last handshake with that node; empty if there was none.
+  std::string get_key_fingerprint(const std::string& name) const;
   bool has_pending_requests() const { return !requests_.empty(); }
 
  private:
@@ -59,6 +61,7 @@ class ControlClient {
   std::map<std::string, ConnectionHandle> handle_by_name_;  // The connections that take new requests.
   std::map<ConnectionHandle, NodeConnection> connections_;
   std::map<std::uint64_t, PendingRequest> requests_;
+  std::map<std::string, std::string> key_fingerprints_;  // By node name.
   std::uint64_t last_request_id_ = 0;
   std::uint64_t handshake_count_ = 0;
 };

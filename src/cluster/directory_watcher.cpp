@@ -1,5 +1,6 @@
 #include "cluster/directory_watcher.h"
 
+#include "cluster/etcd_cache.h"
 #include "cluster/file_store.h"
 #include "support/logging.h"
 
@@ -14,8 +15,8 @@ std::optional<DirectoryState> load_directory_file_if_valid(const std::filesystem
 }
 
 // Returns the error message, which is empty on success.
-std::string save_view_file(const std::filesystem::path& path, const LocalChanges& changes) try {
-  changes.save_file(path);
+std::string try_save(const std::function<void()>& save_files) try {
+  save_files();
   return {};
 } catch (const std::exception& error) {
   log_error("cannot save the drain marks and overrides for the next start", {{"error", error.what()}});
@@ -25,7 +26,8 @@ std::string save_view_file(const std::filesystem::path& path, const LocalChanges
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster,
-                                   std::filesystem::path view_file, std::function<void()> change_callback)
+                                   std::filesystem::path view_file, std::function<void()> change_callback,
+                                   const ClusterNode* node)
     : loop_(loop),
       directory_file_(cluster.etcd ? "" : cluster.directory_file),
       view_file_(std::move(view_file)),
@@ -40,6 +42,8 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
       log_warning("ignoring the saved drain marks and overrides", {{"error", error.what()}});
     }
     merge_directory_file(std::move(state));
+  } else if (node != nullptr) {
+    restore_etcd_cache(*node);
   }
   update_view();
   change_callback_ = std::move(change_callback);
@@ -53,12 +57,26 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
 void DirectoryWatcher::apply_change(const DirectoryChange& change, SaveCallback callback) {
   local_changes_.add_change(change);
   update_view();
-  if (!directory_file_.empty()) {
-    if (callback) save_callbacks_.push_back(std::move(callback));
-    reload_directory_file();
-  } else if (callback) {
-    post_to_loop([callback = std::move(callback)] { callback({}); });
-  }
+  if (callback) save_callbacks_.push_back(std::move(callback));
+  if (directory_file_.empty()) return update_etcd_cache();
+  reload_directory_file();
+}
+
+void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
+  std::optional<DirectoryState> state = load_etcd_cache(view_file_.parent_path());
+  if (!state) return;
+  // A node that was removed may have been published again since.
+  if (std::ranges::count(state->members, node.name, &ClusterNode::name) == 0) state->members.push_back(node);
+  stored_state_ = *std::move(state);
+} catch (const std::exception& error) {
+  log_warning("ignoring the saved copy of the directory", {{"error", error.what()}});
+}
+
+void DirectoryWatcher::update_etcd_cache() {
+  if (view_file_.empty()) return;
+  start_save([directory = view_file_.parent_path(), state = directory_.get_state()] {
+    save_etcd_cache(directory, state);
+  });
 }
 
 void DirectoryWatcher::post_to_loop(std::function<void()> task) {
@@ -73,6 +91,7 @@ void DirectoryWatcher::handle_stored_state(DirectoryState state) {
   if (state != stored_state_) local_changes_ = {};
   stored_state_ = std::move(state);
   update_view();
+  update_etcd_cache();
 }
 
 // Only the worker's latest read counts, so no older content follows a newer one or a local change.
@@ -96,8 +115,12 @@ void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state)
 
 void DirectoryWatcher::save_local_changes() {
   saved_changes_ = local_changes_;
-  worker_.post_task([this, changes = local_changes_, callbacks = std::exchange(save_callbacks_, {})] {
-    post_to_loop([callbacks, error = save_view_file(view_file_, changes)] {
+  start_save([path = view_file_, changes = local_changes_] { changes.save_file(path); });
+}
+
+void DirectoryWatcher::start_save(std::function<void()> save_files) {
+  worker_.post_task([this, save = std::move(save_files), callbacks = std::exchange(save_callbacks_, {})] {
+    post_to_loop([callbacks, error = try_save(save)] {
       for (const SaveCallback& callback : callbacks) callback(error);
     });
   });

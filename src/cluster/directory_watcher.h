@@ -14,17 +14,18 @@
 namespace hst {
 
 // A node's view of the directory: the store's state, which background threads keep current, with the node's
-// LocalChanges. While the store is unavailable or invalid, its last state stays; the first is the cluster
-// file's membership. Only the constructor and the destructor wait for a disk.
+// LocalChanges. While the store is unavailable or invalid, its last state stays; the first is the saved one,
+// or the cluster file's membership. Only the constructor and the destructor wait for a disk.
 class DirectoryWatcher {
  public:
   // `error` is empty on success.
   using SaveCallback = std::function<void(const std::string& error)>;
 
   // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
-  // `view_file` keeps the local changes across restarts, as the directory file may not be shared.
+  // `view_file` keeps the local changes across restarts, as the directory file may not be shared. With etcd,
+  // the whole view is saved beside it, and the process of `node` starts from that.
   DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster, std::filesystem::path view_file,
-                   std::function<void()> change_callback);
+                   std::function<void()> change_callback, const ClusterNode* node = nullptr);
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Directory& get_directory() const { return directory_; }
@@ -42,6 +43,10 @@ class DirectoryWatcher {
   // `state` is empty if the directory file is invalid.
   void merge_directory_file(std::optional<DirectoryState> state);
   void save_local_changes();
+  void restore_etcd_cache(const ClusterNode& node);
+  void update_etcd_cache();
+  // Runs `save_files` on the worker, and then the waiting SaveCallbacks on the loop.
+  void start_save(std::function<void()> save_files);
   void update_view();
 
   EventLoop& loop_;

@@ -38,13 +38,29 @@ class Feed::Implementation {
     for (const ClusterNode& node : directory_.get_directory().get_state().members)
       addresses[node.name] = node.control_address;
     client_.set_nodes(addresses, read_clock());
+    for (const auto& [handle, fingerprint] : key_fingerprints_) abort_if_revoked(handle);
     schedule_client();
   }
 
   void handle_event(const Event& event) {
+    if (const auto* connected = std::get_if<Connected>(&event.details)) {
+      key_fingerprints_[event.handle] = connected->peer.key_fingerprint;
+      abort_if_revoked(event.handle);
+    }
     client_.handle_event(event, loop_.get_time());
     schedule_client();
-    if (std::holds_alternative<Closed>(event.details)) reload_credentials();
+    if (const auto* closed = std::get_if<Closed>(&event.details)) {
+      if (closed->reason_code == ReasonCode::kUnauthorized &&
+          std::exchange(last_refusal_, closed->reason) != closed->reason)
+        log_warning("the feed cannot read from a node", {{"reason", closed->reason}});
+      key_fingerprints_.erase(event.handle);
+      reload_credentials();
+    }
+  }
+
+  void abort_if_revoked(ConnectionHandle handle) {
+    if (directory_.get_directory().is_key_revoked(key_fingerprints_.at(handle)))
+      endpoint_.abort(handle, {ReasonCode::kUnauthorized, "the node's certificate is revoked"});
   }
 
   void schedule_client() {
@@ -74,6 +90,8 @@ class Feed::Implementation {
   UdpDriver driver_;
   FeedClient client_;
   DirectoryWatcher directory_;
+  std::map<ConnectionHandle, std::string> key_fingerprints_;  // Of the connected nodes.
+  std::string last_refusal_;
   TimerId timer_;
   TimePoint credentials_time_ = read_clock();
 };

@@ -120,7 +120,8 @@ std::vector<std::string> read_alternative_names(const X509& certificate) {
   return names;
 }
 
-// A digest of the whole certificate would not do: its holder can re-encode an ECDSA signature.
+}  // namespace
+
 std::string compute_key_fingerprint(const X509& certificate) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
   HST_CHECK(X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr) == 1,
@@ -128,14 +129,12 @@ std::string compute_key_fingerprint(const X509& certificate) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-}  // namespace
-
 OpenSslPointer<STACK_OF(X509)> parse_certificates(std::string_view pem, std::string_view parameter_name) {
   ERR_clear_error();
   const OpenSslPointer<BIO> reader = create_reader(pem);
   OpenSslPointer<STACK_OF(X509)> certificates{sk_X509_new_null()};
   while (const OpenSslPointer<X509> certificate{
-      PEM_read_bio_X509(reader.get(), nullptr, refuse_passphrase, nullptr)}) {
+      PEM_read_bio_X509_AUX(reader.get(), nullptr, refuse_passphrase, nullptr)}) {
     require_success(X509_add_cert(certificates.get(), certificate.get(), X509_ADD_FLAG_UP_REF),
                     "cannot store a certificate");
   }
@@ -166,7 +165,11 @@ std::optional<PeerIdentity> read_identity(X509& certificate) {
 
 PeerIdentity read_certificate_identity(std::string_view certificate_pem) {
   const auto certificates = parse_certificates(certificate_pem, "certificate_pem");
-  if (auto identity = read_identity(*sk_X509_value(certificates.get(), 0))) return *std::move(identity);
+  return require_identity(*sk_X509_value(certificates.get(), 0));
+}
+
+PeerIdentity require_identity(X509& certificate) {
+  if (auto identity = read_identity(certificate)) return *std::move(identity);
   throw Error(ErrorKind::kCredentials,
               "certificate_pem must have one common name or an alternative name, and the extended key usage "
               "clientAuth, plus serverAuth for a server");

@@ -15,5 +15,10 @@ OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem, std::string_vie
 
 // Empty if `certificate` has no role or no name. Does not verify the certificate.
 std::optional<PeerIdentity> read_identity(X509& certificate);
+// The same for TlsConfig::certificate_pem. Throws an Error that names the fix.
+PeerIdentity require_identity(X509& certificate);
+
+// A digest of the whole certificate would not do: its holder can re-encode an ECDSA signature.
+std::string compute_key_fingerprint(const X509& certificate);
 
 }  // namespace hst

@@ -70,6 +70,15 @@ std::chrono::sys_seconds verify_local_certificate(X509_STORE& authorities, X509&
   return expiry;
 }
 
+// Whether it is a result of `openssl x509 -addreject anyExtendedKeyUsage`.
+bool is_rejected(X509& certificate) {
+  const STACK_OF(ASN1_OBJECT)* usages = X509_get0_reject_objects(&certificate);
+  for (int index = 0; index < sk_ASN1_OBJECT_num(usages); ++index) {
+    if (OBJ_obj2nid(sk_ASN1_OBJECT_value(usages, index)) == NID_anyExtendedKeyUsage) return true;
+  }
+  return false;
+}
+
 class TlsCredentials final : public Credentials {
  public:
   explicit TlsCredentials(const TlsConfig& config) : context_(create_tls_context(config.key_exchange_group)) {
@@ -82,10 +91,10 @@ class TlsCredentials final : public Credentials {
   }
 
   std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const override {
-    return create_tls_client_handshake(*context_, server_name);
+    return create_tls_client_handshake(*context_, server_name, revoked_keys_);
   }
   std::unique_ptr<Handshake> create_server_handshake() const override {
-    return create_tls_server_handshake(*context_);
+    return create_tls_server_handshake(*context_, revoked_keys_);
   }
   PeerIdentity get_identity() const override { return identity_; }
   std::chrono::sys_seconds get_expiry() const override { return expiry_; }
@@ -97,16 +106,23 @@ class TlsCredentials final : public Credentials {
   void load_authorities(const TlsConfig& config) {
     X509_STORE_set_flags(&get_authorities(), X509_V_FLAG_PARTIAL_CHAIN);
     const auto certificates = parse_certificates(config.authority_pem, "authority_pem");
+    std::set<std::string> revoked_keys;
     for (int index = 0; index < sk_X509_num(certificates.get()); ++index) {
-      require_success(X509_STORE_add_cert(&get_authorities(), sk_X509_value(certificates.get(), index)),
-                      "cannot load authority_pem");
+      X509* certificate = sk_X509_value(certificates.get(), index);
+      if (is_rejected(*certificate)) {
+        revoked_keys.insert(compute_key_fingerprint(*certificate));
+      } else {
+        require_success(X509_STORE_add_cert(&get_authorities(), certificate), "cannot load authority_pem");
+      }
     }
+    if (!revoked_keys.empty())
+      revoked_keys_ = std::make_shared<std::set<std::string>>(std::move(revoked_keys));
   }
 
   void load_certificate(const TlsConfig& config) {
     const auto chain = parse_certificates(config.certificate_pem, "certificate_pem");
     const OpenSslPointer<X509> certificate{sk_X509_shift(chain.get())};
-    identity_ = read_certificate_identity(config.certificate_pem);
+    identity_ = require_identity(*certificate);
     // A server is the TLS client of the peer links that it opens.
     expiry_ = verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name,
                                        X509_PURPOSE_SSL_CLIENT);
@@ -122,6 +138,7 @@ class TlsCredentials final : public Credentials {
   }
 
   OpenSslPointer<SSL_CTX> context_;
+  RevokedKeys revoked_keys_;
   PeerIdentity identity_;
   std::chrono::sys_seconds expiry_ = std::chrono::sys_seconds::max();
   Secret status_secret_{};

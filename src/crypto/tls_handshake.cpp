@@ -16,8 +16,10 @@ constexpr unsigned kParametersExtensionType = 0xff48;
 class TlsHandshake final : public Handshake {
  public:
   // A client has a `server_name`, which may be the empty string; a server has none.
-  TlsHandshake(SSL_CTX& context, std::optional<std::string> server_name)
-      : ssl_(SSL_new(&context)), server_name_(std::move(server_name)) {
+  TlsHandshake(SSL_CTX& context, RevokedKeys revoked_keys, std::optional<std::string> server_name)
+      : ssl_(SSL_new(&context)),
+        revoked_keys_(std::move(revoked_keys)),
+        server_name_(std::move(server_name)) {
     BIO* input = BIO_new(BIO_s_mem());
     BIO* output = BIO_new(BIO_s_mem());
     HST_CHECK(ssl_ && input && output && SSL_set_app_data(ssl_.get(), this),
@@ -85,6 +87,11 @@ class TlsHandshake final : public Handshake {
       const int error = X509_STORE_CTX_get_error(&chain);
       return reject_peer(error, X509_verify_cert_error_string(error));
     }
+    const STACK_OF(X509)* certificates = X509_STORE_CTX_get0_chain(&chain);
+    for (int index = 0; revoked_keys_ && index < sk_X509_num(certificates); ++index) {
+      if (revoked_keys_->contains(compute_key_fingerprint(*sk_X509_value(certificates, index))))
+        return reject_peer(X509_V_ERR_CERT_REVOKED, "the authority file lists its key as revoked");
+    }
     std::optional<PeerIdentity> identity = read_identity(*X509_STORE_CTX_get0_cert(&chain));
     if (!identity || (server_name_ && identity->role != PeerRole::kServer)) {
       return reject_peer(X509_V_ERR_INVALID_PURPOSE, "it lacks the required extended key usage or name");
@@ -106,6 +113,7 @@ class TlsHandshake final : public Handshake {
   }
 
   OpenSslPointer<SSL> ssl_;
+  RevokedKeys revoked_keys_;
   std::optional<std::string> server_name_;
   PeerIdentity peer_;
   Bytes local_parameters_;
@@ -148,12 +156,13 @@ OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group
   return result;
 }
 
-std::unique_ptr<Handshake> create_tls_client_handshake(SSL_CTX& context, const std::string& server_name) {
-  return std::make_unique<TlsHandshake>(context, server_name);
+std::unique_ptr<Handshake> create_tls_client_handshake(SSL_CTX& context, const std::string& server_name,
+                                                       RevokedKeys revoked_keys) {
+  return std::make_unique<TlsHandshake>(context, std::move(revoked_keys), server_name);
 }
 
-std::unique_ptr<Handshake> create_tls_server_handshake(SSL_CTX& context) {
-  return std::make_unique<TlsHandshake>(context, std::nullopt);
+std::unique_ptr<Handshake> create_tls_server_handshake(SSL_CTX& context, RevokedKeys revoked_keys) {
+  return std::make_unique<TlsHandshake>(context, std::move(revoked_keys), std::nullopt);
 }
 
 }  // namespace hst

@@ -48,8 +48,9 @@ const ClusterNode& require_resolved_addresses(const ClusterNode& node) {
 NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory)
     : cluster_(load_cluster_file(options.cluster_file)),
       self_(require_resolved_addresses(cluster_.get_node(options.name))),
-      directory_(loop_, cluster_, self_.log_directory / "directory-view.toml",
-                 [this] { server_->set_directory(directory_.get_directory().get_state()); }) {
+      directory_(
+          loop_, cluster_, self_.log_directory / "directory-view.toml",
+          [this] { server_->set_directory(directory_.get_directory().get_state()); }, &self_) {
   application_ = factory(*this);
   if (!application_) throw_invalid_input("the ApplicationFactory returned null");
   cluster_.application_settings.reject_unknown_keys();

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "hst/directory_store.h"
 #include "support/files.h"
 #include "tests/node/node_fixture.h"
 
@@ -16,6 +17,24 @@ class DirectoryTest : public NodeFixture {
     EXPECT_TRUE(wait_until([&] { return (state = get_status(name).state) != NodeState::kDraining; }));
     EXPECT_EQ(state, NodeState::kDrained);
   }
+
+  void start_cluster_with_etcd() {
+    const std::string url = "http://" + to_string(ports_.reserve_address());
+    const std::string peer_url = "http://" + to_string(ports_.reserve_address());
+    etcd_.emplace(ProcessOptions{
+        .arguments = {"etcd", "--data-dir=" + get_path("etcd").string(), "--listen-client-urls=" + url,
+                      "--advertise-client-urls=" + url, "--listen-peer-urls=" + peer_url,
+                      "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=default=" + peer_url},
+        .error_path = get_path("etcd.log")});
+    create_cluster(3);
+    write_file_atomically(cluster_.path,
+                          fmt::format("{}\n[etcd]\nendpoints = ['{}']\n", read_file(cluster_.path), url));
+    ASSERT_TRUE(wait_until([&] { return run_command({"ctl", "publish"}).exit_status == 0; }));
+    for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+    wait_for_log_groups();
+  }
+
+  std::optional<ChildProcess> etcd_;
 };
 
 TEST_F(DirectoryTest, ADrainMarkSurvivesARestartWithoutASharedFile) {
@@ -96,25 +115,11 @@ TEST_F(DirectoryTest, CtlFailsIfANodeCannotSaveTheChange) {
 }
 
 TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
-  const std::string url = "http://" + to_string(ports_.reserve_address());
-  const std::string peer_url = "http://" + to_string(ports_.reserve_address());
-  std::optional<ChildProcess> etcd{
-      std::in_place,
-      ProcessOptions{
-          .arguments = {"etcd", "--data-dir=" + get_path("etcd").string(), "--listen-client-urls=" + url,
-                        "--advertise-client-urls=" + url, "--listen-peer-urls=" + peer_url,
-                        "--initial-advertise-peer-urls=" + peer_url, "--initial-cluster=default=" + peer_url},
-          .error_path = get_path("etcd.log")}};
-  create_cluster(3);
-  write_file_atomically(cluster_.path,
-                        fmt::format("{}\n[etcd]\nendpoints = ['{}']\n", read_file(cluster_.path), url));
-  ASSERT_TRUE(wait_until([&] { return run_command({"ctl", "publish"}).exit_status == 0; }));
-  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
-  wait_for_log_groups();
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
   ASSERT_EQ(run_command({"ctl", "drain", "gateway-2"}).exit_status, 0);
   Terminal& early_terminal = log_on(choose_account("gateway-0"));
 
-  etcd.reset();
+  etcd_.reset();
   Terminal& late_terminal = log_on(choose_account("gateway-2"));
   const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
   EXPECT_EQ(drain.exit_status, 1);
@@ -123,6 +128,28 @@ TEST_F(DirectoryTest, LogonsOrdersAndHandoffsContinueWhileEtcdIsDown) {
   exchange_order(late_terminal);
   EXPECT_EQ(get_status("gateway-1").connection_count, 2);
   expect_drained("gateway-2");
+}
+
+TEST_F(DirectoryTest, RevocationInEtcdReachesTheNodesAndSurvivesAStartWithoutEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  const Terminal& revoked_terminal = log_on("alice");
+  Terminal& other_terminal = log_on("bob");
+  // No node receives a request.
+  open_directory_store(load_cluster_file(cluster_.path))
+      ->save_change({.revocations = {{make_account_revocation("alice"), true}}});
+  EXPECT_THAT(wait_for_close_reason(revoked_terminal), HasSubstr("the account is revoked"));
+  const std::filesystem::path cache = cluster_.get_node("admission-0").log_directory / "etcd-directory.toml";
+  run_loop_until([&] { return exists(cache) && read_file(cache).find("alice") != std::string::npos; });
+
+  etcd_.reset();
+  stop_node("admission-0", SIGKILL);
+  start_node("admission-0");
+  wait_for_log_groups();
+  const Terminal& terminal = start_logon("alice");
+  run_loop_until([&] { return terminal.is_logged_on || terminal.closed; });
+  EXPECT_EQ(terminal.rejection_reason, "the account is revoked");
+  wait_for_log_text("admission-0", "account=alice");
+  exchange_order(other_terminal);
 }
 
 }  // namespace

@@ -1,12 +1,20 @@
 import json
 import shutil
+import subprocess
 
-from secured_cluster import SecuredClusterTestCase
+from secured_cluster import TIMEOUT, SecuredClusterTestCase
 
 OPERATOR_OPTIONS = "-CA authority.pem -CAkey authority.key -addext extendedKeyUsage=clientAuth"
 
 
 class RevocationTest(SecuredClusterTestCase):
+    def wait_for_feed_warning(self, expected_text: str) -> None:
+        command = ["timeout", str(TIMEOUT), "hst", "log", "--follow", "--cluster", str(self.cluster_file)]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as feed:
+            assert feed.stderr is not None
+            self.assertTrue(any(expected_text in line for line in feed.stderr))
+            feed.terminate()
+
     async def test_disconnect_and_revoke_affect_one_account(self) -> None:
         self.start_cluster()
         alice, bob = await self.log_on("alice"), await self.log_on("bob")
@@ -36,7 +44,15 @@ class RevocationTest(SecuredClusterTestCase):
         await self.run_ctl("revoke --certificate leaked.pem")
         self.assertRegex(self.log_file.read_text(), "control request.*carol.*revocations")
         shutil.copy(self.credentials / "leaked.pem", operator_file)
-        self.assertIn("certificate is revoked", await self.run_ctl("status", 1))
+        self.assertIn("certificate is revoked", await self.run_ctl("drain gateway-0", 1))
+        directory_file = self.directory / "directory.toml"
+        self.assertNotIn("gateway-0", directory_file.read_text())
+        self.wait_for_feed_warning("the client's certificate is revoked")
+        # With another copy of the files, only the nodes know of the revocation.
+        copy = self.directory / "copy"
+        shutil.copytree(self.credentials, copy / "credentials")
+        self.cluster_file = shutil.copy(self.cluster_file, copy / "cluster.toml")
+        self.assertIn("the client's certificate is revoked", await self.run_ctl("status", 1))
 
     async def test_a_revoked_node_receives_no_handoff(self) -> None:
         self.start_cluster()
@@ -47,9 +63,24 @@ class RevocationTest(SecuredClusterTestCase):
         await self.run_ctl("move alice gateway-1 --timeout 1s", 1)
         await self.check_echo(alice)
         self.assertIn("node=gateway-0", await self.run_ctl("locate alice"))
+        self.assertIn("gateway-1 failed: the node's certificate is revoked", await self.run_ctl("status"))
+        self.wait_for_feed_warning("the node's certificate is revoked")
         await self.run_ctl("unrevoke --certificate nodes/gateway-1.pem")
         await self.run_ctl("move alice gateway-1")
         await self.check_echo(alice)
+
+    async def test_terminals_reject_a_certificate_that_their_authority_file_revokes(self) -> None:
+        self.start_cluster()
+        authority_file = self.credentials / "authority.pem"
+        for name, expected_status, expected_text in (
+            ("gateway-0", 0, "order"),
+            ("admission-0", 1, "lists its key as revoked"),
+        ):
+            entry = self.run_openssl(f"x509 -in nodes/{name}.pem -addreject anyExtendedKeyUsage")
+            authority_file.write_bytes(authority_file.read_bytes() + entry)
+            self.assertIn(
+                expected_text, self.run_command("connect --account alice", "order", expected_status)
+            )
 
     async def test_locate_shows_the_path_and_the_attempts(self) -> None:
         self.start_cluster()

@@ -1,0 +1,27 @@
+#include "cluster/etcd_cache.h"
+
+#include "cluster/file_store.h"
+#include "hst/cluster_file.h"
+#include "support/files.h"
+
+namespace hst {
+namespace {
+
+constexpr const char* kCachedMembersFile = "etcd-members.toml";
+constexpr const char* kCachedDirectoryFile = "etcd-directory.toml";
+
+}  // namespace
+
+std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory) {
+  if (!exists(directory / kCachedDirectoryFile)) return std::nullopt;
+  DirectoryState state = load_directory_file(directory / kCachedDirectoryFile);
+  state.members = read_cluster_nodes(TomlValue::load_file(directory / kCachedMembersFile), {});
+  return state;
+}
+
+void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state) {
+  write_file_atomically(directory / kCachedMembersFile, format_cluster_nodes(state.members));
+  write_directory_file(directory / kCachedDirectoryFile, state);
+}
+
+}  // namespace hst

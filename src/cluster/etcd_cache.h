@@ -1,0 +1,16 @@
+// A node's copy of the directory in etcd, with which it starts. Otherwise a start while etcd is unavailable
+// would forget the revocations, the drain marks and the removal of members.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "hst/directory.h"
+
+namespace hst {
+
+// The files are in `directory`. Both throw Error.
+std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory);
+void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state);
+
+}  // namespace hst
