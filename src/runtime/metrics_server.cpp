@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "support/cpu_time.h"
 #include "support/logging.h"
 
 namespace hst::runtime {
@@ -9,13 +10,6 @@ namespace {
 
 // The pause after a rendering, as a multiple of its CPU time.
 constexpr int kRenderPauseFactor = 100;
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::ceil<Duration>(std::chrono::seconds{time.tv_sec} +
-                                     std::chrono::nanoseconds{time.tv_nsec});
-}
 
 HttpResponse render_readiness(const Server& server) {
   const NodeState state = server.get_state();

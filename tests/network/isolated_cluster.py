@@ -1,8 +1,10 @@
 """A test case that starts nodes one at a time, inside the namespaces of run_isolated.py."""
 
 import asyncio
+import json
 import os
 import pathlib
+import subprocess
 import tempfile
 import unittest
 from asyncio.subprocess import PIPE, Process
@@ -43,7 +45,8 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
     async def create_cluster(self, node_keys: str = "") -> None:
         """`node_keys` is TOML for every node, in which {index} is the node's index."""
         asyncio.get_running_loop().set_debug(False)
-        write_hosts(DEFAULT_HOSTS)
+        self.hosts = DEFAULT_HOSTS.copy()
+        write_hosts(self.hosts)
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.cluster_file = self.directory / "cluster.toml"
         self.node_command = ["hst", "node"]
@@ -73,6 +76,31 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
     async def start_nodes(self, *names: str) -> None:
         for name in names or DEFAULT_HOSTS:
             await self.start_process(name, *self.node_command, "--name", name)
+
+    async def restart_node_at(self, name: str, ip: str) -> None:
+        self.processes[name].terminate()
+        await self.processes[name].wait()
+        self.hosts[name] = ip
+        write_hosts(self.hosts)
+        await self.start_nodes(name)
+        await self.wait_for_replication()
+
+    async def wait_for_replication(self) -> None:
+        async with asyncio.timeout(TIMEOUT):
+            while json.loads(await self.run_command("ctl", "--json", "status"))["under_replicated_count"]:
+                await asyncio.sleep(0.1)
+
+    async def publish_to_etcd(self) -> None:
+        url, peer_url = "http://127.0.0.1:2379", "http://127.0.0.1:2380"
+        options = f"--listen-client-urls={url} --advertise-client-urls={url} --listen-peer-urls={peer_url}"
+        options += f" --initial-advertise-peer-urls={peer_url} --initial-cluster=default={peer_url}"
+        etcd = await asyncio.create_subprocess_exec(
+            "etcd", *options.split(), cwd=self.directory, stderr=subprocess.DEVNULL
+        )
+        self.addAsyncCleanup(kill_process, etcd)
+        self.cluster_file.write_text(f"{self.cluster_file.read_text()}[etcd]\nendpoints = ['{url}']\n")
+        command = ["hst", "ctl", "--cluster", str(self.cluster_file), "publish"]
+        await wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
 
     def read_log(self, name: str) -> str:
         return (self.directory / f"{name}.log").read_text()

@@ -1,5 +1,4 @@
 import asyncio
-import json
 import subprocess
 
 import hst
@@ -47,6 +46,29 @@ class NameTest(IsolatedClusterTestCase):
         await self.check_echo(reader, writer)
         self.assertEqual(writer.get_extra_info("peername"), ("127.0.1.3", 7002))
 
+    async def test_feed_follows_nodes_to_new_addresses(self) -> None:
+        await self.create_cluster()
+        await self.start_nodes()
+        await self.run_command("connect", "--account", "alice", input_text="first\n")
+        await self.start_process("feed", "hst", "log", "--follow", "--raw")
+        for index, name in enumerate(DEFAULT_HOSTS):
+            await self.restart_node_at(name, f"127.0.2.{index + 1}")
+        await self.run_command("connect", "--account", "alice", input_text="second\n")
+        output = self.processes["feed"].stdout
+        assert output is not None
+        self.assertEqual(await asyncio.wait_for(output.readline(), TIMEOUT), b"second\n")
+
+    async def test_names_that_are_published_to_etcd_are_resolved_again(self) -> None:
+        await self.create_cluster()
+        await self.publish_to_etcd()
+        await self.start_nodes()
+        await self.restart_node_at("gateway-1", "127.0.2.3")
+        await self.move_account("gateway-0")
+        reader, writer = await hst.log_on([("admission-0.test", 7000)], self.config, self.token)
+        await self.move_account("gateway-1")
+        await self.check_echo(reader, writer)
+        self.assertEqual(writer.get_extra_info("peername"), ("127.0.2.3", 7002))
+
     async def test_generated_cluster_file_keeps_host_names(self) -> None:
         await self.create_cluster()
         text = await self.generate_cluster_file("--hosts", "gateway-0.test")
@@ -91,8 +113,6 @@ class AddressFamilyTest(IsolatedClusterTestCase):
         )
         await self.move_account("gateway-1")
         await self.check_echo(reader, writer)
-        async with asyncio.timeout(TIMEOUT):
-            while json.loads(await self.run_command("ctl", "--json", "status"))["under_replicated_count"]:
-                await asyncio.sleep(0.1)
+        await self.wait_for_replication()
         await kill_process(self.processes["gateway-1"])
         await self.check_echo(reader, writer)

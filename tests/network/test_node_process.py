@@ -3,6 +3,7 @@ import os
 import pathlib
 import re
 import socket
+import time
 import unittest.mock
 
 import hst
@@ -47,6 +48,13 @@ class MetricsServerTest(IsolatedClusterTestCase):
         ]:
             for response in await asyncio.gather(*(send_http_request(request) for _ in range(20))):
                 self.assertRegex(response, expected_response)
+
+    async def test_connections_are_accepted_at_most_once_in_10_ms(self) -> None:
+        await self.start_nodes("admission-0")
+        start_time = time.monotonic()
+        for _ in range(31):
+            self.assertIn(b" 404 ", await send_http_request(b"GET /other HTTP/1.1\r\n\r\n"))
+        self.assertGreaterEqual(time.monotonic() - start_time, 30 * 0.010)
 
     async def test_node_trades_while_its_metrics_port_is_in_use(self) -> None:
         with socket.create_server(METRICS_ADDRESS):

@@ -34,6 +34,16 @@ TEST_F(CustomNodeTest, ProgramHasItsOwnAuthenticatorCommandsAndMetrics) {
   EXPECT_THAT(fetch_page(gateway, "/metrics").body, Not(HasSubstr("invalid name")));
 }
 
+// The program's collect_metrics() takes 2 ms of CPU time.
+TEST_F(CustomNodeTest, MetricsTakeAHundredthOfTheLoopAtAnyRequestRate) {
+  constexpr int kPageCount = 4;
+  start_custom_cluster("");
+  const TimePoint start_time = read_clock();
+  for (int count = 0; count < kPageCount; ++count)
+    ASSERT_TRUE(wait_until([&] { return fetch_page("gateway-0", "/metrics").status == 200; }));
+  EXPECT_GE(read_clock() - start_time, (kPageCount - 1) * 100 * 2ms);
+}
+
 TEST_F(CustomNodeTest, NodeWhoseOnlyDiskHangsKeepsItsConnectionsAndAnswersCtl) {
   terminal_config_.liveness_timeout = 8s;
   start_custom_cluster("replica_count = 1\nliveness_timeout = '8s'");

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "apps/venue/application.h"
+#include "support/cpu_time.h"
 
 namespace {
 
@@ -23,6 +24,11 @@ class PasswordAuthenticator final : public hst::Authenticator {
   hst::Runtime& runtime_;
   std::jthread thread_;
 };
+
+void spend_cpu_time(hst::Duration duration) {
+  for (const hst::Duration end = hst::read_thread_cpu_time() + duration; hst::read_thread_cpu_time() < end;) {
+  }
+}
 
 class CustomApplication final : public hst::venue::VenueApplication {
  public:
@@ -47,6 +53,7 @@ class CustomApplication final : public hst::venue::VenueApplication {
   void collect_metrics(hst::MetricWriter& writer) const override {
     writer.write_values("custom_commands_total", "Commands.", "label", {{"a\"\nb", command_count_}});
     writer.write_value("invalid name", "Omitted.", 1);
+    spend_cpu_time(std::chrono::milliseconds{2});
   }
 
  private:

@@ -1,0 +1,187 @@
+"""Runs the program of release 0.1.0, HST_RELEASED_PROGRAM, together with the `hst` on the PATH."""
+
+import asyncio
+import json
+import os
+import pathlib
+import re
+import signal
+import tempfile
+import time
+import unittest
+from asyncio.subprocess import PIPE, Process
+from collections.abc import Callable
+
+RELEASED = os.environ["HST_RELEASED_PROGRAM"]
+CURRENT = "hst"
+TIMEOUT = 60
+FIRST_HALF = ("admission-1", "gateway-2", "gateway-3")
+SECOND_HALF = ("admission-0", "gateway-0", "gateway-1")
+TRADER_COUNT = 24
+ORDER_INTERVAL = 0.01
+
+
+class Trader:
+    """Sends numbered orders through the released `hst connect`, and resends from each final offset."""
+
+    def __init__(self, cluster_file: pathlib.Path, name: str) -> None:
+        self.cluster_file = cluster_file
+        self.name = name
+        self.accounts: list[str] = []  # One for each connection, which orders their records in the feed.
+        self.orders = b""
+        self.is_trading = True
+        self.last_reply_time = 0.0
+        self.max_pause = 0.0
+        self.task = asyncio.create_task(self.run_connections())
+
+    async def run_connections(self) -> None:
+        offset = 0
+        while self.is_trading or offset < len(self.orders):
+            offset += await self.run_connection(offset)
+
+    async def run_connection(self, offset: int) -> int:
+        """Return the number of bytes that the connection has placed."""
+        self.accounts.append(f"{self.name}.{len(self.accounts)}")
+        arguments = ["connect", "--cluster", str(self.cluster_file), "--account", self.accounts[-1]]
+        process = await asyncio.create_subprocess_exec(
+            RELEASED, *arguments, stdin=PIPE, stdout=PIPE, stderr=PIPE
+        )
+        assert process.stdin and process.stdout and process.stderr
+        writer = asyncio.create_task(self.write_orders(process.stdin, offset))
+        try:
+            await self.read_replies(process.stdout, offset)
+            errors = (await process.stderr.read()).decode()
+            if await process.wait() == 0:
+                return len(self.orders) - offset
+        finally:
+            writer.cancel()
+            await kill_process(process)
+        final_offset = re.search(r"final_offset=(\d+)", errors)
+        assert final_offset, errors
+        return int(final_offset[1])
+
+    async def write_orders(self, stream: asyncio.StreamWriter, offset: int) -> None:
+        stream.write(self.orders[offset:])
+        while self.is_trading and not stream.is_closing():
+            order = b"%099d\n" % len(self.orders)
+            self.orders += order
+            stream.write(order)
+            await asyncio.sleep(ORDER_INTERVAL)
+        stream.close()
+
+    async def read_replies(self, stream: asyncio.StreamReader, offset: int) -> None:
+        while data := await stream.read(1 << 16):
+            assert self.orders.startswith(data, offset), f"{self.name} has a wrong reply at offset {offset}"
+            offset += len(data)
+            now = time.monotonic()
+            self.max_pause = max(self.max_pause, now - (self.last_reply_time or now))
+            self.last_reply_time = now
+
+
+async def kill_process(process: Process) -> None:
+    if process.returncode is None:
+        process.kill()
+    await process.wait()
+
+
+async def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT} s"
+        await asyncio.sleep(0.02)
+
+
+class UpgradeTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.cluster_file = self.directory / "cluster.toml"
+        self.nodes: dict[str, Process] = {}
+        options = "--admissions 2 --gateways 4 --application echo".split()
+        await self.run_program(RELEASED, "init", "--directory", str(self.directory), *options)
+
+    async def run_program(self, *arguments: str) -> bytes:
+        process = await asyncio.create_subprocess_exec(*arguments, stdout=PIPE, stderr=PIPE)
+        self.addAsyncCleanup(kill_process, process)
+        output, errors = await asyncio.wait_for(process.communicate(), TIMEOUT)
+        self.assertEqual(process.returncode, 0, errors)
+        return output
+
+    async def run_command(self, command_line: str) -> bytes:
+        command, *arguments = command_line.split()
+        return await self.run_program(CURRENT, command, "--cluster", str(self.cluster_file), *arguments)
+
+    async def start_nodes(self, program: str, *names: str) -> None:
+        for name in names:
+            arguments = ["node", "--cluster", str(self.cluster_file), "--name", name]
+            with open(self.directory / f"{name}.log", "a") as log:
+                node = await asyncio.create_subprocess_exec(program, *arguments, stdout=PIPE, stderr=log)
+            self.nodes[name] = node
+            self.addAsyncCleanup(kill_process, node)
+            assert node.stdout
+            self.assertTrue(await asyncio.wait_for(node.stdout.readline(), TIMEOUT))
+
+    async def stop_nodes(self, signal_number: int, *names: str) -> None:
+        for name in names:
+            self.nodes[name].send_signal(signal_number)
+        await wait_until(lambda: all(self.nodes[name].returncode is not None for name in names))
+
+    async def wait_for_log_groups(self, node_count: int) -> None:
+        async with asyncio.timeout(TIMEOUT):
+            while True:
+                status = json.loads(await self.run_command("ctl --json status"))
+                if sum(group["has_quorum"] for group in status["log_groups"]) == node_count:
+                    return
+                await asyncio.sleep(0.1)
+
+    async def start_traders(self) -> None:
+        self.traders = [Trader(self.cluster_file, f"trader-{index}") for index in range(TRADER_COUNT)]
+        await self.wait_for_replies()
+
+    async def wait_for_replies(self) -> None:
+        end_time = time.monotonic() + 1
+        await wait_until(lambda: all(trader.last_reply_time > end_time for trader in self.traders))
+
+    async def verify_orders(self) -> None:
+        for trader in self.traders:
+            trader.is_trading = False
+        await asyncio.wait_for(asyncio.gather(*(trader.task for trader in self.traders)), TIMEOUT)
+        for trader in self.traders:
+            parts = [await self.run_command(f"log --raw --account {account}") for account in trader.accounts]
+            self.assertEqual(b"".join(parts), trader.orders, trader.name)
+        order_count = sum(trader.orders.count(b"\n") for trader in self.traders)
+        max_pause = max(trader.max_pause for trader in self.traders)
+        print(f"{order_count} orders; the longest pause between replies was {max_pause:.2f} s")
+
+    def get_connection_counts(self) -> set[int]:
+        return {len(trader.accounts) for trader in self.traders}
+
+    async def test_released_clients_move_and_learn_their_final_offsets(self) -> None:
+        await self.start_nodes(CURRENT, *FIRST_HALF, *SECOND_HALF)
+        await self.wait_for_log_groups(len(self.nodes))
+        await self.start_traders()
+        for command in ("drain gateway-[1-3]", "undrain gateway-[1-3]"):
+            await self.run_command(f"ctl {command}")
+            await self.wait_for_replies()
+        self.assertEqual(self.get_connection_counts(), {1})
+        await self.stop_nodes(signal.SIGKILL, "gateway-0")
+        await self.start_nodes(CURRENT, "gateway-0")
+        await self.wait_for_replies()
+        self.assertEqual(self.get_connection_counts(), {1, 2})
+        await self.verify_orders()
+
+    async def test_upgrade_in_two_halves_costs_each_trader_one_logon(self) -> None:
+        await self.start_nodes(RELEASED, *FIRST_HALF, *SECOND_HALF)
+        await self.start_traders()
+        await self.stop_nodes(signal.SIGTERM, *FIRST_HALF)
+        await self.start_nodes(CURRENT, *FIRST_HALF)
+        await self.wait_for_log_groups(len(FIRST_HALF))
+        await self.wait_for_replies()
+        self.assertEqual(self.get_connection_counts(), {1})
+        for node_count, name in enumerate(SECOND_HALF, len(FIRST_HALF) + 1):
+            await self.stop_nodes(signal.SIGINT, name)
+            await self.start_nodes(CURRENT, name)
+            await self.wait_for_log_groups(node_count)
+            await self.wait_for_replies()
+        self.assertEqual(self.get_connection_counts(), {2})
+        await self.verify_orders()
