@@ -18,6 +18,11 @@ namespace hst {
 // No datagram is larger, whatever EndpointConfig::max_mtu is.
 inline constexpr std::size_t kMaxDatagramSize = 9000;
 
+struct ReceivedDatagram {
+  SocketAddress source;
+  ByteView payload;
+};
+
 struct Transmit {
   SocketAddress destination;
   std::size_t size = 0;
@@ -93,6 +98,8 @@ class Endpoint {
   // transmission, the most urgent first, and keeps a copy of the other datagrams. A driver passes all that
   // its socket holds, and then calls handle_queued_datagrams().
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
+  // Like queue_datagram for each of `datagrams`, but faster: it prefetches their connections.
+  void queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time);
   // `is_socket_backlogged` says that the driver stopped reading early. Queries then wait, because a peer that
   // seems silent may only be unread.
   void handle_queued_datagrams(bool is_socket_backlogged = false);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "hst/datagram_socket.h"
 #include "hst/endpoint.h"
 
 namespace hst {
@@ -75,12 +76,6 @@ struct SocketConfig {
   std::optional<SocketAddress> alternate_bind_address;
 };
 
-struct SocketStatistics {
-  std::uint64_t receive_drops = 0;  // Datagrams that the kernel dropped because the buffer was full.
-  std::uint64_t send_errors =
-      0;  // Datagrams that the kernel refused, including MTU probes that are too large.
-};
-
 // Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint or destroy the driver.
 // Destruction sends nothing: run one more iteration first if the peer is to receive a final abort().
 class UdpDriver {
@@ -96,6 +91,10 @@ class UdpDriver {
   SocketAddress get_local_address() const;
   // Replaces the socket. Client connections continue from the new address.
   void rebind(const SocketAddress& bind_address);
+  // The driver also receives from `socket`. Each datagram leaves through the first added socket that can send
+  // it, or else through the driver's own.
+  void add_socket(std::unique_ptr<DatagramSocket> socket);
+  // The sum over all sockets.
   SocketStatistics get_statistics() const;
 
  private:

@@ -40,6 +40,10 @@ void Endpoint::queue_datagram(const SocketAddress& source, ByteView datagram, Ti
   implementation_->queue_datagram(source, datagram, arrival_time);
 }
 
+void Endpoint::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
+  for (const auto& [source, payload] : datagrams) queue_datagram(source, payload, arrival_time);
+}
+
 void Endpoint::handle_queued_datagrams(bool is_socket_backlogged) {
   implementation_->handle_queued_datagrams(is_socket_backlogged);
 }

@@ -59,7 +59,8 @@ void ReceiveBatch::reset_message(int index) {
                               .msg_controllen = sizeof storage.control};
 }
 
-std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor) {
+std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor,
+                                                                  SourceAddressTable* sources) {
   datagrams_.clear();
   // An unconnected socket without IP_RECVERR reports no ICMP errors, so a peer cannot cause a failure here.
   message_count_ = recvmmsg(descriptor, messages_.data(), kMaxMessageCount, MSG_DONTWAIT, nullptr);
@@ -69,14 +70,19 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor
     const SocketAddress source = from_sockaddr(reinterpret_cast<const sockaddr&>(storage_[index].address));
     ByteView remainder{&buffer_[index * kMessageCapacity], messages_[index].msg_len};
     const auto [segment_size, local_ip] = read_metadata(messages_[index]);
+    if (local_ip && sources != nullptr) sources->set_source(source, *local_ip);
     do {  // An empty datagram is returned too, so that it counts toward the caller's work limit.
-      datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size())), local_ip});
+      datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size()))});
       remainder = remainder.subspan(datagrams_.back().payload.size());
     } while (!remainder.empty());
     reset_message(index);
   }
   return datagrams_;
 }
+
+}  // namespace hst::io
+
+namespace hst {
 
 DatagramSequence DatagramSequence::take_prefix(std::size_t datagram_count) {
   std::size_t size = 0;
@@ -86,4 +92,4 @@ DatagramSequence DatagramSequence::take_prefix(std::size_t datagram_count) {
   return prefix;
 }
 
-}  // namespace hst::io
+}  // namespace hst

@@ -4,7 +4,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include "hst/endpoint.h"
+#include "hst/datagram_socket.h"
 #include "io/source_address_table.h"
 
 namespace hst::io {
@@ -16,12 +16,6 @@ struct MessageStorage {
   alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
 };
 
-struct ReceivedDatagram {
-  SocketAddress source;
-  ByteView payload;
-  std::optional<IpAddress> local_ip;  // Only from a socket with a wildcard address and a fixed port.
-};
-
 class ReceiveBatch {
  public:
   ReceiveBatch();
@@ -31,7 +25,8 @@ class ReceiveBatch {
   // Makes the 2 MiB buffer resident now, instead of through page faults during later bursts.
   void prefault_buffer();
   // Calls recvmmsg once and splits coalesced messages. The result is valid until the next call.
-  std::span<const ReceivedDatagram> receive_datagrams(int descriptor);
+  // If the socket has a wildcard address and a fixed port, `sources` gets each datagram's local address.
+  std::span<const ReceivedDatagram> receive_datagrams(int descriptor, SourceAddressTable* sources = nullptr);
   // Whether the last call filled every message, so that the socket may have more.
   bool is_full() const { return message_count_ == kMaxMessageCount; }
 
@@ -47,16 +42,6 @@ class ReceiveBatch {
   std::array<MessageStorage, kMaxMessageCount> storage_;
   int message_count_ = 0;
   std::vector<ReceivedDatagram> datagrams_;
-};
-
-// Datagrams whose payloads are adjacent in memory.
-struct DatagramSequence {
-  std::span<const Transmit> transmits;
-  ByteView payloads;
-
-  bool is_empty() const { return transmits.empty(); }
-  // Removes the first `datagram_count` datagrams and returns them.
-  DatagramSequence take_prefix(std::size_t datagram_count);
 };
 
 class SendBatch {

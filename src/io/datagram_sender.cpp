@@ -66,23 +66,15 @@ msghdr build_message(DatagramSequence segments, const SourceAddressTable& source
 
 }  // namespace
 
-// Applies to the first of `datagrams`.
-bool DatagramSender::uses_alternate_socket(const DatagramSequence& datagrams) const {
-  return alternate_socket_ && alternate_socket_->is_ipv4 == datagrams.transmits.front().destination.is_ipv4();
-}
-
 // Calls sendmmsg once and removes what was sent from `datagrams`. Returns the first message's error, or zero.
 // The kernel discards the error of a later message, which is the first of the next call.
 int DatagramSender::send_messages(int descriptor, DatagramSequence& datagrams,
                                   bool is_offload_enabled) const {
-  const bool is_alternate = uses_alternate_socket(datagrams);
-  if (is_alternate) descriptor = alternate_socket_->descriptor;
   std::array<mmsghdr, SendBatch::kMaxDatagramCount> messages;
   std::array<MessageStorage, SendBatch::kMaxDatagramCount> storage;
   std::array<std::size_t, SendBatch::kMaxDatagramCount> end_indices;
   unsigned message_count = 0;
-  for (DatagramSequence remainder = datagrams;
-       !remainder.is_empty() && uses_alternate_socket(remainder) == is_alternate; ++message_count) {
+  for (DatagramSequence remainder = datagrams; !remainder.is_empty(); ++message_count) {
     const std::size_t segment_count = is_offload_enabled ? count_segments(remainder.transmits) : 1;
     messages[message_count].msg_hdr =
         build_message(remainder.take_prefix(segment_count), sources_, storage[message_count]);
@@ -95,10 +87,10 @@ int DatagramSender::send_messages(int descriptor, DatagramSequence& datagrams,
 }
 
 void DatagramSender::send_datagrams(int descriptor, DatagramSequence datagrams) {
-  HST_CHECK(!is_blocked() && datagrams.transmits.size() <= SendBatch::kMaxDatagramCount,
+  HST_CHECK(backlog_.transmits.size() + datagrams.transmits.size() <= SendBatch::kMaxDatagramCount,
             "cannot send datagram_count={} with backlog_count={}", datagrams.transmits.size(),
             backlog_.transmits.size());
-  while (!datagrams.is_empty()) {
+  while (!datagrams.is_empty() && !is_blocked()) {
     int error = send_messages(descriptor, datagrams, is_offload_enabled_);
     if ((error == EIO || error == EINVAL) && is_offload_enabled_ && count_segments(datagrams.transmits) > 1) {
       // The device or route may lack offload. EINVAL also results from an oversized MTU probe or from port
@@ -106,19 +98,22 @@ void DatagramSender::send_datagrams(int descriptor, DatagramSequence datagrams) 
       const int offload_error = std::exchange(error, send_messages(descriptor, datagrams, false));
       if (error == 0) disable_offload(offload_error);
     }
-    if (error == EAGAIN && !uses_alternate_socket(datagrams)) {
-      backlog_ = {{datagrams.transmits.begin(), datagrams.transmits.end()},
-                  {datagrams.payloads.begin(), datagrams.payloads.end()}};
-      return;
-    }
+    if (error == EAGAIN) break;
     if (error != 0) drop_datagram(datagrams.take_prefix(1).transmits.front(), error);
   }
+  backlog_.transmits.insert(backlog_.transmits.end(), datagrams.transmits.begin(), datagrams.transmits.end());
+  backlog_.payloads.insert(backlog_.payloads.end(), datagrams.payloads.begin(), datagrams.payloads.end());
 }
 
 void DatagramSender::send_backlog(int descriptor) {
   if (!is_blocked()) return;
   const Backlog backlog = std::exchange(backlog_, {});
   send_datagrams(descriptor, {backlog.transmits, backlog.payloads});
+}
+
+void DatagramSender::drop_backlog() {
+  for (const Transmit& transmit : backlog_.transmits) drop_datagram(transmit, EAGAIN);
+  backlog_ = {};
 }
 
 void DatagramSender::drop_datagram(const Transmit& transmit, int error) {

@@ -1,6 +1,5 @@
-#include "io/datagram_sender.h"
+#include "io/kernel_socket.h"
 #include "io/loop_implementation.h"
-#include "io/udp_socket.h"
 
 namespace hst {
 namespace {
@@ -15,9 +14,6 @@ constexpr Duration kMaxIoTime = std::chrono::milliseconds{3};
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
 constexpr Duration kBlockedPollInterval = std::chrono::milliseconds{1};
-// A link of 1 Gbit/s empties Debian's largest send buffer in this time. One that stays full for longer holds
-// datagrams that wait for ARP, and the kernel keeps those for seconds.
-constexpr Duration kMaxBlockedTime = std::chrono::milliseconds{4};
 
 }  // namespace
 
@@ -29,14 +25,13 @@ class UdpDriver::Implementation final : public io::Task {
         endpoint_(endpoint),
         handler_(std::make_shared<EventHandler>(std::move(handler))),
         buffer_size_(config.buffer_size),
-        socket_(config.bind_address, buffer_size_),
-        sender_(socket_.supports_segmentation_offload(), config.warning_callback) {
+        socket_(loop.receive_batch, config, io::KernelSocket::Role::kPrimary) {
     if (config.warning_callback) {
-      if (const auto warning = socket_.check_buffer_sizes()) config.warning_callback(*warning);
+      if (const auto warning = socket_.get_socket().check_buffer_sizes()) config.warning_callback(*warning);
     }
     // A client, which binds no fixed port, rarely uses more than a few pages.
     if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
-    watch_socket(socket_);
+    watch_socket(socket_.get_socket());
     if (config.alternate_bind_address) open_alternate_socket(config);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
     endpoint_.set_commit_callback([&loop, driver = std::weak_ptr(self_)] {
@@ -51,25 +46,37 @@ class UdpDriver::Implementation final : public io::Task {
     endpoint_.set_wakeup_callback([] {});
     endpoint_.set_commit_callback({});
     loop_.poller.unwatch_descriptor(socket_.get_descriptor());
-    if (alternate_socket_) loop_.poller.unwatch_descriptor(alternate_socket_->get_descriptor());
+    for (const auto& socket : added_sockets_) loop_.poller.unwatch_descriptor(socket->get_descriptor());
     loop_.timers.remove_timer(timer_);
     loop_.tasks.remove_task(*this);
   }
 
-  const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
+  const SocketAddress& get_local_address() const { return socket_.get_socket().get_local_address(); }
 
   SocketStatistics get_statistics() const {
-    return {.receive_drops = replaced_socket_drops_ + socket_.read_drop_count() +
-                             (alternate_socket_ ? alternate_socket_->read_drop_count() : 0),
-            .send_errors = sender_.get_error_count()};
+    SocketStatistics total = socket_.get_statistics();
+    for (const auto& socket : added_sockets_) {
+      const SocketStatistics statistics = socket->get_statistics();
+      total.receive_drops += statistics.receive_drops;
+      total.send_errors += statistics.send_errors;
+    }
+    return total;
   }
 
   void replace_socket(const SocketAddress& bind_address) {
     io::UdpSocket socket(bind_address, buffer_size_);
     watch_socket(socket);
     loop_.poller.unwatch_descriptor(socket_.get_descriptor());
-    replaced_socket_drops_ += socket_.read_drop_count();
-    socket_ = std::move(socket);
+    socket_.replace_socket(std::move(socket));
+  }
+
+  void add_socket(std::unique_ptr<DatagramSocket> socket) {
+    loop_.poller.watch_descriptor(socket->get_descriptor(), {.is_readable = true},
+                                  [this, &added_socket = *socket](Readiness) {
+                                    loop_.tasks.add_task(*this);
+                                    receive_datagrams(added_socket);
+                                  });
+    added_sockets_.push_back(std::move(socket));
   }
 
   bool dispatch_event() override {
@@ -83,9 +90,9 @@ class UdpDriver::Implementation final : public io::Task {
 
   void send_datagrams() override {
     is_socket_backlogged_ = false;
-    if (sender_.is_blocked()) send_backlog();
+    if (socket_.is_blocked()) socket_.send_backlog();
     TimePoint deadline = kNever;
-    for (std::size_t count = 0; count < kSendLimit && !sender_.is_blocked();) {
+    for (std::size_t count = 0; count < kSendLimit && !socket_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       const TimePoint now = read_clock();
       deadline = std::min(deadline, now + kMaxIoTime);
@@ -95,36 +102,37 @@ class UdpDriver::Implementation final : public io::Task {
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
       count += batch_size;
     }
-    if (should_watch_writable(socket_) != is_watching_writable_) watch_socket(socket_);
+    if (should_watch_writable(socket_.get_socket()) != is_watching_writable_)
+      watch_socket(socket_.get_socket());
     // If events or datagrams remain, the deadline is due and the next iteration does not wait.
-    set_deadline(sender_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
+    set_deadline(socket_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
   }
 
  private:
-  void send_backlog() {
-    sender_.send_backlog(socket_.get_send_descriptor());
-    if (!sender_.is_blocked() || read_clock() < block_time_ + kMaxBlockedTime) return;
-    block_time_ = read_clock();
-    try {
-      socket_.replace_send_buffer();
-    } catch (const Error&) {
-      return;  // For example at the descriptor limit. The backlog waits for the next attempt.
-    }
-    sender_.send_backlog(socket_.get_send_descriptor());
-  }
-
   // Returns the number of datagrams.
   std::size_t send_batch() {
-    const io::DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
+    DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
         [&](MutableByteView buffer) { return endpoint_.poll_transmit(buffer); });
-    sender_.send_datagrams(socket_.get_send_descriptor(), datagrams);
-    if (sender_.is_blocked()) block_time_ = read_clock();
-    return datagrams.transmits.size();
+    const std::size_t datagram_count = datagrams.transmits.size();
+    while (!datagrams.is_empty()) {
+      DatagramSocket& socket = select_socket(datagrams.transmits.front());
+      const auto end = std::ranges::find_if(
+          datagrams.transmits, [&](const Transmit& transmit) { return &select_socket(transmit) != &socket; });
+      socket.send_datagrams(datagrams.take_prefix(end - datagrams.transmits.begin()));
+    }
+    return datagram_count;
+  }
+
+  DatagramSocket& select_socket(const Transmit& transmit) {
+    for (const auto& socket : added_sockets_) {
+      if (socket->can_send(transmit)) return *socket;
+    }
+    return socket_;
   }
 
   // A separate send descriptor is only polled.
   bool should_watch_writable(const io::UdpSocket& socket) const {
-    return sender_.is_blocked() && socket.get_send_descriptor() == socket.get_descriptor();
+    return socket_.is_blocked() && socket.get_send_descriptor() == socket.get_descriptor();
   }
 
   void watch_socket(const io::UdpSocket& socket) {
@@ -137,34 +145,26 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void open_alternate_socket(const SocketConfig& config) try {
-    const io::UdpSocket& socket =
-        alternate_socket_.emplace(config.alternate_bind_address.value(), buffer_size_);
-    loop_.poller.watch_descriptor(socket.get_descriptor(), {.is_readable = true}, [this, &socket](Readiness) {
-      loop_.tasks.add_task(*this);
-      receive_datagrams(socket);
-    });
-    sender_.set_alternate_socket(socket.get_descriptor(), socket.get_local_address());
+    add_socket(
+        std::make_unique<io::KernelSocket>(loop_.receive_batch, config, io::KernelSocket::Role::kAlternate));
   } catch (const Error& error) {
     if (config.warning_callback) config.warning_callback(error.what());
   }
 
-  void receive_datagrams(const io::UdpSocket& socket) {
+  void receive_datagrams(DatagramSocket& socket) {
     std::size_t count = 0;
     TimePoint now;
     TimePoint deadline = kNever;
     do {
-      const auto datagrams = loop_.receive_batch.receive_datagrams(socket.get_descriptor());
+      const auto [datagrams, may_have_more] = socket.receive_datagrams();
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
       now = read_clock();
       deadline = std::min(deadline, now + kMaxIoTime);
       endpoint_.advance_time(now);
-      for (const auto& [source, payload, local_ip] : datagrams) {
-        if (local_ip) sender_.set_source_address(source, *local_ip);
-        endpoint_.queue_datagram(source, payload, now);
-      }
+      endpoint_.queue_datagrams(datagrams, now);
       count += datagrams.size();
-    } while (loop_.receive_batch.is_full() && count < kReceiveLimit && now < deadline);
-    is_socket_backlogged_ = loop_.receive_batch.is_full();
+      is_socket_backlogged_ = may_have_more;
+    } while (is_socket_backlogged_ && count < kReceiveLimit && now < deadline);
     endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 
@@ -190,13 +190,10 @@ class UdpDriver::Implementation final : public io::Task {
   // Expires with this object, which a posted callback can outlive.
   const std::shared_ptr<Implementation*> self_ = std::make_shared<Implementation*>(this);
   std::size_t buffer_size_;
-  io::UdpSocket socket_;
-  std::optional<io::UdpSocket> alternate_socket_;
-  io::DatagramSender sender_;
+  io::KernelSocket socket_;
+  std::vector<std::unique_ptr<DatagramSocket>> added_sockets_;
   bool is_watching_writable_ = false;
   bool is_socket_backlogged_ = false;  // In this iteration.
-  TimePoint block_time_;               // Since when the backlog has waited for the current send buffer.
-  std::uint64_t replaced_socket_drops_ = 0;
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.
 };
@@ -210,6 +207,11 @@ UdpDriver::~UdpDriver() = default;
 SocketAddress UdpDriver::get_local_address() const { return implementation_->get_local_address(); }
 
 void UdpDriver::rebind(const SocketAddress& bind_address) { implementation_->replace_socket(bind_address); }
+
+void UdpDriver::add_socket(std::unique_ptr<DatagramSocket> socket) {
+  if (!socket) throw Error(ErrorKind::kInvalidArgument, "socket must not be null");
+  implementation_->add_socket(std::move(socket));
+}
 
 SocketStatistics UdpDriver::get_statistics() const { return implementation_->get_statistics(); }
 
