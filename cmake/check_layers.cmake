@@ -15,7 +15,7 @@ set(layer_of_include/hst/feed_client.h src/feed)
 set(layer_of_include/hst/feed_service.h src/feed)
 set(layer_of_include/hst/hst.h src/c_api)
 
-set(server_library_layers src/support src/server src/cluster src/runtime)
+set(server_library_layers src/support src/server src/cluster src/xdp src/runtime)
 set(io_headers include/hst/credential_files.h include/hst/event_loop.h src/support/files.h)
 
 # Both paths are relative to SOURCE_DIRECTORY.

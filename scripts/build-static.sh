@@ -49,5 +49,5 @@ cd build/release
 mapfile -t link_inputs < <(ninja -t query hst | sed '/outputs:/q' | grep -oE '[^ ]+\.(o|a|so[.0-9]*)$' |
   grep -vE "$shared_only_pattern" | sed -E 's/\.so[.0-9]*$/.a/')
 c++ -static -Wl,--gc-sections -o "$output_directory/hst" \
-  -Wl,--start-group "${link_inputs[@]}" "$dependency_archive" -latomic -lz -lbrotli{enc,dec,common} -Wl,--end-group
+  -Wl,--start-group "${link_inputs[@]}" "$dependency_archive" -latomic -lelf -lz -lbrotli{enc,dec,common} -Wl,--end-group
 echo "built $output_directory/hst" >&2

@@ -6,6 +6,7 @@ find_package(spdlog REQUIRED GLOBAL)
 find_package(tomlplusplus REQUIRED GLOBAL)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+pkg_check_modules(xdp REQUIRED IMPORTED_TARGET GLOBAL libxdp libbpf)
 
 set(layer_objects "")
 hst_add_layer(support hst::hst absl::strings fmt::fmt nlohmann_json::nlohmann_json)
@@ -15,7 +16,9 @@ hst_add_layer(server hst_support absl::btree absl::flat_hash_map)
 hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)
-hst_add_layer(runtime hst_cluster)
+hst_add_layer(xdp hst_support)
+target_link_libraries(hst_xdp PRIVATE PkgConfig::xdp)
+hst_add_layer(runtime hst_cluster hst_xdp)
 target_link_libraries(hst_runtime PRIVATE OpenSSL::Crypto PkgConfig::prometheus)
 add_library(hst::server ALIAS hst_runtime)
 
@@ -25,7 +28,7 @@ set_target_properties(hst_server_shared PROPERTIES OUTPUT_NAME hst-server LINKER
                       SOVERSION 1 INSTALL_RPATH $ORIGIN)
 target_link_libraries(hst_server_shared PUBLIC hst_shared
                       PRIVATE absl::btree absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL
-                              PkgConfig::httplib PkgConfig::prometheus spdlog::spdlog Threads::Threads
-                              tomlplusplus::tomlplusplus)
+                              PkgConfig::httplib PkgConfig::prometheus PkgConfig::xdp spdlog::spdlog
+                              Threads::Threads tomlplusplus::tomlplusplus)
 target_link_options(hst_server_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)

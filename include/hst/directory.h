@@ -24,6 +24,8 @@ std::string_view to_string(NodeRole role);
 
 enum class AddressKind : std::uint8_t { kControl, kListen, kPublic, kPeer, kMetrics };
 
+enum class SocketType : std::uint8_t { kUdp, kXdp };
+
 struct NamedAddress {
   std::string text;                      // Such as "gateway-0.example.com:7000".
   std::vector<SocketAddress> addresses;  // The result of resolve_addresses(), or empty if that has failed.
@@ -46,6 +48,9 @@ struct ClusterNode {
   // The addresses that have a host name. The field above has the first result, or else port 0, which makes
   // the node unreachable.
   std::map<AddressKind, NamedAddress> named_addresses;
+  // kXdp raises the order rate of a saturated core. It is off because it needs privileges and an interface of
+  // its own, and bypasses the firewall; select it where that core is the limit (journal/af-xdp.md).
+  SocketType socket_type = SocketType::kUdp;
 
   SocketAddress get_address(AddressKind kind) const;
   void set_address(AddressKind kind, const SocketAddress& address);

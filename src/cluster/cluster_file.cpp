@@ -91,6 +91,8 @@ ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
       copy_control_address(kind, node);
     }
   }
+  if (const auto value = table.find("socket_type"))
+    node.socket_type = static_cast<SocketType>(value->as_choice({"udp", "xdp"}));
   const auto failure_domain = table.find("failure_domain");
   node.failure_domain = failure_domain ? failure_domain->as_string() : "";
   node.log_directory =
@@ -149,6 +151,7 @@ std::string format_node(const ClusterNode& node) {
   }
   if (!node.failure_domain.empty())
     text += fmt::format("failure_domain = {}\n", quote_toml(node.failure_domain));
+  if (node.socket_type == SocketType::kXdp) text += "socket_type = \"xdp\"\n";
   if (node.weight != 1) text += fmt::format("weight = {}\n", node.weight);
   if (node.log_directory != get_default_log_directory(node.name)) {
     text += fmt::format("log_directory = {}\n", quote_toml(node.log_directory.string()));

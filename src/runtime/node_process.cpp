@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "hst/cluster_credentials.h"
+#include "hst/xdp_socket.h"
 #include "runtime/debug_files.h"
 #include "runtime/prometheus_writer.h"
 #include "support/errors.h"
@@ -140,6 +141,11 @@ void NodeProcess::bind_sockets() {
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)};
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { server_->handle_event(event); });
+  if (self_.socket_type == SocketType::kXdp) {
+    auto sockets = open_xdp_sockets(loop_, config.bind_address, config.buffer_size);
+    log_info("AF_XDP sockets opened", {{"queue_count", sockets.size()}});
+    for (std::unique_ptr<DatagramSocket>& socket : sockets) driver_->add_socket(std::move(socket));
+  }
   if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
     const auto name = self_.named_addresses.find(AddressKind::kMetrics);
     metrics_server_.emplace(

@@ -1,4 +1,4 @@
-add_library(hst_test_support STATIC assertions.cpp network_namespace.cpp temporary_directory.cpp)
+add_library(hst_test_support STATIC assertions.cpp network_namespace.cpp temporary_directory.cpp veth_pair.cpp)
 target_link_libraries(hst_test_support PUBLIC hst_support)
 target_include_directories(hst_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 

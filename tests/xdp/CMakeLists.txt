@@ -1,0 +1,1 @@
+hst_add_test(xdp_test hst_cluster hst_program_support hst_xdp)
