@@ -14,8 +14,9 @@ struct CopyTask {
   std::uint64_t end_index = 0;
 };
 
-// Sends one part of one task at a time. After each it pauses for as long as that took, so it uses at most
-// half of the target's disk and of the link.
+// Sends one part of one task at a time, and reads the next one meanwhile. A part occupies first the link and
+// then the target's disk. The interval between parts is twice the longer of the two, so it uses at most half
+// of each.
 class CopySender {
  public:
   CopySender(GroupStorage& storage, RepairHost& host)
@@ -36,6 +37,8 @@ class CopySender {
     std::uint64_t entry_count = 0;
   };
 
+  // Returns nothing unless this node holds the first entry of `task`.
+  std::optional<Part> read_part(const CopyTask& task) const;
   void start_part(TimePoint now);
   void send_part(Part& part);
   bool is_first_task(const Part& part) const;
@@ -44,6 +47,7 @@ class CopySender {
   RepairHost& host_;
   std::deque<CopyTask> tasks_;
   std::optional<Part> part_;
+  std::optional<Part> next_part_;  // Follows the last part that was sent.
   std::uint64_t copy_id_;
   TimePoint pause_end_;
 };
@@ -52,13 +56,14 @@ class CopyReceiver {
  public:
   CopyReceiver(GroupStorage& storage, RepairHost& host) : storage_(storage), host_(host) {}
 
-  void store_copy(const std::string& sender_name, const CopyRequest& request);
-  void confirm_durable_copies();
+  void store_copy(const std::string& sender_name, const CopyRequest& request, TimePoint now);
+  void confirm_durable_copies(TimePoint now);
 
  private:
   struct StoredCopy {
     std::uint64_t copy_id = 0;
     std::uint64_t durable_position = 0;
+    TimePoint arrival_time;
   };
 
   GroupStorage& storage_;

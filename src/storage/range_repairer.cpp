@@ -46,7 +46,7 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
   if (!decoded || storage_.get_failure()) return;
   std::visit(Overloaded{[&](const InventoryRequest& request) { answer_request(node_name, request); },
                         [&](const InventoryReply& reply) { handle_reply(node_name, reply, now); },
-                        [&](const CopyRequest& request) { receiver_.store_copy(node_name, request); },
+                        [&](const CopyRequest& request) { receiver_.store_copy(node_name, request, now); },
                         [&](const CopyConfirmation& confirmation) {
                           if (sender_.handle_confirmation(confirmation, now)) schedule_round(now);
                         }},
@@ -63,7 +63,7 @@ void RangeRepairer::advance_time(TimePoint now) {
   if (!round_logs_ && now >= deadline_) start_round(now);
   if (round_logs_ && (pending_reply_count_ == 0 || now >= deadline_)) finish_round(now);
   sender_.advance_time(now);
-  receiver_.confirm_durable_copies();
+  receiver_.confirm_durable_copies(now);
 }
 
 TimePoint RangeRepairer::get_next_deadline() const {

@@ -63,7 +63,8 @@ struct CopyRequest {
 struct CopyConfirmation {
   static constexpr std::uint8_t kType = 4;
   std::uint64_t copy_id = 0;
-  HST_WIRE_FIELDS(copy_id)
+  Duration write_duration{};  // From its arrival.
+  HST_WIRE_FIELDS(copy_id, write_duration)
 };
 
 using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation>;

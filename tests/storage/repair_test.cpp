@@ -78,6 +78,22 @@ struct RepairTest : testing::Test {
     nodes.at(name).start_process();
   }
 
+  // Node c gets three more entries, each a part of its own. Returns the text of the whole log.
+  std::string write_large_entries() {
+    std::string text(kText);
+    Node& holder = nodes.at("c");
+    holder.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
+    for (std::uint64_t index = 0; index < 3; ++index) {
+      const std::string payload(1 << 20, static_cast<char>('x' + index));
+      holder.group->append_entry({kLog, 2}, kText.size() + index, view_entry(make_entry(payload)));
+      text += payload;
+    }
+    holder.group->mark_committed({kLog, 2}, kText.size() + 3);
+    holder.group->release_generation({kLog, 2});
+    holder.group->submit_changes();
+    return text;
+  }
+
   void expire_entries(const std::string& name) {
     Node& node = nodes.at(name);
     const auto retention_age = std::exchange(node.config.retention_age, 5s);
@@ -193,20 +209,37 @@ TEST_F(RepairTest, DrainEndsIfNoNodeCanTakeCopy) {
 
 TEST_F(RepairTest, LargeEntriesAreCopiedDespiteLoss) {
   nodes.at("d").membership = nodes.at("e").membership = Membership::kRemoved;
-  std::string text(kText);
-  Node& holder = nodes.at("c");
-  holder.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
-  for (std::uint64_t index = 0; index < 3; ++index) {
-    const std::string payload(1 << 20, static_cast<char>('x' + index));
-    holder.group->append_entry({kLog, 2}, kText.size() + index, view_entry(make_entry(payload)));
-    text += payload;
-  }
-  holder.group->mark_committed({kLog, 2}, kText.size() + 3);
-  holder.group->release_generation({kLog, 2});
-  holder.group->submit_changes();
+  const std::string text = write_large_entries();
   loss_percent = 10;
   run_for(100s);
   EXPECT_EQ(list_holders(text), "abc");
+}
+
+TEST_F(RepairTest, NextPartIsReadAheadAndUsesHalfOfTheSlowerOfLinkAndDisk) {
+  write_large_entries();
+  run_for(1s);
+  Node& holder = nodes.at("c");
+  const std::pair<Duration, Duration> cases[] = {{5ms, 10ms}, {8ms, 16ms}, {1ms, 18ms}, {1s, 20ms}};
+  for (const auto& [write_duration, expected_interval] : cases) {
+    messages.clear();
+    storage::CopySender sender(*holder.group, holder);
+    sender.replace_tasks({{"d", {.generation = {kLog}, .begin_index = kText.size()}, kText.size() + 3}});
+    const TimePoint start_time = holder.now;
+    for (int read_count = 0; read_count < 2; ++read_count) {
+      sender.advance_time(start_time);
+      holder.advance_time(100ms);
+    }
+    const auto decode_request = [&](std::size_t index) {
+      ByteView bytes = messages.at(index).bytes;
+      return std::get<storage::CopyRequest>(
+          core::decode_tagged_message<storage::RepairMessage>(bytes).value());
+    };
+    sender.handle_confirmation({decode_request(0).copy_id, write_duration}, start_time + 10ms);
+    sender.advance_time(start_time + expected_interval - 1ns);
+    EXPECT_EQ(messages.size(), 1);
+    sender.advance_time(start_time + expected_interval);
+    EXPECT_EQ(decode_request(1).copy.begin_index, kText.size() + 1);
+  }
 }
 
 TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
