@@ -104,6 +104,9 @@ class Endpoint {
   // seems silent may only be unread.
   void handle_queued_datagrams(bool is_socket_backlogged = false);
   std::optional<Event> poll_event();
+  // The handle of the event that follows `index` others in the queue, or an invalid one. An application can
+  // prefetch its state for that event.
+  ConnectionHandle get_queued_event_handle(std::size_t index) const;
   // Writes the next datagram to `buffer`, which must hold kMaxDatagramSize bytes. It first submits the new
   // records to the delivery store, as one batch, unless EndpointConfig::commit_interval delays that.
   std::optional<Transmit> poll_transmit(MutableByteView buffer);

@@ -59,12 +59,17 @@ void Scheduler::replace_root(Timer timer) {
   std::size_t index = 0;
   for (std::size_t first = 1; first < heap_.size(); first = kChildCount * index + 1) {
     const std::span children{&heap_[first], std::min(kChildCount, heap_.size() - first)};
+    if (const std::size_t next = kChildCount * first + 1; next < heap_.size())
+      prefetch_memory(&heap_[next], std::min(kChildCount * kChildCount, heap_.size() - next) * sizeof(Timer));
     const Timer& child = *std::ranges::min_element(children, {}, &Timer::deadline);
     if (timer.deadline <= child.deadline) break;
     store_timer(index, child);
     index = &child - heap_.data();
   }
   store_timer(index, timer);
+  // One of the root's children is the next root.
+  for (const Timer& next : std::span{heap_}.first(std::min(kChildCount + 1, heap_.size())))
+    prefetch_route(next.route);
 }
 
 void Scheduler::store_timer(std::size_t index, Timer timer) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "wire/packet_header.h"
 
 namespace hst::core {
@@ -20,6 +21,7 @@ class Scheduler {
   }
   // An urgent route overtakes a long queue.
   void set_urgent(Route route, bool is_urgent) { entries_[route].is_urgent = is_urgent; }
+  void prefetch_route(Route route) const { prefetch_memory(&entries_[route], sizeof(Entry)); }
   bool has_ready() const { return !ready_.empty(); }
   Route get_first_ready() const { return ready_.front(); }
   void pop_first_ready() {

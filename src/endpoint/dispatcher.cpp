@@ -1,20 +1,13 @@
 #include "endpoint/dispatcher.h"
 
 #include "connection/cleartext_mac.h"
+#include "endpoint/batch_prefetch.h"
 
 namespace hst::core {
 namespace {
 
 // A connection yields to the other ready ones after about one segmentation-offload send.
 constexpr std::size_t kMaxTurnSize = 62'000;
-
-// With thousands of connections, each is out of the cache by its next packet. Loading all of its lines at
-// once overlaps the misses.
-void prefetch_connection(const Connection* connection) {
-  constexpr std::size_t kCacheLineSize = 64;
-  for (std::size_t offset = 0; offset < sizeof(ServerConnection) + kCacheLineSize; offset += kCacheLineSize)
-    __builtin_prefetch(reinterpret_cast<const char*>(connection) + offset);
-}
 
 std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
   if (datagram.empty() || datagram.front() != HandshakePacket::kType) return std::nullopt;
@@ -61,8 +54,16 @@ void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, 
   if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
   if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
   if (classification.first_flight) report_queued_link(source, datagram);
-  if (!ingress_queue_.push({source, Bytes(datagram.begin(), datagram.end()), arrival_time, classification}))
-    shed_datagram(source, datagram);
+  if (!ingress_queue_.push({source, datagram}, arrival_time, classification)) shed_datagram(source, datagram);
+}
+
+void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
+  while (!datagrams.empty()) {
+    const std::span batch = datagrams.first(std::min(datagrams.size(), kPrefetchBatchSize));
+    prefetch_batch(table_, context_.scheduler, batch);
+    for (const auto& [source, payload] : batch) queue_datagram(source, payload, arrival_time);
+    datagrams = datagrams.subspan(batch.size());
+  }
 }
 
 // Without an answer, the link's opener would take this server for dead.
@@ -84,9 +85,22 @@ void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   if (ingress_queue_.is_empty()) return;
   while (const auto datagram = ingress_queue_.pop_expired(context_.now))
     shed_datagram(datagram->source, datagram->bytes);
-  while (const auto datagram = ingress_queue_.pop_next(context_.now))
-    handle_datagram(datagram->source, datagram->bytes);
+  while (handle_queued_batch() == kPrefetchBatchSize) continue;
   context_.queue_delay = ingress_queue_.get_delay(context_.now);
+}
+
+std::size_t Dispatcher::handle_queued_batch() {
+  absl::InlinedVector<IngressQueue::Datagram, kPrefetchBatchSize> storage;
+  absl::InlinedVector<ReceivedDatagram, kPrefetchBatchSize> batch;
+  while (batch.size() < kPrefetchBatchSize) {
+    std::optional<IngressQueue::Datagram> next = ingress_queue_.pop_next(context_.now);
+    if (!next) break;
+    const IngressQueue::Datagram& datagram = storage.emplace_back(std::move(*next));
+    batch.push_back({datagram.source, datagram.bytes});
+  }
+  prefetch_batch(table_, context_.scheduler, batch);
+  for (const auto& [source, payload] : batch) handle_datagram(source, payload);
+  return batch.size();
 }
 
 IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) const {

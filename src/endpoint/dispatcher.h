@@ -17,6 +17,7 @@ class Dispatcher {
   void advance_time(TimePoint now);
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
+  void queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time);
   void handle_queued_datagrams(bool is_socket_backlogged);
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
@@ -41,6 +42,8 @@ class Dispatcher {
 
  private:
   void report_queued_link(const SocketAddress& source, ByteView datagram);
+  // Returns the number of datagrams.
+  std::size_t handle_queued_batch();
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);

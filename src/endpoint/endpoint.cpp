@@ -41,7 +41,7 @@ void Endpoint::queue_datagram(const SocketAddress& source, ByteView datagram, Ti
 }
 
 void Endpoint::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
-  for (const auto& [source, payload] : datagrams) queue_datagram(source, payload, arrival_time);
+  implementation_->queue_datagrams(datagrams, arrival_time);
 }
 
 void Endpoint::handle_queued_datagrams(bool is_socket_backlogged) {
@@ -49,6 +49,11 @@ void Endpoint::handle_queued_datagrams(bool is_socket_backlogged) {
 }
 
 std::optional<Event> Endpoint::poll_event() { return implementation_->poll_event(); }
+
+ConnectionHandle Endpoint::get_queued_event_handle(std::size_t index) const {
+  const std::deque<Event>& events = implementation_->get_context().application.events;
+  return index < events.size() ? events[index].handle : ConnectionHandle{};
+}
 
 std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
   return implementation_->poll_transmit(buffer);

@@ -26,9 +26,14 @@ constexpr Duration kMaxHandshakeWait = 500 * kTlsWork;
 // Every message of this class has been repeated by then.
 constexpr Duration kMaxInProgressWait = 2 * kMaxRepeatInterval;
 
+// This many turns take longer than a cache miss.
+constexpr std::size_t kFlowPrefetchDistance = 8;
+
 constexpr std::size_t kMaxFlowSize = std::size_t{8} << 20;
 constexpr std::size_t kMaxSize = std::size_t{64} << 20;
 constexpr std::size_t kMaxLowerClassCount = 4096;
+// An empty queue keeps the memory for about two slices of orders.
+constexpr std::size_t kMaxRetainedSize = 128 << 10;
 
 std::size_t get_memory_size(const IngressQueue::Datagram& datagram) {
   return sizeof datagram + datagram.bytes.size();
@@ -47,12 +52,16 @@ bool IngressQueue::try_admit(const Classification& classification, std::size_t s
   return true;
 }
 
-bool IngressQueue::push(Datagram datagram) {
+bool IngressQueue::push(const ReceivedDatagram& received, TimePoint arrival_time,
+                        const Classification& classification) {
+  Datagram datagram{received.source,
+                    {received.payload.begin(), received.payload.end(), &memory_},
+                    arrival_time,
+                    classification};
   const std::size_t size = get_memory_size(datagram);
   if (size_ >= kMaxSize) return false;
-  const Classification classification = datagram.classification;
   if (classification.traffic_class == TrafficClass::kEstablished) {
-    Flow& flow = flows_[classification.route];
+    Flow& flow = flows_.try_emplace(classification.route, &memory_).first->second;
     if (flow.size >= kMaxFlowSize) return false;
     if (flow.size == 0) turns_.push_back(classification.route);
     flow.size += size;
@@ -68,7 +77,15 @@ bool IngressQueue::push(Datagram datagram) {
     queue.push_back(std::move(datagram));
   }
   size_ += size;
+  has_excess_memory_ |= size_ > kMaxRetainedSize;
   return true;
+}
+
+void IngressQueue::start_slice() {
+  slice_ = {};
+  if (!is_empty() || !std::exchange(has_excess_memory_, false)) return;
+  memory_.release();
+  flows_.rehash(0);
 }
 
 std::deque<IngressQueue::Datagram>& IngressQueue::get_queue(TrafficClass traffic_class) {
@@ -136,6 +153,7 @@ void IngressQueue::adapt_slice_size(TimePoint now) {
 
 IngressQueue::Datagram IngressQueue::pop_established(TimePoint now) {
   const Route route = turns_.front();
+  if (turns_.size() > kFlowPrefetchDistance) flows_.prefetch(turns_[kFlowPrefetchDistance]);
   Flow& flow = flows_.at(route);
   Datagram datagram = pop_front(flow.datagrams);
   flow.size -= get_memory_size(datagram);

@@ -5,8 +5,10 @@
 
 #include <deque>
 #include <list>
+#include <memory_resource>
 
 #include "base/timers.h"
+#include "hst/endpoint.h"
 #include "wire/frames.h"
 #include "wire/packet_header.h"
 
@@ -32,7 +34,7 @@ class IngressQueue {
   };
   struct Datagram {
     SocketAddress source;
-    Bytes bytes;
+    std::pmr::vector<std::uint8_t> bytes;  // Destroy it before the next start_slice().
     TimePoint arrival_time;
     Classification classification;
   };
@@ -45,14 +47,15 @@ class IngressQueue {
   // Returns whether the datagram may be handled at once, and then counts its work.
   bool try_admit(const Classification& classification, std::size_t size);
   // Returns false if the queue, or the connection's share of it, is full.
-  [[nodiscard]] bool push(Datagram datagram);
+  [[nodiscard]] bool push(const ReceivedDatagram& received, TimePoint arrival_time,
+                          const Classification& classification);
   void observe_socket(TimePoint now, bool is_backlogged);
   // Returns a datagram that has waited too long.
   std::optional<Datagram> pop_expired(TimePoint now);
   // Returns nothing once the slice is used up.
   std::optional<Datagram> pop_next(TimePoint now);
   // Call it for each transmission.
-  void start_slice() { slice_ = {}; }
+  void start_slice();
 
   bool is_empty() const { return size_ == 0; }
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
@@ -67,7 +70,9 @@ class IngressQueue {
   static constexpr Duration kMinSliceWork = kSliceWork / 8;
 
   struct Flow {
-    std::list<Datagram> datagrams;
+    explicit Flow(std::pmr::memory_resource* memory) : datagrams(memory) {}
+
+    std::pmr::list<Datagram> datagrams;
     std::size_t size = 0;
   };
   struct Slice {
@@ -89,6 +94,9 @@ class IngressQueue {
   Datagram pop_established(TimePoint now);
   Datagram pop_front(auto& queue);
 
+  // Unlike malloc, the pool touches no freed block and leaves no holes between the connections.
+  std::pmr::unsynchronized_pool_resource memory_;
+  bool has_excess_memory_ = false;
   absl::flat_hash_map<Route, Flow> flows_;
   std::deque<Route> turns_;
   std::size_t turn_size_ = 0;  // What the first of `turns_` has had.

@@ -22,10 +22,10 @@ class SessionTable {
   void index_account(SessionHost& host) {
     const SessionHost* first_host = find_first_host(host.state.account);
     host.account_key = first_host != nullptr ? first_host->account_key : AccountKey{host.handle.get_value()};
-    accounts_.emplace(host.state.account, host.handle);
+    accounts_.emplace(hash_name(host.state.account), host.handle);
   }
   void remove_host(const SessionHost& host) {
-    accounts_.erase({host.state.account, host.handle});
+    accounts_.erase({hash_name(host.state.account), host.handle});
     --host_count_;
     slots_[get_index(host.handle)].reset();
   }
@@ -34,19 +34,32 @@ class SessionTable {
     SessionHost* host = get_index(handle) < slots_.size() ? slots_[get_index(handle)].get() : nullptr;
     return host != nullptr && host->handle == handle ? host : nullptr;
   }
+  // Loads what the next events of `endpoint` need into the cache. A session's address is in its host, so the
+  // host is loaded earlier. An event takes about as long as one miss.
+  void prefetch_next_sessions(const Endpoint& endpoint) const {
+    const auto prefetch_object = [](const void* object) {
+      constexpr std::size_t kCacheLineSize = 64;
+      for (std::size_t offset = 0; object != nullptr && offset < sizeof(SessionHost) + kCacheLineSize;
+           offset += kCacheLineSize)
+        __builtin_prefetch(static_cast<const char*>(object) + offset);
+      asm volatile("");  // GCC would delete a call whose only effects are prefetches.
+    };
+    const std::size_t index = get_index(endpoint.get_queued_event_handle(2));
+    if (index < slots_.size()) prefetch_object(slots_[index].get());
+    if (const SessionHost* host = find_host(endpoint.get_queued_event_handle(0)))
+      prefetch_object(host->session.get());
+  }
   SessionHost* find_first_host(std::string_view account) const {
-    const auto entry = accounts_.lower_bound({account, {}});
-    return entry != accounts_.end() && entry->first == account ? find_host(entry->second) : nullptr;
+    const std::vector<SessionHost*> hosts = find_hosts(account, /*max_count=*/1);
+    return hosts.empty() ? nullptr : hosts.front();
   }
-  std::size_t count_hosts(std::string_view account) const {
-    return std::distance(accounts_.lower_bound({account, {}}),
-                         accounts_.upper_bound({account, ConnectionHandle{UINT64_MAX}}));
-  }
-  std::vector<SessionHost*> find_hosts(std::string_view account) const {
+  std::size_t count_hosts(std::string_view account) const { return find_hosts(account).size(); }
+  std::vector<SessionHost*> find_hosts(std::string_view account, std::size_t max_count = SIZE_MAX) const {
     std::vector<SessionHost*> hosts;
-    for (auto entry = accounts_.lower_bound({account, {}});
-         entry != accounts_.end() && entry->first == account; ++entry) {
-      hosts.push_back(find_host(entry->second));
+    const std::size_t hash = hash_name(account);
+    for (auto entry = accounts_.lower_bound({hash, {}});
+         entry != accounts_.end() && entry->first == hash && hosts.size() < max_count; ++entry) {
+      if (SessionHost* host = find_host(entry->second); host->state.account == account) hosts.push_back(host);
     }
     return hosts;
   }
@@ -66,8 +79,11 @@ class SessionTable {
   }
 
  private:
+  static std::size_t hash_name(std::string_view account) { return std::hash<std::string_view>{}(account); }
+
   std::vector<std::unique_ptr<SessionHost>> slots_;
-  absl::btree_set<std::pair<std::string_view, ConnectionHandle>> accounts_;
+  // By the hash of the name, because each comparison of names would miss the cache in another host.
+  absl::btree_set<std::pair<std::size_t, ConnectionHandle>> accounts_;
   std::size_t host_count_ = 0;
 };
 

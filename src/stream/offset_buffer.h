@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "base/range_set.h"
 #include "hst/types.h"
 #include "stream/block_pool.h"
@@ -61,6 +62,10 @@ class OffsetBuffer {
   // Whether the budget's exemption was denied, and the size has not changed since.
   bool is_blocked() const { return is_blocked_; }
   ByteView get_view(OffsetRange range) const;
+  void prefetch_storage() const {
+    prefetch_memory(added_quota_, sizeof(BufferQuota));
+    prefetch_memory(storage_.get(), std::min<std::size_t>(capacity_, BlockPool::kBlockSize));
+  }
 
   // Requires offset >= get_begin(). A gap before `offset` has unspecified content.
   void write(StreamOffset offset, ByteView data);

@@ -36,6 +36,7 @@ class SendBuffer {
   ByteView get_view(OffsetRange range) const {
     return buffer_.get_view({range.begin, exclude_fin(range.end)});
   }
+  void prefetch_storage() const { buffer_.prefetch_storage(); }
   bool is_finished() const { return is_finished_; }
   bool is_saved() const { return saved_offset_ == get_end_offset(); }
   // Whether the peer has yet to save an offset that this side may send.
