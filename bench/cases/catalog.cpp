@@ -44,6 +44,8 @@ std::vector<BenchmarkCase> list_cases() {
   const std::vector handoff_methods{kHst, kTcpPipelined, kTcpTlsReconnect, kTcpTlsMakeBeforeBreak};
   auto handoff_cpu = bind_implementations(measure_handoff_cpu, {kHst, kTcpPipelined, kTcpTlsReconnect});
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
+  auto order_rate = bind_implementations(measure_order_rate, transports);
+  order_rate.insert(order_rate.begin() + 1, {"hst_xdp", measure_xdp_order_rate});
   auto order_rate_log = add_one_copy_variant(bind_implementations(measure_order_rate_log, transports));
   order_rate_log.push_back({"hst_owner_core", measure_owner_order_rate});
   // Only the cost of three copies depends on the terminals' RTT.
@@ -94,8 +96,7 @@ std::vector<BenchmarkCase> list_cases() {
        1,
        {{"cubic", std::bind_front(measure_tcp_fairness, "cubic")},
         {"bbr", std::bind_front(measure_tcp_fairness, "bbr")}}},
-      {"order_rate", "Highest rate of one core with p99 under 5 ms", 10s, 10'000,
-       bind_implementations(measure_order_rate, transports)},
+      {"order_rate", "Highest rate of one core with p99 under 5 ms", 10s, 10'000, order_rate},
       {"order_rate_skewed", "The same with skewed rates", 10s, 10'000,
        bind_implementations(measure_order_rate_skewed, transports)},
       {"order_rate_log", "The same with the delivery log", 10s, 10'000, order_rate_log},
@@ -132,6 +133,24 @@ std::vector<BenchmarkCase> list_cases() {
       {"connect", "Time of hst connect to echo a file", {}, 1, {{"hst", measure_connect_command}}},
       {"ctl", "Time of hst ctl commands", {}, 1000, {{"hst", measure_ctl_command}}},
       {"log", "Time of hst log and of log recovery", {}, 667, {{"hst", measure_log_command}}},
+      {"interfaces",
+       "Time of a resume and of echoes through each client interface",
+       500ms,
+       1,
+       {{"cpp", std::bind_front(measure_interface, ClientInterface::kCpp)},
+        {"c", std::bind_front(measure_interface, ClientInterface::kC)},
+        {"python", std::bind_front(measure_interface, ClientInterface::kPython)},
+        {"connect", std::bind_front(measure_interface, ClientInterface::kConnect)}}},
+      {"repair",
+       "Time until a member has the log again, after a lost disk or a pause",
+       {},
+       667,
+       {{"hst", measure_repair}}},
+      {"feed",
+       "Time to read the feed through C++ and hst log, and its latency",
+       2s,
+       667,
+       {{"hst", measure_feed}}},
       {"history_check", "Time of the history check", 3s, 2000, {{"hst", measure_history_check}}},
   };
 }

@@ -1,5 +1,5 @@
 // The time of commands that a user waits for, at the usual size and at ten times that size.
-#include "bench/cases/measurements.h"
+#include "bench/cases/command_timing.h"
 #include "bench/transports/sockets.h"
 #include "hst/log_payload.h"
 #include "loadtest/history/log_reducer.h"
@@ -10,39 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kEchoSize = 100'000'000;
-constexpr std::uint32_t kLoggedOrdersPerConnection = 300;  // One minute at the average rate.
 
 constexpr std::string_view kHistoryScenario = R"(duration = "{}"
 admission_count = 4
 gateway_count = 8
 terminals = [{{ name = "bench", count = {}, order_rate = {}, batch_size = 20 }}]
 )";
-
-// `measure_size` takes the multiple of the usual size.
-Measurement measure_both_sizes(const std::function<std::vector<Metric>(std::uint32_t)>& measure_size) {
-  Measurement measurement{measure_size(1)};
-  for (Metric metric : measure_size(10)) {
-    metric.name += "_10x";
-    measurement.metrics.push_back(metric);
-  }
-  return measurement;
-}
-
-Metric make_elapsed_metric(const std::string& name, TimePoint start_time) {
-  return {name, to_milliseconds(read_clock() - start_time), "ms"};
-}
-
-// Throws unless the exit status is 0.
-Metric time_command(const std::string& name, ProcessOptions command) {
-  const TemporaryDirectory directory;
-  command.error_path = directory.get_path() / "stderr";
-  if (command.output_path.empty()) command.output_path = "/dev/null";
-  const TimePoint start_time = read_clock();
-  if (ChildProcess(command).wait_for_exit(10min) != 0)
-    throw std::runtime_error(
-        fmt::format("the command of {} failed:\n{}", name, read_file(command.error_path)));
-  return make_elapsed_metric(name, start_time);
-}
 
 // Writes one record for each order.
 void write_order_log(const std::filesystem::path& directory, std::uint32_t connection_count) {

@@ -89,7 +89,9 @@ Measurement measure_logon_rate(Implementation implementation, const RunOptions& 
 }
 
 Measurement measure_handoff_cpu(Implementation implementation, const RunOptions& options) {
-  Testbed testbed({.implementation = implementation, .gateway_count = 2}, options);
+  // On 8 CPUs, the polling threads leave one to the second gateway.
+  Testbed testbed({.implementation = implementation, .gateway_count = 2, .max_generator_thread_count = 4},
+                  options);
   testbed.connect_terminals(options.connection_count);
   testbed.gather_terminals();
   const auto read_total_cpu_time = [&] {
@@ -109,13 +111,17 @@ Measurement measure_handoff_cpu(Implementation implementation, const RunOptions&
   // Otherwise the idle period would include the end of the logons and the cost of each first order.
   testbed.run_until(read_clock() + options.duration / 6);
   testbed.run_load({.closed_loop_depth = 1});
-  const Duration idle_cpu_time = measure_cpu_time(0, {});
+  Duration idle_cpu_time = measure_cpu_time(0, {});
   const auto measure_cpu_per_handoff = [&](Duration pass_duration) {
     return get_microseconds_each(measure_cpu_time(2, pass_duration) - idle_cpu_time,
                                  2 * options.connection_count);
   };
+  const double cpu_with_wakeups = measure_cpu_per_handoff(options.duration / 3);
+  testbed.start_polling();
+  idle_cpu_time = measure_cpu_time(0, {});
   return {{{"cpu_per_handoff", measure_cpu_per_handoff(options.duration / 3), "us"},
-           {"unpaced", measure_cpu_per_handoff({}), "us"}}};
+           {"unpaced", measure_cpu_per_handoff({}), "us"},
+           {"with_client_wakeups", cpu_with_wakeups, "us"}}};
 }
 
 Measurement measure_handoff_rate(Implementation implementation, const RunOptions& options) {

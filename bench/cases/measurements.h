@@ -47,6 +47,7 @@ using MeasureFunction = Measurement(Implementation, const RunOptions&);
 
 // order_cases.cpp
 MeasureFunction measure_order_rate;
+Measurement measure_xdp_order_rate(const RunOptions& options);
 MeasureFunction measure_order_rate_skewed;
 MeasureFunction measure_order_rate_log;
 Measurement measure_owner_order_rate(const RunOptions& options);
@@ -103,6 +104,14 @@ Measurement measure_connect_command(const RunOptions& options);
 Measurement measure_ctl_command(const RunOptions& options);
 Measurement measure_log_command(const RunOptions& options);
 Measurement measure_history_check(const RunOptions& options);
+
+// interface_case.cpp
+enum class ClientInterface : std::uint8_t { kCpp, kC, kPython, kConnect };
+Measurement measure_interface(ClientInterface interface, const RunOptions& options);
+
+// log_copy_cases.cpp
+Measurement measure_repair(const RunOptions& options);
+Measurement measure_feed(const RunOptions& options);
 
 // tcp_repair.cpp
 Measurement measure_tcp_repair(const RunOptions& options);

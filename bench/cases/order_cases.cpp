@@ -14,6 +14,8 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
                               RateSearch::RateDistribution compute_rates) {
   Testbed testbed(layout, options);
   testbed.connect_terminals(options.connection_count);
+  // The kernel threads of the disk need idle CPUs.
+  if (!layout.is_log_enabled) testbed.start_polling();
   RateSearch search(testbed, options.connection_count, compute_rates);
   const double short_trial_rate = search.find_rate(options.duration / 10);
   const double rate =
@@ -27,14 +29,29 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
           trial.is_generator_on_time && search.get_last_failed_trial().is_generator_on_time};
 }
 
+// AF_XDP needs an Ethernet interface, and all implementations get the same network.
+Measurement search_unlogged_order_rate(ServerLayout layout, const RunOptions& options,
+                                       RateSearch::RateDistribution compute_rates) {
+  const std::unique_ptr<VethPair> veth_pair = is_xdp_permitted() ? VethPair::try_create() : nullptr;
+  if (!veth_pair && layout.socket_type == SocketType::kXdp) return {};
+  layout.veth_pair = veth_pair.get();
+  layout.max_generator_thread_count =
+      20;  // A terminal takes several times the CPU of the server for an order.
+  return search_order_rate(layout, options, compute_rates);
+}
+
 }  // namespace
 
 Measurement measure_order_rate(Implementation implementation, const RunOptions& options) {
-  return search_order_rate({implementation}, options, compute_equal_rates);
+  return search_unlogged_order_rate({implementation}, options, compute_equal_rates);
+}
+
+Measurement measure_xdp_order_rate(const RunOptions& options) {
+  return search_unlogged_order_rate({.socket_type = SocketType::kXdp}, options, compute_equal_rates);
 }
 
 Measurement measure_order_rate_skewed(Implementation implementation, const RunOptions& options) {
-  return search_order_rate({implementation}, options, compute_skewed_rates);
+  return search_unlogged_order_rate({implementation}, options, compute_skewed_rates);
 }
 
 Measurement measure_order_rate_log(Implementation implementation, const RunOptions& options) {

@@ -53,6 +53,10 @@ class LoadGenerator::Worker {
     });
   }
 
+  void start_polling() {
+    loop_.post([this] { prevent_sleep(); });
+  }
+
   LoadResult take_result() {
     std::promise<LoadResult> promise;
     std::future<LoadResult> result = promise.get_future();
@@ -75,6 +79,10 @@ class LoadGenerator::Worker {
  private:
   void rethrow_failure() const {
     if (completion_.wait_for(Duration::zero()) == std::future_status::ready) completion_.get();
+  }
+
+  void prevent_sleep() {
+    loop_.add_timer(loop_.get_time(), [this] { prevent_sleep(); });
   }
 
   void add_terminals() {
@@ -164,6 +172,10 @@ void LoadGenerator::start_load(const Load& load, TimePoint start_time) {
 
 void LoadGenerator::set_rate_factor(double factor) {
   for (const auto& worker : workers_) worker->set_rate_factor(factor);
+}
+
+void LoadGenerator::start_polling() {
+  for (const auto& worker : workers_) worker->start_polling();
 }
 
 LoadResult LoadGenerator::take_result() {

@@ -23,6 +23,9 @@ class LoadGenerator {
   void start_load(const Load& load, TimePoint start_time);
   // Multiplies the rates of the current load by `factor` from now on. Zero ends the load.
   void set_rate_factor(double factor);
+  // From now on the threads never sleep. Otherwise a server's send call pays for waking them, which a remote
+  // terminal does not cost it.
+  void start_polling();
   // Orders that are still outstanding count as unanswered.
   LoadResult take_result();
   // Throws the failure of any thread.

@@ -56,6 +56,7 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
       std::this_thread::sleep_for(std::chrono::milliseconds{2});
     }
   }
+  if (layout.veth_pair != nullptr) layout.veth_pair->enter_side(VethPair::Side::kClient);
 }
 
 void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& options) {
@@ -63,7 +64,11 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& op
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, layout.admission_count},
                                     {NodeRole::kGateway, layout.gateway_count}}) {
     for (std::size_t index = 0; index < count; ++index) {
-      ClusterNode& node = nodes.emplace_back(make_cluster_node(role, index, ports_.reserve_address()));
+      SocketAddress address = ports_.reserve_address();
+      if (layout.veth_pair != nullptr)
+        address = VethPair::make_address(VethPair::Side::kServer, address.port);
+      ClusterNode& node = nodes.emplace_back(make_cluster_node(role, index, address));
+      if (node.name == layout.pinned_node) node.socket_type = layout.socket_type;
       if (layout.implementation != Implementation::kHst) node.control_address = ports_.reserve_address();
       if (relay_) PacketRelay::assign_addresses(node);
       if (!layout.client_rtt || relay_) continue;
@@ -79,6 +84,7 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& op
 }
 
 void ServerGroup::start_process(const std::string& name, Arguments arguments) {
+  commands_[name] = arguments;
   arguments.insert(arguments.end(), {"--cluster", cluster_.path});
   processes_.try_emplace(name, ProcessOptions{.arguments = arguments,
                                               .output_path = get_output_path(name, "stdout"),

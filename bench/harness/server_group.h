@@ -8,6 +8,7 @@
 #include "support/child_process.h"
 #include "support/port_reservation.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/veth_pair.h"
 
 namespace hst::bench {
 
@@ -21,6 +22,9 @@ struct ServerLayout {
   std::optional<Duration> client_rtt;  // Empty: no proxy.
   // Replaces the proxies with a PacketRelay. Requires `client_rtt` and enter_network_namespace().
   bool has_packet_relay = false;
+  // If set, the servers are on its one side and the terminals on the other, instead of on loopback.
+  const VethPair* veth_pair = nullptr;
+  SocketType socket_type = SocketType::kUdp;  // Of the pinned node.
   std::optional<Duration> failover_timeout;
   std::size_t max_generator_thread_count = 12;
   bool has_thread_per_terminal = false;  // Overrides that limit and the number of CPUs.
@@ -53,6 +57,8 @@ class ServerGroup {
   Duration read_total_cpu_time() const;
   // SIGKILL also deletes the node's log.
   void send_signal(const std::string& node_name, int signal);
+  // Starts a killed node again, and returns at once.
+  void restart_node(const std::string& node_name) { start_process(node_name, commands_.at(node_name)); }
   // Throws if a process has exited.
   void check_processes();
 
@@ -65,6 +71,7 @@ class ServerGroup {
   TemporaryDirectory directory_;
   PortReservation ports_;
   ClusterConfig cluster_;
+  std::map<std::string, std::vector<std::string>> commands_;
   std::map<std::string, ChildProcess> processes_;
 };
 

@@ -37,7 +37,8 @@ TerminalConfig create_terminal_config(const ServerLayout& layout, const ClusterC
           layout.has_packet_relay ? std::optional{3 * layout.client_rtt.value() / 2 + 5ms} : std::nullopt};
 }
 
-// Returns the number of orders.
+}  // namespace
+
 std::uint64_t verify_logged_orders(const LogPayload& payload) {
   std::uint64_t count = 0;
   for (ByteView data = payload.stream_bytes; !data.empty(); ++count) {
@@ -50,8 +51,6 @@ std::uint64_t verify_logged_orders(const LogPayload& payload) {
   }
   return count;
 }
-
-}  // namespace
 
 Testbed::Testbed(const ServerLayout& layout, const RunOptions& options, bool is_logon_skipped)
     : layout_(layout),
@@ -177,9 +176,9 @@ LoadResult Testbed::run_load(const Load& load) {
   return finish_load();
 }
 
-std::uint64_t Testbed::count_logged_orders() const {
+std::uint64_t Testbed::count_logged_orders(const std::vector<ClusterNode>& nodes) {
   std::vector<std::string> directories;
-  for (const ClusterNode& node : servers_.get_cluster().nodes) {
+  for (const ClusterNode& node : nodes) {
     if (std::filesystem::exists(node.log_directory)) directories.push_back(node.log_directory);
   }
   std::uint64_t order_count = 0;
@@ -193,7 +192,8 @@ void Testbed::verify_logs() {
   if (!layout_.is_log_enabled) return;
   // A member records that an entry is committed shortly after the reply has left.
   const auto count_missing_orders = [&] {
-    const auto missing_count = static_cast<std::int64_t>(sent_order_count_ - count_logged_orders());
+    const auto missing_count =
+        static_cast<std::int64_t>(sent_order_count_ - count_logged_orders(get_cluster().nodes));
     return layout_.implementation == Implementation::kRawUdp ? 0 : missing_count;
   };
   check_condition(wait_for_zero(count_missing_orders, kProgressTimeout),

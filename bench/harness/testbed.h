@@ -5,8 +5,12 @@
 #include "bench/harness/server_group.h"
 #include "bench/harness/system_usage.h"
 #include "hst/cluster_controller.h"
+#include "hst/log_payload.h"
 
 namespace hst::bench {
+
+// Returns the number of orders in `payload`. Throws if one is corrupt.
+std::uint64_t verify_logged_orders(const LogPayload& payload);
 
 class Testbed {
  public:
@@ -31,6 +35,7 @@ class Testbed {
   TimePoint start_load(const Load& load);
   // See LoadGenerator.
   void set_rate_factor(double factor);
+  void start_polling() { generator_.start_polling(); }
   std::uint64_t get_outstanding_count() const { return generator_.get_counters().outstanding_count; }
   // Waits for the end of the load and for its replies. Orders that are outstanding at `deadline` are
   // unanswered.
@@ -38,9 +43,13 @@ class Testbed {
   LoadResult run_load(const Load& load);
   // Throws unless the nodes' logs, if enabled, hold as many orders as were sent, and each is intact.
   void verify_logs();
+  // Verifies the orders that are on the disks of `nodes`.
+  static std::uint64_t count_logged_orders(const std::vector<ClusterNode>& nodes);
+  std::uint64_t get_sent_order_count() const { return sent_order_count_; }
   // Returns when every log has all its copies.
   void wait_for_replication();
   void send_signal(const std::string& node_name, int signal) { servers_.send_signal(node_name, signal); }
+  void restart_node(const std::string& node_name) { servers_.restart_node(node_name); }
 
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
@@ -53,7 +62,6 @@ class Testbed {
   Duration read_total_cpu_time() const { return servers_.read_total_cpu_time(); }
 
  private:
-  std::uint64_t count_logged_orders() const;
   // Returns false if `get_count` stays at one positive value for `timeout`, or is positive at `deadline`.
   bool wait_for_zero(const std::function<std::int64_t()>& get_count, Duration timeout,
                      TimePoint deadline = kNever);

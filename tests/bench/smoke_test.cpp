@@ -52,6 +52,11 @@ TEST(BenchSmokeTest, PacketRelayCarriesHandoffsUnderLoss) {
   }
 }
 
+TEST(BenchSmokeTest, MemberAndFeedGetEveryOrder) {
+  EXPECT_GE(run_case("repair").at("/hst/details/log_size_10x/min"_json_pointer), 60'000);
+  EXPECT_GT(run_case("feed").at("/hst/details/catch_up_10x/min"_json_pointer), 0);
+}
+
 TEST(BenchSmokeTest, TerminalsResumeAfterAKillAndAPause) {
   const nlohmann::json results = run_case("failover_delay", "--implementation=hst_venue_load");
   for (const char* metric : {"killed_p50", "paused_p50"})
