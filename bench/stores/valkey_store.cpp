@@ -22,7 +22,8 @@ class ValkeyStore final : public ExternalStore {
           fmt::format("valkey-server --bind 127.0.0.1 --port {0} --appendonly yes --appendfsync always "
                       "--appenddirname {0} "
                       "--dbfilename {0}.rdb --save 86400 1 --auto-aof-rewrite-percentage 0 "
-                      "--repl-diskless-sync-delay 0 {1}",
+                      "--repl-diskless-sync-delay 0 "
+                      "--hz 500 {1}",
                       port, role));
     }
     wait_until([&] { return write_key(0, /*replica_count=*/2); });
@@ -35,13 +36,10 @@ class ValkeyStore final : public ExternalStore {
 
   WriteRates run_benchmark(std::uint32_t client_count, Duration duration) override {
     const std::chrono::seconds whole_duration = std::chrono::ceil<std::chrono::seconds>(duration);
-    // A replica reports a sync only when it is asked, or once a second. Other writers ask, and so does this
-    // loop, which writes nothing to disk.
-    const std::unique_ptr<ChildProcess> poller =
-        client_count > 1
-            ? nullptr
-            : start_command(fmt::format("valkey-benchmark -p {} -c 1 -l -q -- publish poll 1 ; wait 1 0",
-                                        server_ports_[0]));
+    // A replica reports a sync only when it is asked, or once a second. Without this additional client, which
+    // keeps asking, all others would wait for that second.
+    const std::unique_ptr<ChildProcess> poller = start_command(
+        fmt::format("valkey-benchmark -p {} -c 1 -l -q -- incr poll ; wait 1 0", server_ports_[0]));
     const double initial_count = count_writes();
     const Duration initial_cpu_time = read_member_cpu_time();
     run_command(
