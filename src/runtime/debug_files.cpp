@@ -33,17 +33,14 @@ std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::p
   const nlohmann::ordered_json first_line{
       {"unix_ns", read_unix_nanoseconds()}, {"node", node_name}, {"machine", "node"}, {"to", "started"}};
   append_line(*file, first_line.dump());
-  return [file, node_name](const TraceRecord& record) {
+  return [file, quoted_name = nlohmann::json(node_name).dump()](const TraceRecord& record) {
     // The time is first and, unlike record.time, unique, so that sort(1) merges files in order.
-    const nlohmann::ordered_json line{{"unix_ns", read_unix_nanoseconds()},
-                                      {"node", node_name},
-                                      {"connection", fmt::format("{:016x}", record.connection.get_value())},
-                                      {"epoch", record.epoch.get_value()},
-                                      {"machine", record.machine},
-                                      {"from", record.from_state},
-                                      {"to", record.to_state},
-                                      {"trigger", record.trigger}};
-    append_line(*file, line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    // The record's texts are identifiers, which need no escaping.
+    append_line(*file, fmt::format(R"({{"unix_ns":{},"node":{},"connection":"{:016x}","epoch":{},)"
+                                   R"("machine":"{}","from":"{}","to":"{}","trigger":"{}"}})",
+                                   read_unix_nanoseconds(), quoted_name, record.connection.get_value(),
+                                   record.epoch.get_value(), record.machine, record.from_state,
+                                   record.to_state, record.trigger));
   };
 }
 
