@@ -51,6 +51,7 @@ void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
   const int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
   if (ready_count < 0 && errno != EINTR) throw_system_error(errno, "call epoll_pwait2 (Linux 5.11 or later)");
   wakeup_time = read_clock();
+  has_backlog_ = ready_count == kMaxReadyCount;
 
   for (int index = 0; index < ready_count; ++index) {
     const epoll_event& event = events[index];

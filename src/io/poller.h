@@ -17,6 +17,8 @@ class Poller {
   void unwatch_descriptor(int descriptor);
   // Waits at most `timeout`, stores the time in `wakeup_time`, and runs a bounded number of callbacks.
   void poll_descriptors(Duration timeout, TimePoint& wakeup_time);
+  // Whether the last poll may have left ready descriptors for the next.
+  bool has_backlog() const { return has_backlog_; }
 
  private:
   struct Watch {
@@ -28,6 +30,7 @@ class Poller {
 
   Descriptor epoll_;
   std::vector<Watch> watches_;  // Indexed by descriptor.
+  bool has_backlog_ = false;
 };
 
 }  // namespace hst::io

@@ -174,6 +174,8 @@ class UdpDriver::Implementation final : public io::Task {
     if (deadline == kNever) return;
     timer_ = loop_.timers.add_timer(deadline, [this] {
       deadline_ = kNever;
+      // An unread answer would cause a retransmission, and so lengthen the backlog.
+      if (loop_.poller.has_backlog()) receive_datagrams(socket_);
       advance_endpoint();
     });
   }
