@@ -51,12 +51,24 @@ int compute_node_nice_increment(std::size_t node_count, std::size_t core_count) 
   return static_cast<int>(std::log(std::max(excess, 1.0)) / std::log(kWeightRatioPerNiceLevel));
 }
 
+// Whether the proxies alone could use every core of a host that also has the nodes and the terminals.
+bool is_saturated(const Scenario& scenario, const Host& host, const HostPlan& plan) {
+  return plan.host_count == 1 && (needs_terminal_proxy(scenario) || needs_server_proxy(scenario)) &&
+         round_up(estimate_proxy_process_count(scenario)) > host.core_count;
+}
+
+// On a saturated host, proxies and terminals together have one process per core, so they rarely wait for
+// each other.
+std::size_t get_max_shard_count(const Scenario& scenario, const Host& host, const HostPlan& plan) {
+  return is_saturated(scenario, host, plan) ? (host.core_count + 1) / 2 : host.core_count;
+}
+
 void assign_proxies(const Scenario& scenario, const Host& host, HostPlan& plan) {
   if (!needs_terminal_proxy(scenario) && !needs_server_proxy(scenario)) return;
   const std::size_t node_count = plan.local_nodes.size();
   const double share = static_cast<double>(node_count) / scenario.get_node_count();
-  plan.proxy_shards.resize(
-      std::min({round_up(estimate_proxy_process_count(scenario) * share), host.core_count, node_count}));
+  plan.proxy_shards.resize(std::min({round_up(estimate_proxy_process_count(scenario) * share),
+                                     get_max_shard_count(scenario, host, plan), node_count}));
   for (std::size_t index = 0; index < node_count; ++index) {
     plan.proxy_shards[index % plan.proxy_shards.size()].push_back(plan.local_nodes[index]);
   }
@@ -69,7 +81,8 @@ void assign_terminals(const Scenario& scenario, const std::vector<Host>& hosts, 
       round_up(scenario.get_terminal_count() / kMaxTerminalsPerProcess / host_count);
   const std::size_t estimated_count = round_up(estimate_terminal_process_count(scenario) / host_count);
   for (const std::size_t host : terminal_hosts) {
-    const std::size_t count = std::max(min_count, std::min(estimated_count, hosts[host].core_count));
+    const std::size_t count =
+        std::max(min_count, std::min(estimated_count, get_max_shard_count(scenario, hosts[host], plan)));
     const std::size_t end =
         std::min<std::size_t>(plan.terminal_shard_count + count, scenario.get_terminal_count());
     for (; plan.terminal_shard_count < end; ++plan.terminal_shard_count) {
@@ -103,6 +116,8 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
+  // With a third of the weight, the queues form in the nodes, which can report and prioritize them.
+  if (is_saturated(scenario, hosts[host_index], plan)) plan.node_nice_increment += 5;
   return plan;
 }
 

@@ -59,6 +59,20 @@ TEST(HostPlanTest, LowersThePriorityOnlyOfNodesThatOutnumberTheCores) {
   EXPECT_EQ(make_plan(load_scenario_text(text + "600"), hosts, 0).node_nice_increment, 16);
 }
 
+TEST(HostPlanTest, SaturatedHostHasOneProxyOrTerminalProcessPerCore) {
+  const auto scenario = load_scenario_text(R"(gateway_count = 8
+terminals = [{ name = "a", count = 40000, link = { loss = 0.3 } }])");
+  for (const int core_count : {8, 32}) {
+    const HostPlan plan = make_plan(scenario,
+                                    load_hosts_text("hosts = [{ address = '127.0.0.1', core_count = " +
+                                                    std::to_string(core_count) + " }]"),
+                                    0);
+    EXPECT_EQ(plan.proxy_shards.size(), core_count == 8 ? 4 : 9);
+    EXPECT_EQ(plan.terminal_shard_count, core_count / 2);
+    EXPECT_EQ(plan.node_nice_increment, core_count == 8 ? 5 : 0);
+  }
+}
+
 TEST(HostPlanTest, DescriptorLimitOverridesCoreCount) {
   const auto scenario = load_scenario_text("terminals = [{ name = 'a', count = 100000 }]");
   const HostPlan plan =
