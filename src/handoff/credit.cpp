@@ -5,8 +5,9 @@ namespace {
 
 // The part of a handoff that does not depend on the client's RTT: the server round trips and one commit.
 constexpr Duration kServerTime = 10ms;
-// The queue that handoffs may cause. It is twice the RTT of an ordinary client.
-constexpr Duration kMaxQueueDelay = 60ms;
+// The queue that handoffs may cause. At 30% loss one handoff in a hundred takes about eleven round trips, so
+// this is what P5's 2 s leave for an ordinary client. With less, offers would miss P5 by waiting for credit.
+constexpr Duration kMaxQueueDelay = 150ms;
 // Every party that is running has repeated its message by then.
 constexpr Duration kStallTimeout = kMaxRepeatInterval;
 

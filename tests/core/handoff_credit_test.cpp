@@ -80,17 +80,17 @@ TEST_F(HandoffCreditTest, LimitFollowsTheQueueDelay) {
   EXPECT_NEAR(run_round(0ms), 1.5 * kInitialCount, 2);
   EXPECT_EQ(credit_.get_queue_delay(), 0s);
   // The average needs six samples to exceed its threshold.
-  EXPECT_NEAR(run_round(100ms), 0.75 * kInitialCount + 6, 2);
-  for (int round = 0; round < 10; ++round) run_round(100ms);
-  EXPECT_EQ(run_round(100ms), 13);
-  EXPECT_GT(credit_.get_queue_delay(), 90ms);
+  EXPECT_NEAR(run_round(250ms), 0.75 * kInitialCount + 6, 2);
+  for (int round = 0; round < 10; ++round) run_round(250ms);
+  EXPECT_EQ(run_round(250ms), 13);
+  EXPECT_GT(credit_.get_queue_delay(), 225ms);
   for (int round = 0; round < 10; ++round) run_round(0ms);
   EXPECT_GT(run_round(0ms), kInitialCount);
 }
 
 TEST_F(HandoffCreditTest, LaterDrainStartsWithTheInitialLimit) {
   grant_available_credit(kClientRtt);
-  for (int round = 0; round < 10; ++round) run_round(100ms);
+  for (int round = 0; round < 10; ++round) run_round(250ms);
   advance_time(1s);
   EXPECT_NEAR(grant_available_credit(kClientRtt), kInitialCount, 1);
   EXPECT_EQ(credit_.get_queue_delay(), 0s);
