@@ -47,32 +47,34 @@ inline Duration get_repeat_interval(Duration rtt, Duration elapsed_time) {
 // When to transmit an unanswered message again. The times count from its first transmission.
 struct RepeatSchedule {
   Duration get_interval(Duration elapsed_time) const {
-    if (elapsed_time < copy_period) return copy_interval;
     return std::max({get_repeat_interval(rtt, elapsed_time), min_interval, answer_timeout - elapsed_time});
   }
 
   Duration rtt{};
-  // Copies follow each transmission before `copy_period`. Then none is due before `answer_timeout`.
-  Duration copy_interval{};
-  Duration copy_period{};
-  Duration answer_timeout{};
+  Duration answer_timeout{};  // No repetition is due before it.
   Duration min_interval{};
+  std::uint8_t copy_count = 0;  // They follow each transmission at once.
 };
 
 // Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").
 class RepeatTimer {
  public:
-  void start() { deadline_ = kImmediately; }
-  void stop() { deadline_ = kNever; }
+  void start() {
+    stop();
+    deadline_ = kImmediately;
+  }
+  void stop() { *this = {}; }
   void limit_deadline(TimePoint latest) { deadline_ = std::min(deadline_, latest); }
   void postpone(TimePoint earliest) { deadline_ = std::max(deadline_, earliest); }
   bool is_running() const { return deadline_ != kNever; }
-  TimePoint get_deadline() const { return deadline_; }
+  TimePoint get_deadline() const { return due_copy_count_ > 0 ? kImmediately : deadline_; }
 
   // Returns whether a transmission is due, and if so schedules the next one.
   bool poll_due(TimePoint now, Duration rtt) { return poll_due(now, RepeatSchedule{rtt}); }
   bool poll_due(TimePoint now, const RepeatSchedule& schedule) {
+    if (due_copy_count_ > 0) return due_copy_count_-- > 0;
     if (now < deadline_) return false;
+    due_copy_count_ = schedule.copy_count;
     if (deadline_ == kImmediately) start_time_ = now;
     deadline_ = now + schedule.get_interval(now - start_time_);
     return true;
@@ -81,6 +83,21 @@ class RepeatTimer {
  private:
   TimePoint start_time_;
   TimePoint deadline_ = kNever;
+  std::uint8_t due_copy_count_ = 0;
+};
+
+// At 30% loss, a handoff message and its copies are all lost once in 37 times.
+inline constexpr std::uint8_t kHandoffCopyCount = 2;
+
+// Answers each copy of a request, so that the reply gets the redundancy that the requester has chosen.
+class ReplyCounter {
+ public:
+  void add_request() { count_ = std::min(count_ + 1, 1 + kHandoffCopyCount); }
+  bool is_due() const { return count_ > 0; }
+  bool poll_due() { return is_due() && count_-- > 0; }
+
+ private:
+  std::uint8_t count_ = 0;
 };
 
 }  // namespace hst::core

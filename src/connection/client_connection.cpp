@@ -128,19 +128,18 @@ void ClientConnection::handle_packet(Epoch epoch, const Packet& packet) {
 }
 
 void ClientConnection::apply_handoff_frames(Epoch epoch, const Packet& packet) {
-  const bool had_consented = has_consented();
+  bool is_challenge_answered = false;
   if (epoch == channel_->get_epoch()) {
     for (const Frame& frame : packet.frames) {
       if (const auto* vote = std::get_if<VoteFrame>(&frame)) handle_owner_vote(*vote);
     }
   } else if (candidate_ && epoch == candidate_->handoff.get_epoch()) {
     candidate_->handoff.handle_target_frames(context_.now, packet);
+    is_challenge_answered = candidate_->handoff.is_answered_by_consent(packet);
     reconcile_candidate();
   }
-  // READY answers the challenge that comes with the first PROBE_ACK.
   const auto* challenge = packet.find_frame<PathChallengeFrame>();
-  if (challenge != nullptr && (had_consented || !has_consented()))
-    get_channel(epoch).set_path_response(challenge->token);
+  if (challenge != nullptr && !is_challenge_answered) get_channel(epoch).set_path_response(challenge->token);
 }
 
 void ClientConnection::handle_owner_packet(const Packet& packet) {
@@ -353,7 +352,11 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
     keepalive_.record_ping(context_.now);
   }
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
-  if (!transmit) return poll_non_owner_channels(buffer);
+  if (!transmit) {
+    std::optional<Transmit> control = poll_non_owner_channels(buffer);
+    if (control) control->flow = handle_.get_value();
+    return control;
+  }
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);

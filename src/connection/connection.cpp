@@ -194,7 +194,8 @@ void Connection::skip_stream_to(StreamOffset send_offset, StreamOffset receive_o
   readiness_.rearm_readable(receive_offset);
 }
 
-void Connection::start_epoch(const PathEstimate& estimate) {
+void Connection::start_epoch(PathEstimate estimate) {
+  if (is_in_group(context_.links)) estimate.loss_rate = context_.link_load.loss_rate;
   const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
   stream_.start_epoch(
       estimate,
@@ -202,10 +203,12 @@ void Connection::start_epoch(const PathEstimate& estimate) {
       peer_capabilities_);
 }
 
-// The peer's probe timeout has room for the delay that this side reports and, on a clean path, for a batch.
+// The peer's probe timeout has room for jitter, for the delay that this side reports and, on a clean path,
+// for a batch.
 Duration Connection::get_reply_delay() const {
   const bool can_await_batch = is_recorded_ && !stream_.has_recent_loss();
-  return std::min(get_queue_delay(), kLateAckDelay) / 2 +
+  const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
+  return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 +
          (can_await_batch ? context_.recorder.get_client_interval(stream_.get_rtt()) : 0s);
 }
 
@@ -289,6 +292,8 @@ void Connection::write_stream(OutgoingPacket& packet) {
   channel_->add_acknowledgement(context_.now, packet);
   const bool is_probe = stream_.is_probe_due();
   stream_.fill_packet(context_.now, packet);
+  if (is_in_group(context_.links) && packet.header.segment)
+    context_.link_load.loss_rate = stream_.estimate_path(stream_.get_rtt()).loss_rate;
   // Many late links mean overload rather than loss, so they share one rate of probes.
   if (is_in_group(context_.links) && (is_probe || (is_late_link_ && packet.header.segment))) {
     stream_.postpone_probe(context_.now, std::min(context_.link_load.late_link_count, kMaxLateLinkCount),

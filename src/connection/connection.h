@@ -93,7 +93,7 @@ class Connection : public HandoffHost {
   virtual void record_input(OffsetRange /*range*/, ByteView /*payload*/) {}
   virtual void record_output(ByteView /*data*/) {}
 
-  void start_epoch(const PathEstimate& estimate);
+  void start_epoch(PathEstimate estimate);
   // For a resume. See Stream::skip_to().
   void skip_stream_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
   // The last step for each new packet of the current channel.

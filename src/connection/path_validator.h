@@ -11,7 +11,7 @@ class PathValidator {
   void handle_new_address(EndpointContext& context, const SocketAddress& address) {
     if (!path_ || path_->address != address)
       path_ = std::make_unique<Path>(Path{address, context.generate_random<Token>()});
-    path_->is_challenge_due = true;
+    path_->challenges.add_request();
   }
 
   void handle_response(const Token& token, Channel& channel) {
@@ -20,7 +20,7 @@ class PathValidator {
 
   // If a challenge is due, adds it to `frames` and returns its destination.
   std::optional<SocketAddress> write_challenge(Writer& frames) {
-    if (!path_ || !std::exchange(path_->is_challenge_due, false)) return std::nullopt;
+    if (!path_ || !path_->challenges.poll_due()) return std::nullopt;
     frames.write_tagged(PathChallengeFrame{path_->token});
     return path_->address;
   }
@@ -29,7 +29,7 @@ class PathValidator {
   struct Path {
     SocketAddress address;
     Token token;
-    bool is_challenge_due = false;
+    ReplyCounter challenges{};
   };
 
   std::unique_ptr<Path> path_;

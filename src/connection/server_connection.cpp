@@ -211,8 +211,11 @@ void ServerConnection::handle_kept_segment(const Segment& segment, std::size_t s
 void ServerConnection::handle_frames(const Packet& packet) {
   if (const auto* response = packet.find_frame<PathResponseFrame>())
     path_validator_.handle_response(response->token, *channel_);
-  if (const auto* probe = packet.find_frame<ProbeFrame>()) probe_timestamp_ = probe->timestamp;
   if (const auto* resume = packet.find_frame<ResumeFrame>()) handle_resume_frame(*resume);
+  if (const auto* probe = packet.find_frame<ProbeFrame>()) {
+    probe_timestamp_ = probe->timestamp;
+    probe_replies_.add_request();
+  }
   const auto handle_client_frames = [&](auto& machine) { machine.handle_client_frames(packet); };
   apply_input<Arriving>(handle_client_frames);
   apply_input<Leaving>(handle_client_frames);
@@ -242,9 +245,9 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   update_close_state();
 
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
-  if (probe_timestamp_) packet.frames.write_tagged(ProbeAckFrame{*std::exchange(probe_timestamp_, {})});
+  if (probe_replies_.poll_due()) packet.frames.write_tagged(ProbeAckFrame{probe_timestamp_});
   if (const std::optional<SocketAddress> address = path_validator_.write_challenge(packet.frames))
-    return Transmit{*address, channel_->seal_packet(context_, packet, buffer)};
+    return Transmit{*address, channel_->seal_packet(context_, packet, buffer), handle_.get_value()};
   if (is_activation_committed()) {
     if (welcome_timer_.poll_due(context_.now, get_expected_rtt())) packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);

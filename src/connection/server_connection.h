@@ -124,7 +124,8 @@ class ServerConnection final : public Connection {
   PathValidator path_validator_;
   LogReporter log_reporter_;
   std::optional<Secret> resume_secret_hash_;
-  std::optional<Duration> probe_timestamp_;  // To be echoed.
+  ReplyCounter probe_replies_;
+  Duration probe_timestamp_{};  // To be echoed.
   RepeatTimer welcome_timer_;
   BatchNumber last_batch_;
   Epoch last_epoch_;  // This epoch, or that of the latest attempt to leave it.

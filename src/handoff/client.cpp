@@ -21,12 +21,21 @@ void ClientHandoff::handle_target_frames(TimePoint now, const Packet& packet) {
   if (const auto* vote = packet.find_frame<VoteFrame>()) handle_vote(*vote);
   const auto* probe_ack = packet.find_frame<ProbeAckFrame>();
   if (probe_ack == nullptr || !apply_trigger(Trigger::kProbeAck)) return;
-  consent_.target_rtt = std::max<Duration>(now - start_time_ - probe_ack->timestamp, 1us);
+  consent_timestamp_ = now - start_time_;
+  consent_.target_rtt = std::max<Duration>(consent_timestamp_ - probe_ack->timestamp, 1us);
   // The token reaches the target inside STATE, which validates the path without a packet that could be lost.
   if (const auto* challenge = packet.find_frame<PathChallengeFrame>()) consent_.path_token = challenge->token;
   ready_timer_.start();
   probe_timer_.start();
   probe_timer_.poll_due(now, get_probe_schedule());
+}
+
+// A later probe means that STATE is overdue. The target then needs a validated path for its abort.
+bool ClientHandoff::is_answered_by_consent(const Packet& packet) const {
+  const auto* probe_ack = packet.find_frame<ProbeAckFrame>();
+  const auto* challenge = packet.find_frame<PathChallengeFrame>();
+  return get_state() == kConsented && probe_ack != nullptr && challenge != nullptr &&
+         probe_ack->timestamp <= consent_timestamp_ && challenge->token == consent_.path_token;
 }
 
 void ClientHandoff::handle_repeated_prepare(TimePoint now) {
@@ -46,6 +55,8 @@ void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
   RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
   // The probe has measured any current queue, which an idle stream has not.
   schedule.rtt = std::max(schedule.rtt, consent_.target_rtt);
+  // The answer follows a commit and the vote, which meet the same queues.
+  schedule.min_interval += host_.get_stream().get_handoff_queue_delay();
   if (ready_timer_.poll_due(now, schedule)) frames.write_tagged(consent_);
 }
 
@@ -57,7 +68,8 @@ void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writ
 RepeatSchedule ClientHandoff::get_probe_schedule() const {
   if (get_state() == kProbing) return host_.get_stream().get_repeat_schedule();
   // The commit is due one round trip after READY.
-  return {.rtt = kConsentedProbeRtt, .answer_timeout = 2 * consent_.target_rtt};
+  return {.rtt = kConsentedProbeRtt,
+          .answer_timeout = 2 * (consent_.target_rtt + host_.get_stream().get_handoff_queue_delay())};
 }
 
 bool ClientHandoff::apply_trigger(Trigger trigger) {

@@ -12,6 +12,8 @@ class ClientHandoff {
   ClientHandoff(HandoffHost& host, const PrepareFrame& prepare, TimePoint now);
 
   void handle_target_frames(TimePoint now, const Packet& packet);
+  // Whether READY makes a response to the packet's path challenge unnecessary.
+  bool is_answered_by_consent(const Packet& packet) const;
   // The source is alive and still lacks READY, so this side's messages were lost, not queued.
   void handle_repeated_prepare(TimePoint now);
   // From the source or the target.
@@ -35,6 +37,7 @@ class ClientHandoff {
   HandoffHost& host_;
   StateMachine<ClientTable> machine_;
   TimePoint start_time_;
+  Duration consent_timestamp_{};  // Since start_time_.
   RepeatTimer probe_timer_;
   RepeatTimer ready_timer_;
   ReadyFrame consent_;

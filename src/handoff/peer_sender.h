@@ -17,8 +17,8 @@ class PeerSender {
 
   virtual ~PeerSender() = default;
   virtual void send_message(LinkKind link_kind, const PeerMessage::Body& body) = 0;
-  // Unreliable, and may overtake other messages.
-  virtual void send_datagram(const PeerMessage::Body& body) = 0;
+  // Reliable, and may overtake other messages.
+  virtual void send_vote(Vote vote) = 0;
   // Reliable while the control link has little to send, and otherwise a datagram.
   virtual void forward_chunk(ChunkMessage chunk) = 0;
   // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and
@@ -28,12 +28,6 @@ class PeerSender {
   virtual bool poll_offer_progress() = 0;
   // Ends the attempt, which receives nothing afterwards. send_message() still works on the control link.
   virtual void end_attempt() = 0;
-
-  // The datagram overtakes messages that wait for a retransmission; the stream repeats until confirmed.
-  void send_vote(Vote vote) {
-    send_datagram(VoteMessage{vote});
-    send_message(LinkKind::kControl, VoteMessage{vote});
-  }
 };
 
 }  // namespace hst::core

@@ -95,7 +95,10 @@ void TargetHandoff::enter_state() {
       source_vote_timeout_.start(kSourceVoteTimeout + 2 * host_.get_stream().get_handoff_queue_delay());
       return peer_->send_vote(Vote::kCommitVote);
     case kActive:
-      return announce_to_client(Vote::kCommitted);
+      // The source repeats the outcome too, and a client that lacks it keeps probing.
+      announce_to_client(Vote::kCommitted);
+      host_.get_votes().entry.stop_repeating();
+      return host_.get_votes().entry.repeat_once();
     case kAborted:
       peer_->send_vote(Vote::kAborted);
       return announce_to_client(Vote::kAborted);

@@ -16,34 +16,33 @@ class VoteExchange {
   // Call it after `frame` has had its effect on the state machine, which may have announced a new vote.
   void handle_frame(const VoteFrame& frame) {
     if (frame.epoch != frame_.epoch) return;
-    is_reply_due_ |= frame.requests_reply;
+    if (frame.requests_reply) replies_.add_request();
     if (!is_outcome(frame.vote)) return;
     frame_.requests_reply = false;
     timer_.stop();
   }
   // Has no effect before announce_vote().
-  void repeat_once() { is_reply_due_ |= frame_.epoch != Epoch{}; }
+  void repeat_once() {
+    if (frame_.epoch != Epoch{}) replies_.add_request();
+  }
   // The vote is still attached to packets that are sent for another reason.
   void stop_repeating() { timer_.stop(); }
 
   Epoch get_epoch() const { return frame_.epoch; }
   bool is_confirmed() const { return !frame_.requests_reply; }
-  TimePoint get_deadline() const { return is_reply_due_ ? kImmediately : timer_.get_deadline(); }
+  TimePoint get_deadline() const { return replies_.is_due() ? kImmediately : timer_.get_deadline(); }
 
   // Every packet carries an unconfirmed vote, so no stream data or CLOSE can arrive ahead of it.
-  // `is_outcome_redundant` says that the source tells the other side the outcome too.
-  void write_frames(TimePoint now, const Stream& stream, bool is_outcome_redundant, Writer& frames) {
-    if (!std::exchange(is_reply_due_, false) && is_confirmed()) return;
-    timer_.poll_due(now, is_outcome_redundant && is_outcome(frame_.vote)
-                             ? stream.get_minimal_repeat_schedule()
-                             : stream.get_repeat_schedule());
+  void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
+    if (!replies_.poll_due() && is_confirmed()) return;
+    timer_.poll_due(now, stream.get_repeat_schedule());
     frames.write_tagged(frame_);
   }
 
  private:
   VoteFrame frame_;
   RepeatTimer timer_;
-  bool is_reply_due_ = false;
+  ReplyCounter replies_;
 };
 
 // The votes that the packets of one epoch carry.
@@ -61,8 +60,8 @@ struct EpochVotes {
   }
   TimePoint get_deadline() const { return std::min(entry.get_deadline(), exit.get_deadline()); }
   void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
-    entry.write_frames(now, stream, /*is_outcome_redundant=*/true, frames);
-    exit.write_frames(now, stream, /*is_outcome_redundant=*/false, frames);
+    entry.write_frames(now, stream, frames);
+    exit.write_frames(now, stream, frames);
   }
 };
 

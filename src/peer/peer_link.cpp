@@ -12,6 +12,12 @@ void PeerLink::send_datagram(const PeerMessage& message) {
   use_connection().send_datagram(encode_peer_message(message, context_.message_buffer));
 }
 
+void PeerLink::send_urgent_message(const PeerMessage& message) {
+  // One retransmission repairs a smaller backlog.
+  if (get_backlog().get_size() >= kBaseDatagramSize) send_datagram(message);
+  send_message(message);
+}
+
 void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& handler) {
   while (const std::size_t size = get_peer_message_size(connection_.peek())) {
     const std::optional<PeerMessage> message = decode_peer_message(connection_.peek().first(size));

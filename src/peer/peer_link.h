@@ -14,6 +14,8 @@ class PeerLink {
   void send_message(const PeerMessage& message);
   // Unreliable, and may overtake other messages.
   void send_datagram(const PeerMessage& message);
+  // Reliable. The message may also arrive once more, ahead of earlier ones.
+  void send_urgent_message(const PeerMessage& message);
   // Calls `handler` for each complete message that has arrived.
   void read_messages(const std::function<void(const PeerMessage&)>& handler);
   // Fails the link unless the server `name` is a compatible member of the cluster.

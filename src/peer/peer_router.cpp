@@ -48,8 +48,8 @@ class PeerRouter::Sender final : public PeerSender {
     if (link) link->send_message({attempt_, body});
   }
 
-  void send_datagram(const PeerMessage::Body& body) override {
-    if (peer_->control_link) peer_->control_link->send_datagram({attempt_, body});
+  void send_vote(Vote vote) override {
+    if (peer_->control_link) peer_->control_link->send_urgent_message({attempt_, VoteMessage{vote}});
   }
 
   void forward_chunk(ChunkMessage chunk) override {
@@ -57,7 +57,8 @@ class PeerRouter::Sender final : public PeerSender {
     if (!peer_->control_link) return;
     chunk.is_forwarded = true;
     ++router_.context_.statistics.frames_forwarded;
-    if (peer_->control_link->get_backlog().get_size() >= kMaxBacklogSize) return send_datagram(chunk);
+    if (peer_->control_link->get_backlog().get_size() >= kMaxBacklogSize)
+      return peer_->control_link->send_datagram({attempt_, chunk});
     send_message(LinkKind::kControl, chunk);
   }
 

@@ -20,6 +20,9 @@ struct RecoveryProfile {
   bool measures_queue_delay = false;
   // Congestion control does not limit a sender below this many bytes per second.
   std::size_t min_send_rate = 0;
+  // Whether copies follow their original without an interval. They then share its segmentation-offload send
+  // and the peer's wake-up, but also its burst of losses.
+  bool sends_copies_at_once = false;
 };
 
 // A server has thousands of clients, whose early probes would overload it.
@@ -36,6 +39,7 @@ inline constexpr RecoveryProfile kPeerLinkRecovery{1ms,
                                                    /*allows_late_acks=*/false,
                                                    /*competes_with_tcp=*/false,
                                                    /*measures_queue_delay=*/true,
-                                                   /*min_send_rate=*/8'000'000};
+                                                   /*min_send_rate=*/8'000'000,
+                                                   /*sends_copies_at_once=*/true};
 
 }  // namespace hst::core

@@ -29,15 +29,12 @@ constexpr double kMinCodedLossRate = 0.0003;
 // The most that P5 covers. More redundancy could feed a queue that overflows.
 constexpr double kMaxCodedLossRate = 0.3;
 
+constexpr double kHeavyLossRate = 0.1;
+
 // Enough copies to bring the chance of losing all transmissions to about 1%.
-int get_copy_count(const LossRecovery& recovery, bool ignores_queue) {
-  const double loss_rate = recovery.get_loss_rate();
-  // Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
-  const bool has_queue = recovery.get_rtt().get_latest() > recovery.get_rtt().get_queue_threshold();
-  if (loss_rate > 0.5 || (has_queue && !ignores_queue)) return 0;
-  if (recovery.is_redundancy_suspended()) return 0;
+int get_copy_count(double loss_rate) {
   if (loss_rate > 0.2) return 3;
-  return loss_rate > 0.1 ? 2 : 1;
+  return loss_rate > kHeavyLossRate ? 2 : 1;
 }
 
 TrafficKind classify_traffic(const RecoveryProfile& profile, const SendBuffer& buffer) {
@@ -80,13 +77,22 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   if (const auto* mtu_ack = packet.find_frame<MtuAckFrame>()) mtu_.handle_ack(*mtu_ack);
   // A reply that allows a late acknowledgement relies on the client's probe to reveal its loss.
   if (is_ack_late_ && packet.find_frame<PingFrame>() && !buffer.get_unreceived_ranges().empty())
-    is_probe_due_ = true;
+    repeat_reply(buffer);
   if (!has_progress) return;
   if (peer_queue_delay_ == 0s || buffer.get_saved_offset() == buffer.get_sent_offset())
     batch_time_ = kImmediately;
   probe_count_ = 0;
   probe_deadline_ =
       !buffer.is_awaiting_peer() && recovery_.get_bytes_in_flight() == 0 ? kNever : now + get_probe_timeout();
+}
+
+// The client repeats its probe until the ACK in the reply arrives, so this side needs no probes of its own,
+// unless a lower MTU may have caused the loss.
+void SegmentSender::repeat_reply(SendBuffer& buffer) {
+  const OffsetRange range{buffer.get_unreceived_ranges().front().begin, buffer.get_sent_offset()};
+  is_reply_repeated_ = range.get_size() <= kBaseDatagramSize / 2 && recovery_.get_send_time() == kImmediately;
+  if (is_reply_repeated_) return buffer.mark_lost(range);
+  is_probe_due_ = true;
 }
 
 void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffer& buffer) {
@@ -149,6 +155,9 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
   // The peer may be too busy to report its queue delay. The next probe takes the new data along.
   if (probe_count_ >= kSilentPeerProbeCount && !recovery_.has_recent_loss())
     batch_time_ = std::min(probe_deadline_, now + kMaxSilentBatchTime);
+  // The rest of a message and its copies belong to this batch.
+  if (profile_->sends_copies_at_once && (!buffer.get_unsent_range().is_empty() || !copies_.is_empty()))
+    batch_time_ = kImmediately;
 }
 
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
@@ -171,7 +180,10 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
     range = add_copies(now, range, max_size);
   }
 
-  const bool allows_late_ack = is_reply && profile_->allows_late_acks && !is_probe_due_ && !is_path_lossy() &&
+  is_reply |= std::exchange(is_reply_repeated_, false);
+  // A prompt acknowledgement ends the redundancy.
+  const bool has_redundancy = is_path_lossy() && (is_coded || !copies_.is_empty());
+  const bool allows_late_ack = is_reply && profile_->allows_late_acks && !is_probe_due_ && !has_redundancy &&
                                !buffer.is_finished() && buffer.get_free_size() >= kBulkSize;
   segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
   packet.data = buffer.get_view(range);
@@ -215,23 +227,34 @@ Duration SegmentSender::get_repair_interval() const {
 
 OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::size_t max_size) {
   OffsetRange range = copies_.extend(required.is_empty() ? copies_.get_next_range() : required, max_size);
-  const TimePoint due_time =
-      now + std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, kMaxCopyInterval);
+  const Duration interval =
+      std::clamp<Duration>(recovery_.get_rtt().get_smoothed() / 16, 250us, kMaxCopyInterval);
+  const TimePoint due_time = profile_->sends_copies_at_once ? now : now + interval;
   copies_.handle_sent(range, due_time);
-  const bool is_peer_unresponsive = probe_count_ > profile_->max_copied_probe_count || peer_queue_delay_ > 0s;
-  const bool ignores_queue =
-      is_below_min_send_rate() && recovery_.get_rtt().get_smoothed() <= 2 * kMinSendRateRtt;
-  if (const int count = get_copy_count(recovery_, ignores_queue);
-      count > 0 && !required.is_empty() && !is_peer_unresponsive)
-    copies_.add(required, count, due_time);
+  if (!required.is_empty() && should_send_copies())
+    copies_.add(required, get_copy_count(recovery_.get_loss_rate()), due_time);
   // The copy of a full packet loses its tail if this packet has more frames.
   range.end = std::min(range.end, range.begin + max_size);
   return range;
 }
 
+// Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
+bool SegmentSender::should_send_copies() const {
+  constexpr double kMaxRandomLossRate = 0.5;
+  if (probe_count_ > profile_->max_copied_probe_count) return false;
+  // Below that rate, the delay is not this sender's queue.
+  if (is_below_min_send_rate())
+    return std::min(recovery_.get_loss_rate(), recovery_.get_long_term_loss_rate()) <= kMaxRandomLossRate;
+  const RttEstimator& rtt = recovery_.get_rtt();
+  return recovery_.get_loss_rate() <= kMaxRandomLossRate && rtt.get_latest() <= rtt.get_queue_threshold() &&
+         peer_queue_delay_ == 0s && !recovery_.is_redundancy_suspended();
+}
+
 bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
   // Symbols would only lengthen a backlog, and they do not cover FIN.
   if (buffer.get_unsent_range().get_size() >= kBulkSize || buffer.is_finished()) return false;
+  // Symbols wait for later packets, and at this rate they are nearly as large as copies.
+  if (profile_->sends_copies_at_once && recovery_.get_loss_rate() > kHeavyLossRate) return false;
   const RttEstimator& rtt = recovery_.get_rtt();
   // A shorter queue at the peer costs less than the retransmissions would.
   if (peer_queue_delay_ > rtt.get_minimum() / 2) return false;
@@ -252,7 +275,9 @@ Duration SegmentSender::get_measured_queue_delay() const {
 }
 
 bool SegmentSender::is_below_min_send_rate() const {
-  const Duration rtt = std::min(recovery_.get_rtt().get_smoothed(), kMinSendRateRtt);
+  // Bytes also stay in flight while the peer delays its acknowledgement.
+  const Duration rtt =
+      std::min(recovery_.get_rtt().get_current() + kAckDelay + get_measured_queue_delay(), kMinSendRateRtt);
   return recovery_.get_bytes_in_flight() < profile_->min_send_rate * rtt / 1s;
 }
 

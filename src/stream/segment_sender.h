@@ -44,9 +44,11 @@ class SegmentSender {
   const LossRecovery& get_recovery() const { return recovery_; }
 
  private:
+  void repeat_reply(SendBuffer& buffer);
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
   bool is_below_min_send_rate() const;
   bool is_path_lossy() const;
+  bool should_send_copies() const;
   bool should_send_repair_symbols(const SendBuffer& buffer) const;
   // `range` holds the new bytes that `packet` will carry, if any.
   void write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
@@ -69,7 +71,8 @@ class SegmentSender {
   const RecoveryProfile* profile_;
   std::uint8_t probe_count_ = 0;  // Since the last progress.
   bool is_probe_due_ = false;
-  bool is_ack_late_ = false;  // Every packet in flight allows a late acknowledgement.
+  bool is_ack_late_ = false;        // Every packet in flight allows a late acknowledgement.
+  bool is_reply_repeated_ = false;  // By the next segment.
   bool can_send_repair_symbols_;
   RepairEncoder encoder_;
   MtuSearch mtu_;

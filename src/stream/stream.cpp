@@ -7,8 +7,8 @@ constexpr std::uint8_t kWindowRepeatCount = 4;
 constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
 // Bounds what unexpected loss adds to each step of a handoff on a long path.
 constexpr Duration kMaxAnswerTimeout = 80ms;
-// At 30% loss, a message and three copies are all lost less than once in a hundred times.
-constexpr int kHandoffCopyCount = 3;
+// With copies, the same number of datagrams per second.
+constexpr Duration kMaxCopiedAnswerTimeout = (1 + kHandoffCopyCount) * kMaxAnswerTimeout;
 
 Duration get_answer_timeout(Duration answer_time) {
   return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
@@ -46,21 +46,16 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
 }
 
 RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
-  if (handoff_queue_delay_ > 0s) return get_minimal_repeat_schedule(round_trip_count);
-  const Duration rtt = get_current_rtt();
-  if (!sender_.get_recovery().has_recent_loss())
-    return {.rtt = rtt, .answer_timeout = get_answer_timeout(round_trip_count * get_rtt())};
-  const Duration copy_interval = std::max<Duration>(rtt / 16, 4ms);
-  const Duration copy_period = kHandoffCopyCount * copy_interval;
-  return {.rtt = rtt,
-          .copy_interval = copy_interval,
-          .copy_period = copy_period,
-          .answer_timeout = copy_period + round_trip_count * get_rtt() + kAckDelay};
-}
-
-RepeatSchedule Stream::get_minimal_repeat_schedule(int round_trip_count) const {
-  const Duration timeout = get_answer_timeout(round_trip_count * get_rtt());
-  return {.rtt = get_current_rtt(), .min_interval = timeout + handoff_queue_delay_};
+  const Duration answer_time = round_trip_count * get_rtt();
+  const Duration queue_time = round_trip_count * handoff_queue_delay_;
+  if (has_recent_loss()) {
+    return {.rtt = get_current_rtt(),
+            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) + queue_time,
+            .copy_count = kHandoffCopyCount};
+  }
+  if (queue_time > 0s)
+    return {.rtt = get_current_rtt(), .min_interval = get_answer_timeout(answer_time) + queue_time};
+  return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {
@@ -104,9 +99,13 @@ OffsetRangeSet Stream::apply_repair_symbols(const Packet& packet) {
 
 void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order,
                                       Duration reply_delay) {
-  unacknowledged_size_ += packet.data.size();
+  const StreamOffset offset = packet.header.segment->offset;
+  const StreamOffset contiguous_offset = receive_buffer_.get_contiguous_offset();
+  if (offset + packet.data.size() > contiguous_offset) unacknowledged_size_ += packet.data.size();
+  // A lost copy or acknowledgement needs no retransmission.
+  const bool is_data_missing = !is_in_order && offset > contiguous_offset;
   Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
-  delay = std::max(is_in_order ? delay : 0s, sender_.get_measured_queue_delay() / 2);
+  delay = std::max(is_data_missing ? 0s : delay, sender_.get_measured_queue_delay() / 2);
   if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }

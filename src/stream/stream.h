@@ -26,12 +26,11 @@ class Stream {
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }
+  Duration get_rtt_jitter() const { return sender_.get_recovery().get_rtt().get_jitter(); }
   Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
   Duration get_measured_queue_delay() const { return sender_.get_measured_queue_delay(); }
   // For a handoff message whose answer takes `round_trip_count` (protocol.md, "Repetition").
   RepeatSchedule get_repeat_schedule(int round_trip_count = 1) const;
-  // Likewise, with the fewest transmissions that keep P5.
-  RepeatSchedule get_minimal_repeat_schedule(int round_trip_count = 1) const;
   // The congestion that the target of the latest handoff attempt has reported.
   Duration get_handoff_queue_delay() const { return handoff_queue_delay_; }
   void set_handoff_queue_delay(Duration delay) { handoff_queue_delay_ = std::min(delay, kMaxRepeatInterval); }

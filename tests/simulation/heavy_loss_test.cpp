@@ -1,0 +1,88 @@
+// The delay and the cost of commits, handoffs and orders at 30% loss, in virtual time.
+#include <set>
+
+#include "sim/simulator/measurement.h"
+#include "tests/simulation/testbed.h"
+
+namespace hst::sim {
+namespace {
+
+constexpr double kLossProbability = 0.3;
+
+std::uint64_t count_replies(const ConnectionHistory& history) {
+  return history.get_stream(Side::kServer).consumed_offset / kOrderSize;
+}
+
+std::vector<Duration> measure_order_latencies(Testbed& testbed, const ConnectionHistory& history,
+                                              std::size_t order_count) {
+  const std::uint64_t first_order = history.get_stream(Side::kClient).written_offset / kOrderSize;
+  std::vector<TimePoint> send_times;
+  std::vector<Duration> latencies;
+  testbed.wait_until([&] {
+    send_times.resize(history.get_stream(Side::kClient).written_offset / kOrderSize - first_order,
+                      testbed.get_time());
+    while (first_order + latencies.size() < count_replies(history))
+      latencies.push_back(testbed.get_time() - send_times[latencies.size()]);
+    return latencies.size() >= order_count;
+  });
+  return latencies;
+}
+
+// The added delay stands for servers that wait for a core.
+TEST(HeavyLossTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
+  constexpr Duration kQueueDelay = 20ms;
+  Testbed testbed({.server = {.store = StoreKind::kReplicated},
+                   .access_link = {},
+                   .server_link = {.loss_probability = kLossProbability}});
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1'000'000, 500us));
+  testbed.run_for(1s);
+  testbed.get_network().get_server_link().delay = kQueueDelay / 2;
+  testbed.run_for(1s);
+  const Duration latency = compute_percentile(measure_order_latencies(testbed, history, 10'000), 99);
+  fmt::print("p99 order latency {:.3f} s\n", to_seconds(latency));
+  // One round trip, and one batch interval in each direction.
+  EXPECT_LT(to_seconds(latency), to_seconds(3 * kQueueDelay));
+}
+
+TEST(HeavyLossTest, CopiesOfHandoffMessagesShareTheirSends) {
+  constexpr int kHandoffCount = 200;
+  // Seven exchanges without copies take this many datagrams, each in a send of its own.
+  constexpr int kSendCountWithoutCopies = 24;
+  Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = kLossProbability},
+                   .server_link = {.loss_probability = kLossProbability}});
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 5s));
+  std::set<std::tuple<TimePoint, HostIndex, HostIndex>> sends;
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    sends.emplace(testbed.get_time(), datagram.sender, datagram.receiver);
+    return true;
+  });
+  for (int index = 0; index < kHandoffCount; ++index) {
+    testbed.complete_handoff(history, index % 2 == 0 ? testbed.target : testbed.source);
+    testbed.run_for(300ms);
+  }
+  fmt::print("{} sends per handoff\n", sends.size() / kHandoffCount);
+  EXPECT_LT(sends.size() / kHandoffCount, kSendCountWithoutCopies);
+}
+
+TEST(HeavyLossTest, ServerRepeatsALostReplyOnlyForTheClientsProbes) {
+  Testbed testbed;
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(3, 1s));
+  testbed.wait_until([&] { return count_replies(history) == 1; });
+  testbed.run_for(500ms);
+  // The order and one probe arrive, and all other datagrams are lost.
+  int client_datagram_count = 0;
+  int server_datagram_count = 0;
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    if (datagram.sender == testbed.client.get_index()) return ++client_datagram_count <= 2;
+    ++server_datagram_count;
+    return false;
+  });
+  testbed.wait_until([&] { return server_datagram_count == 2; });
+  testbed.run_for(200ms);
+  EXPECT_EQ(server_datagram_count, 2);
+  testbed.get_network().set_filter([](const Datagram&) { return true; });
+  testbed.expect_exact_streams(history);
+}
+
+}  // namespace
+}  // namespace hst::sim
