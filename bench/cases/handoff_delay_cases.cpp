@@ -144,7 +144,7 @@ Measurement measure_lossy_handoff_delay(Implementation implementation, const std
   if (!enter_network_namespace()) return {};
   ServerLayout layout = make_layout(implementation, options.client_rtt);
   layout.has_packet_relay = true;
-  if (implementation == Implementation::kTcpPipelined || implementation == Implementation::kTcpStriped)
+  if (implementation == Implementation::kTcpPipelined)
     layout.prepare_cluster = [&](const ClusterConfig&) { PacketRelay::tune_tcp(tcp_algorithm); };
   return HandoffRounds(layout, options).measure_delay_and_cost(loss);
 }

@@ -18,9 +18,6 @@ std::unique_ptr<Transport> create_transport(Implementation implementation, const
     case kQuic:
     case kQuicBbr:
       return create_quic_transport(config, implementation == kQuicBbr);
-    case kTcpStriped:
-      return create_striped_transport(config, std::bind_front(create_transport, kTcpPipelined),
-                                      /*connection_count=*/2, /*copy_count=*/2);
     case kTcpTls:
     case kTcpTlsReconnect:
     case kTcpTlsMakeBeforeBreak:

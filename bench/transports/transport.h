@@ -19,11 +19,10 @@ enum class Implementation : std::uint8_t {
   kTcpPipelined,
   kQuic,
   kQuicBbr,
-  kTcpStriped,
 };
 
 // Indexed by Implementation.
-inline constexpr std::array<std::string_view, 11> kImplementationNames{"hst",
+inline constexpr std::array<std::string_view, 10> kImplementationNames{"hst",
                                                                        "raw_udp",
                                                                        "enet",
                                                                        "tcp_tls",
@@ -32,8 +31,7 @@ inline constexpr std::array<std::string_view, 11> kImplementationNames{"hst",
                                                                        "tcp_exported_keys",
                                                                        "tcp_pipelined",
                                                                        "quic",
-                                                                       "quic_bbr",
-                                                                       "tcp_striped"};
+                                                                       "quic_bbr"};
 
 inline std::string to_string(Implementation implementation) {
   return std::string{kImplementationNames[static_cast<std::size_t>(implementation)]};
@@ -42,8 +40,7 @@ inline std::string to_string(Implementation implementation) {
 // Whether the terminal switches connections without a round trip, and the servers transfer its state.
 inline bool has_pipelined_handoff(Implementation implementation) {
   using enum Implementation;
-  return implementation == kTcpPipelined || implementation == kQuic || implementation == kQuicBbr ||
-         implementation == kTcpStriped;
+  return implementation == kTcpPipelined || implementation == kQuic || implementation == kQuicBbr;
 }
 
 // One connection. Its Transport owns it.
@@ -101,11 +98,5 @@ std::unique_ptr<Transport> create_enet_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config, bool uses_bbr);
 std::unique_ptr<Transport> create_tcp_transport(const TransportConfig& config,
                                                 std::unique_ptr<RecordLayerFactory> layers);
-
-using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportConfig&)>;
-// Sends each write on `copy_count` of a stream's `connection_count` connections.
-std::unique_ptr<Transport> create_striped_transport(const TransportConfig& config,
-                                                    const TransportFactory& create_tcp,
-                                                    std::uint32_t connection_count, std::size_t copy_count);
 
 }  // namespace hst::bench
