@@ -31,8 +31,7 @@ BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condi
           add_one_copy_variant({{"hst", bind(kHst)},
                                 {"tcp_pipelined", bind(kTcpPipelined)},
                                 {"tcp_pipelined_bbr", bind(kTcpPipelined, "bbr")},
-                                {"quic", bind(kQuic)},
-                                {"quic_bbr", bind(kQuicBbr)}})};
+                                {"quic", bind(kQuic)}})};
 }
 
 }  // namespace

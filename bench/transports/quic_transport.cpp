@@ -11,14 +11,16 @@ namespace {
 
 // A finished client connection stays for at least this time, to acknowledge the server's last packets.
 constexpr Duration kQuicLingerTime = std::chrono::seconds{1};
+// A busy connection sends 100 KB in the longest RTT, so its congestion window never delays an order.
+constexpr std::size_t kQuicMinWindowSize = 1'000'000;
 
-ngtcp2_settings make_quic_settings(const TransportConfig& config, bool uses_bbr) {
+ngtcp2_settings make_quic_settings(const TransportConfig& config) {
   ngtcp2_settings settings;
   ngtcp2_settings_default(&settings);
-  settings.cc_algo = uses_bbr ? NGTCP2_CC_ALGO_BBR : NGTCP2_CC_ALGO_CUBIC;
   settings.initial_rtt = 15 * NGTCP2_MILLISECONDS;  // The first probe timeout is three times that.
   settings.handshake_timeout = UINT64_MAX;
-  settings.max_tx_udp_payload_size = DatagramBatch::kMaxPayloadSize;
+  // The initial and the minimum window are twice this size. The output buffer limits the packets' real size.
+  settings.max_tx_udp_payload_size = kQuicMinWindowSize / 2;
   settings.no_tx_udp_payload_size_shaping = 1;
   settings.no_pmtud = 1;
   // A reply carries an ACK only if one is due. Without a log, the reply is ready at once.
@@ -28,8 +30,8 @@ ngtcp2_settings make_quic_settings(const TransportConfig& config, bool uses_bbr)
 
 class QuicTransport final : public Transport {
  public:
-  QuicTransport(const TransportConfig& config, bool uses_bbr)
-      : context_{config.loop, QuicCredentials{config}, make_quic_settings(config, uses_bbr)},
+  QuicTransport(const TransportConfig& config)
+      : context_{config.loop, QuicCredentials{config}, make_quic_settings(config)},
         create_handler_(config.handler_factory) {
     if (config.node == nullptr) return;
     listener_ = create_socket(SOCK_DGRAM | SOCK_NONBLOCK);
@@ -108,8 +110,8 @@ class QuicTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config, bool uses_bbr) {
-  return std::make_unique<QuicTransport>(config, uses_bbr);
+std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config) {
+  return std::make_unique<QuicTransport>(config);
 }
 
 }  // namespace hst::bench

@@ -16,8 +16,7 @@ std::unique_ptr<Transport> create_transport(Implementation implementation, const
     case kEnet:
       return create_enet_transport(config);
     case kQuic:
-    case kQuicBbr:
-      return create_quic_transport(config, implementation == kQuicBbr);
+      return create_quic_transport(config);
     case kTcpTls:
     case kTcpTlsReconnect:
     case kTcpTlsMakeBeforeBreak:

@@ -18,20 +18,18 @@ enum class Implementation : std::uint8_t {
   kTcpExportedKeys,
   kTcpPipelined,
   kQuic,
-  kQuicBbr,
 };
 
 // Indexed by Implementation.
-inline constexpr std::array<std::string_view, 10> kImplementationNames{"hst",
-                                                                       "raw_udp",
-                                                                       "enet",
-                                                                       "tcp_tls",
-                                                                       "tcp_tls_reconnect",
-                                                                       "tcp_tls_make_before_break",
-                                                                       "tcp_exported_keys",
-                                                                       "tcp_pipelined",
-                                                                       "quic",
-                                                                       "quic_bbr"};
+inline constexpr std::array<std::string_view, 9> kImplementationNames{"hst",
+                                                                      "raw_udp",
+                                                                      "enet",
+                                                                      "tcp_tls",
+                                                                      "tcp_tls_reconnect",
+                                                                      "tcp_tls_make_before_break",
+                                                                      "tcp_exported_keys",
+                                                                      "tcp_pipelined",
+                                                                      "quic"};
 
 inline std::string to_string(Implementation implementation) {
   return std::string{kImplementationNames[static_cast<std::size_t>(implementation)]};
@@ -40,7 +38,7 @@ inline std::string to_string(Implementation implementation) {
 // Whether the terminal switches connections without a round trip, and the servers transfer its state.
 inline bool has_pipelined_handoff(Implementation implementation) {
   using enum Implementation;
-  return implementation == kTcpPipelined || implementation == kQuic || implementation == kQuicBbr;
+  return implementation == kTcpPipelined || implementation == kQuic;
 }
 
 // One connection. Its Transport owns it.
@@ -95,7 +93,7 @@ std::unique_ptr<Transport> create_transport(Implementation implementation, const
 std::unique_ptr<Transport> create_hst_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_raw_udp_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_enet_transport(const TransportConfig& config);
-std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config, bool uses_bbr);
+std::unique_ptr<Transport> create_quic_transport(const TransportConfig& config);
 std::unique_ptr<Transport> create_tcp_transport(const TransportConfig& config,
                                                 std::unique_ptr<RecordLayerFactory> layers);
 
