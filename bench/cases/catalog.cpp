@@ -22,16 +22,21 @@ std::vector<CaseImplementation> add_one_copy_variant(std::vector<CaseImplementat
   return implementations;
 }
 
-BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condition, const RelayLoss& loss) {
+BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condition, RelayLoss loss) {
   using enum Implementation;
-  const auto bind = [&](Implementation implementation, const char* tcp_algorithm = "cubic") {
+  const auto bind = [&](Implementation implementation, std::size_t transmission_count = 1,
+                        const char* tcp_algorithm = "cubic") {
+    loss.transmission_count = transmission_count;
     return std::bind_front(measure_lossy_handoff_delay, implementation, tcp_algorithm, loss);
   };
   return {"handoff_delay_loss_" + suffix, "The same " + condition, std::chrono::seconds{14}, 1334,
           add_one_copy_variant({{"hst", bind(kHst)},
                                 {"tcp_pipelined", bind(kTcpPipelined)},
-                                {"tcp_pipelined_bbr", bind(kTcpPipelined, "bbr")},
-                                {"quic", bind(kQuic)}})};
+                                {"tcp_pipelined_bbr", bind(kTcpPipelined, 1, "bbr")},
+                                {"tcp_pipelined_x3", bind(kTcpPipelined, 3, "bbr")},
+                                {"quic", bind(kQuic)},
+                                {"quic_x2", bind(kQuic, 2)},
+                                {"quic_x3", bind(kQuic, 3)}})};
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ namespace {
 
 constexpr const char* kRelayDeviceName = "relay";
 constexpr std::size_t kRelayThreadCount = 4;
+// An IPv4 and a TCP header with all options. A QUIC packet with an order or a reply is larger too.
+constexpr std::size_t kMaxBareAckSize = 80;
 
 // The last byte of an address in the relay's subnet.
 enum RelayHost : std::uint8_t { kSubnetHost, kLocalHost, kClientLinkHost, kServerLinkHost };
@@ -50,6 +52,7 @@ class PacketRelay::Worker {
     loop_.post([this, loss] {
       client_link_ = {.loss = loss.client_loss, .burst_loss = loss.client_bursts};
       server_link_ = {.loss = loss.server_loss};
+      transmission_count_ = loss.transmission_count;
     });
   }
 
@@ -63,13 +66,17 @@ class PacketRelay::Worker {
 
   void relay_packet(TunPacket packet) {
     const bool is_client = packet.get_destination_host() == kClientLinkHost;
-    if (is_client) client_wire_size_ += packet.get_size();
+    const bool is_bare_ack = packet.get_size() <= kMaxBareAckSize && !packet.is_tcp_syn();
+    const std::size_t transmission_count = is_client && !is_bare_ack ? transmission_count_ : 1;
+    if (is_client) client_wire_size_ += transmission_count * packet.get_size();
     Flow& flow = flows_[{packet.get_source_port(), packet.get_destination_port()}];
-    const proxy::DeliveryTimes times =
-        proxy::transmit_packet({is_client ? client_link_ : server_link_,
-                                is_client ? client_rtt_ : server_rtt_, flow.bursts, flow.bottleneck},
-                               packet.get_size(), read_clock(), random_);
-    if (!times.empty()) std::move(packet).reflect_at(times.front(), loop_, queue_);
+    const proxy::LinkDirection direction{is_client ? client_link_ : server_link_,
+                                         is_client ? client_rtt_ : server_rtt_, flow.bursts, flow.bottleneck};
+    for (std::size_t index = 0; index < transmission_count; ++index) {
+      const proxy::DeliveryTimes times =
+          proxy::transmit_packet(direction, packet.get_size(), read_clock(), random_);
+      if (!times.empty()) return std::move(packet).reflect_at(times.front(), loop_, queue_);
+    }
   }
 
   OwnedDescriptor queue_;
@@ -77,6 +84,7 @@ class PacketRelay::Worker {
   Duration server_rtt_;
   scenario::Link client_link_;
   scenario::Link server_link_;
+  std::size_t transmission_count_ = 1;
   proxy::RandomGenerator random_;
   absl::flat_hash_map<std::pair<std::uint16_t, std::uint16_t>, Flow> flows_;  // By their two ports.
   std::atomic<std::uint64_t> client_wire_size_ = 0;

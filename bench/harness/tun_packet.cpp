@@ -1,6 +1,7 @@
 #include "bench/harness/tun_packet.h"
 
 #include <netinet/ip.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,11 @@ std::optional<TunPacket> TunPacket::read_from(const OwnedDescriptor& device) {
       return TunPacket{ByteView{buffer}.first(size)};
   }
   return std::nullopt;
+}
+
+bool TunPacket::is_tcp_syn() const {
+  return bytes_[offsetof(iphdr, protocol)] == IPPROTO_TCP &&
+         (bytes_[sizeof(iphdr) + offsetof(tcphdr, th_flags)] & TH_SYN) != 0;
 }
 
 std::uint8_t TunPacket::get_destination_host() const { return bytes_[offsetof(iphdr, daddr) + 3]; }

@@ -14,6 +14,7 @@ class TunPacket {
   static std::optional<TunPacket> read_from(const OwnedDescriptor& device);
 
   std::size_t get_size() const { return bytes_.size(); }
+  bool is_tcp_syn() const;
   // The last byte of the IP address.
   std::uint8_t get_destination_host() const;
   std::uint16_t get_source_port() const;

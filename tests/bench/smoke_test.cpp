@@ -52,6 +52,16 @@ TEST(BenchSmokeTest, PacketRelayCarriesHandoffsUnderLoss) {
   }
 }
 
+TEST(BenchSmokeTest, DuplicatePacketsCountAsWireBytes) {
+  const nlohmann::json results = run_case("handoff_delay_loss_0", "--implementation=quic_x3");
+  if (results.empty()) GTEST_SKIP() << "the system permits no network namespace with a TUN device";
+  const nlohmann::json& details = results.at("quic_x3").at("details");
+  // An infinite latency is null. Otherwise at least 99% of the orders were answered.
+  EXPECT_TRUE(details.at("p99_excess_latency").at("min").is_null() ||
+              details.at("wire_bytes").at("min") > 2.9)
+      << details;
+}
+
 TEST(BenchSmokeTest, MemberAndFeedGetEveryOrder) {
   EXPECT_GE(run_case("repair").at("/hst/details/log_size_10x/min"_json_pointer), 60'000);
   EXPECT_GT(run_case("feed").at("/hst/details/catch_up_10x/min"_json_pointer), 0);
