@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::int64_t kQuicStreamId = 0;  // The client's first bidirectional stream.
 constexpr std::uint64_t kQuicWindowSize = 16 << 20;
+constexpr Duration kQuicLateAckDelay = std::chrono::milliseconds{250};  // As in HST.
 
 ngtcp2_tstamp read_quic_clock() { return read_clock().time_since_epoch().count(); }
 
@@ -13,7 +14,7 @@ void check_quic_result(ngtcp2_ssize result) {
     throw std::runtime_error(fmt::format("QUIC failed: {}", ngtcp2_strerror(static_cast<int>(result))));
 }
 
-ngtcp2_transport_params make_transport_parameters() {
+ngtcp2_transport_params make_transport_parameters(bool has_late_acks) {
   ngtcp2_transport_params parameters;
   ngtcp2_transport_params_default(&parameters);
   parameters.initial_max_stream_data_bidi_local = kQuicWindowSize;
@@ -22,6 +23,7 @@ ngtcp2_transport_params make_transport_parameters() {
   parameters.initial_max_streams_bidi = 1;
   // The peer adds it to each probe timeout. The default is 25 ms.
   parameters.max_ack_delay = 4 * NGTCP2_MILLISECONDS;
+  if (has_late_acks) parameters.max_ack_delay += kQuicLateAckDelay.count();
   return parameters;
 }
 
@@ -65,7 +67,7 @@ ngtcp2_conn* QuicStream::create_connection(std::uint64_t connection_id) {
   ngtcp2_cid server_id;
   ngtcp2_cid_init(&server_id, reinterpret_cast<const std::uint8_t*>(&connection_id), sizeof connection_id);
   const ngtcp2_callbacks callbacks = make_callbacks();
-  ngtcp2_transport_params parameters = make_transport_parameters();
+  ngtcp2_transport_params parameters = make_transport_parameters(context_.has_late_acks);
   context_.settings.initial_ts = read_quic_clock();
   ngtcp2_conn* connection = nullptr;
   if (context_.credentials.is_server) {
@@ -97,7 +99,11 @@ void QuicStream::read_packet(ByteView packet) {
   crypto_.select_keys();
   check_quic_result(ngtcp2_conn_read_pkt(connection_.get(), &path_, nullptr, packet.data(), packet.size(),
                                          read_quic_clock()));
-  schedule_write();
+  if (context_.has_late_acks && !unread_.empty() && output_.is_empty()) {
+    set_timer(context_.loop.get_time() + kQuicLateAckDelay);
+  } else {
+    schedule_write();
+  }
   if (!is_connected_ && ngtcp2_conn_get_handshake_completed(connection_.get()) != 0) {
     is_connected_ = true;
     if (std::int64_t stream_id = 0; !context_.credentials.is_server)
@@ -135,7 +141,10 @@ void QuicStream::schedule_write() {
 void QuicStream::update_timer() {
   const ngtcp2_tstamp expiry = ngtcp2_conn_get_expiry(connection_.get());
   const TimePoint deadline = expiry == UINT64_MAX ? kNever : TimePoint{Duration{expiry}};
-  if (deadline >= timer_deadline_ && deadline != kNever) return;
+  if (deadline < timer_deadline_ || deadline == kNever) set_timer(deadline);
+}
+
+void QuicStream::set_timer(TimePoint deadline) {
   context_.loop.cancel_timer(timer_);
   timer_deadline_ = deadline;
   if (deadline == kNever) return;

@@ -13,6 +13,7 @@ struct QuicContext {
   EventLoop& loop;
   QuicCredentials credentials;
   ngtcp2_settings settings;
+  bool has_late_acks;  // The ACK of a reply waits for the next order, as HST's does on a path without loss.
   SendQueue send_queue;
   std::vector<QuicStream*> pending_streams;  // Each needs one call of write_packets().
 };
@@ -40,6 +41,7 @@ class QuicStream final : public Stream {
   ngtcp2_conn* create_connection(std::uint64_t connection_id);
   void schedule_write();
   void update_timer();
+  void set_timer(TimePoint deadline);
 
   QuicContext& context_;
   StreamHandler& handler_;

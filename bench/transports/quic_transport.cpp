@@ -14,6 +14,11 @@ constexpr Duration kQuicLingerTime = std::chrono::seconds{1};
 // A busy connection sends 100 KB in the longest RTT, so its congestion window never delays an order.
 constexpr std::size_t kQuicMinWindowSize = 1'000'000;
 
+// Only the terminals behind a PacketRelay have a `connect_timeout`.
+bool is_lossless_client(const TransportConfig& config) {
+  return config.node == nullptr && !config.connect_timeout;
+}
+
 ngtcp2_settings make_quic_settings(const TransportConfig& config) {
   ngtcp2_settings settings;
   ngtcp2_settings_default(&settings);
@@ -31,12 +36,15 @@ ngtcp2_settings make_quic_settings(const TransportConfig& config) {
 class QuicTransport final : public Transport {
  public:
   QuicTransport(const TransportConfig& config)
-      : context_{config.loop, QuicCredentials{config}, make_quic_settings(config)},
+      : context_{config.loop, QuicCredentials{config}, make_quic_settings(config),
+                 is_lossless_client(config)},
         create_handler_(config.handler_factory) {
     if (config.node == nullptr) return;
     listener_ = create_socket(SOCK_DGRAM | SOCK_NONBLOCK);
     set_socket_option(listener_, SOL_SOCKET, SO_RCVBUF,
                       static_cast<int>(config.cluster.settings.socket_buffer_size));
+    // As in HST. The kernel then needs no IP ID.
+    set_socket_option(listener_, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
     bind_socket(listener_, config.node->listen_address);
     config.loop.watch_descriptor(listener_.get(), {.is_readable = true}, [this](Readiness) {
       input_.receive_datagrams(listener_.get(), std::bind_front(&QuicTransport::dispatch_packet, this));
