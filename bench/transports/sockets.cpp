@@ -10,6 +10,9 @@ OwnedDescriptor create_socket(int type) {
   if ((type & ~SOCK_NONBLOCK) == SOCK_STREAM) {
     set_socket_option(result, SOL_TCP, TCP_NODELAY, 1);
     set_socket_option(result, SOL_TCP, TCP_MAXSEG, 1460);
+    // The host's default may be BBR, which paces and costs more for each ACK. A route's `congctl` overrides
+    // this.
+    set_socket_option(result, SOL_TCP, TCP_CONGESTION, std::to_array("reno"));
   }
   return result;
 }

@@ -23,7 +23,8 @@ void set_socket_option(const OwnedDescriptor& socket, int level, int name, Value
   }
 }
 
-// `type` is the argument of socket(2). A TCP socket has TCP_NODELAY and the segment size of a 1,500-byte MTU.
+// `type` is the argument of socket(2). A TCP socket has TCP_NODELAY, Reno and the segment size of a
+// 1,500-byte MTU.
 OwnedDescriptor create_socket(int type);
 void bind_socket(const OwnedDescriptor& socket, const SocketAddress& address);
 void connect_socket(const OwnedDescriptor& socket, const SocketAddress& address);
