@@ -35,8 +35,12 @@ class HandoffRounds {
   }
 
   Measurement measure_delay() {
-    const TimePoint start_time = start_load();
-    run_rounds(start_time, kNever, std::nullopt);
+    // One round in each direction opens the peers' links between the gateways. HST's open during the logons.
+    run_rounds(2, start_load());
+    testbed_.finish_load();
+    request_times_ = {};
+
+    run_rounds(get_round_count(), start_load());
     const LoadResult result = testbed_.finish_load();
     testbed_.verify_logs();
     return summarize_delays(result);
@@ -51,7 +55,7 @@ class HandoffRounds {
     const std::uint64_t initial_wire_size = relay.get_client_wire_size();
     const Duration initial_cpu_time = testbed_.read_total_cpu_time();
     const TimePoint start_time = start_load() + options_.duration / 14;  // The senders measure the loss.
-    run_rounds(start_time, start_time + options_.duration, kLossTimeout);
+    run_rounds(get_round_count(), start_time, start_time + options_.duration, kLossTimeout);
     const LoadResult result = testbed_.finish_load(read_clock() + kLossTimeout);
     const Duration cpu_time = testbed_.read_total_cpu_time() - initial_cpu_time;
     const auto wire_size = static_cast<double>(relay.get_client_wire_size() - initial_wire_size);
@@ -77,10 +81,12 @@ class HandoffRounds {
     return testbed_.start_load(load);
   }
 
+  // Every RTT gets the same number of handoffs.
+  int get_round_count() const { return std::max<int>(1, options_.duration / get_round_duration(kClientRtt)); }
+
   // Stops early after `end_time`, or after a round that exceeds `timeout`.
-  void run_rounds(TimePoint start_time, TimePoint end_time, std::optional<Duration> timeout) {
-    // Every RTT gets the same number of handoffs.
-    const int round_count = std::max<int>(1, options_.duration / get_round_duration(kClientRtt));
+  void run_rounds(int round_count, TimePoint start_time, TimePoint end_time = kNever,
+                  std::optional<Duration> timeout = {}) {
     TimePoint time = start_time;
     for (int round = 0; round < round_count && time < end_time; ++round) {
       time = std::max(time + get_round_duration(rtt_), read_clock());
