@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "bench/transports/sockets.h"
+#include "hst/types.h"
 
 namespace hst::bench {
 
