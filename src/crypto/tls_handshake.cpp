@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "crypto/certificate.h"
+#include "crypto/library_context.h"
 
 namespace hst {
 namespace {
@@ -124,7 +125,7 @@ class TlsHandshake final : public Handshake {
 }  // namespace
 
 OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group) {
-  OpenSslPointer<SSL_CTX> result{SSL_CTX_new(TLS_method())};
+  OpenSslPointer<SSL_CTX> result{SSL_CTX_new_ex(get_handshake_library_context(), nullptr, TLS_method())};
   SSL_CTX* context = result.get();
   // One version and cipher suite keep each flight within one datagram, with P-256 keys.
   require_success(
