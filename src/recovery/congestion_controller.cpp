@@ -8,6 +8,8 @@
 namespace hst::core {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 constexpr std::uint32_t kMinWindow = 2 * kBaseDatagramSize;
 constexpr std::uint32_t kInitialWindow = 64 * kBaseDatagramSize;
 constexpr std::uint32_t kMaxWindow = 256 << 20;
@@ -22,6 +24,9 @@ constexpr double kMaxPacingCreditSize = 256 << 10;
 // (journal/delay-tolerance.md).
 constexpr double kDelayTolerantWindow = 64 << 10;
 constexpr unsigned kMaxDelayedRoundCount = 32;
+// A bulk sender also measures that often without a delay, because it may have joined a queue. That costs
+// about three rounds, or 1%.
+constexpr unsigned kMeasurementRoundCount = 256;
 // Internal traffic accepts a delay after this many rounds, in which its window can fall to an eighth.
 constexpr unsigned kMaxInternalDelayedRoundCount = 3;
 
@@ -65,6 +70,7 @@ struct CongestionController::Model {
   bool is_starting;
   bool is_internal = false;
   double startup_limit = 0;  // The window grows only while it is in use.
+  std::uint32_t previous_window = 0;
   Round round;
   unsigned round_count = 0;
   Extremes current_cycle;
@@ -73,6 +79,11 @@ struct CongestionController::Model {
   unsigned plateau_round_count = 0;
   unsigned delayed_round_count = 0;  // Consecutive window-limited rounds above the queue threshold.
   TcpCompetition competition;
+  bool is_at_min_rate = false;
+  // Of a bulk sender's latest measurement of the path's RTT.
+  unsigned measurement_round_count = 0;
+  std::uint32_t paused_window = 0;  // Nonzero during it.
+  bool was_measurement_at_min_rate = false;
 };
 
 CongestionController::CongestionController(std::uint32_t measured_window)
@@ -99,18 +110,23 @@ void CongestionController::handle_sent(TimePoint now, std::size_t size, std::siz
     model_->is_internal = kind == TrafficKind::kInternal;
     model_->startup_limit = 2.0 * static_cast<double>(bytes_in_flight);
   }
-  if (bytes_in_flight <= kMinBurstSize) return;
+  // On a path that has limited the window, even this burst can overflow the queue.
+  const bool is_path_limited = model_ && !model_->is_starting && !model_->is_internal;
+  if (!is_path_limited && bytes_in_flight <= std::min<std::size_t>(kMinBurstSize, window_ / 4)) return;
+  // A queue that another sender keeps full has no room for a burst.
+  const bool allows_bursts = !model_ || !model_->competition.tolerates_loss();
 
   // Packets leave in bursts of about a millisecond, so that they can share a segmentation-offload send.
   const double gain = !model_ || model_->is_starting ? 2 : kGrowthGain;
   const double bytes_per_nanosecond = gain * window_ / static_cast<double>(rtt.get_smoothed().count());
   burst_size_ += size;
-  if (burst_size_ < std::min(bytes_per_nanosecond * 1e6, kMaxBurstSize)) return;
+  if (allows_bursts && burst_size_ < std::min(bytes_per_nanosecond * 1e6, kMaxBurstSize)) return;
   const auto get_send_duration = [&](double byte_count) {
     return Duration{static_cast<std::int64_t>(byte_count / bytes_per_nanosecond)};
   };
   burst_time_ =
-      std::max(burst_time_, now - std::min(kPacingCredit, get_send_duration(kMaxPacingCreditSize))) +
+      std::max(burst_time_,
+               now - std::min(kPacingCredit, get_send_duration(allows_bursts ? kMaxPacingCreditSize : 0))) +
       get_send_duration(burst_size_);
   burst_size_ = 0;
 }
@@ -148,6 +164,7 @@ void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
   Extremes best = model.previous_cycle;
   best.merge(model.current_cycle);
 
+  const bool was_starting = model.is_starting;
   model.plateau_size = std::min(model.plateau_size, best.max_delivered_size);
   if (round.delivered_size > 1.1 * model.plateau_size) {
     model.plateau_size = round.delivered_size;
@@ -156,18 +173,22 @@ void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
     model.is_starting = false;
   }
 
-  if (round.is_bulk && !model.is_starting) {
+  // A loss shows one round after the window that caused it.
+  const std::uint32_t loaded_window = std::max(window_, std::exchange(model.previous_window, window_));
+  if (round.is_bulk) {
     model.competition.finish_round(
-        now, {.window = std::min<double>(window_, best.max_delivered_size),
-              .delivery_rate = round.delivered_size / static_cast<double>((now - round.start_time).count()),
-              .is_delayed = model.delayed_round_count > 0,
-              .is_loss_persistent = best.min_loss_rate > 0});
+        now, {.window = std::min<double>(loaded_window, best.max_delivered_size),
+              .delivery_rate = round.delivered_size / Seconds{now - round.start_time}.count(),
+              .rtt = round.min_rtt,
+              .is_starting = was_starting,
+              .is_paused = model.paused_window > 0,
+              .is_loss_persistent = best.min_loss_rate > 0,
+              .is_at_min_rate = std::exchange(model.is_at_min_rate, false)});
   } else {
     model.competition = {};
   }
-  const std::optional<double> window_limit = model.competition.get_window_limit(now);
 
-  if (model.delayed_round_count > 0 && (!model.competition.is_queue_contested() || window_ == kMinWindow)) {
+  if (model.delayed_round_count > 0 && (!model.competition.ignores_delay(now) || window_ == kMinWindow)) {
     handle_delayed_round(loss_rate, rtt);
   } else if (model.is_starting) {
     return;
@@ -183,7 +204,35 @@ void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
     // A bulk sender's best round includes its own queue, so each jump back to that size would be higher.
     window_ = clamp_window(round.is_bulk ? std::min(window, window_ / kPlateauGains.front()) : window);
   }
-  if (window_limit) window_ = std::min(window_, clamp_window(*window_limit));
+  if (!round.is_bulk) return;
+  compete_with_tcp(now, loss_rate);
+  if (loss_rate < kNegligibleLossRate && !model.competition.ignores_delay(now)) start_due_measurement(rtt);
+}
+
+void CongestionController::compete_with_tcp(TimePoint now, double loss_rate) {
+  Model& model = *model_;
+  window_ = std::max(window_, std::exchange(model.paused_window, 0));
+  double min_window = model.competition.get_min_window(model.round.min_rtt);
+  // The capacity may have fallen below that rate.
+  if (loss_rate >= kNegligibleLossRate) min_window = std::min(min_window, model.round.delivered_size);
+  const double max_window = model.competition.get_window_limit(now).value_or(kMaxWindow);
+  model.is_at_min_rate = window_ < min_window && min_window < max_window;
+  window_ = clamp_window(std::min(std::max<double>(window_, min_window), max_window));
+}
+
+void CongestionController::start_due_measurement(const RttEstimator& rtt) {
+  Model& model = *model_;
+  // A delay that has outlasted one measurement is another sender's queue, which the next would only disturb.
+  const bool is_delay_new =
+      model.delayed_round_count > kMaxDelayedRoundCount && !model.was_measurement_at_min_rate;
+  const unsigned due_round_count = model.measurement_round_count == 0
+                                       ? 2 * kMaxDelayedRoundCount
+                                       : model.measurement_round_count + kMeasurementRoundCount;
+  if (!is_delay_new && model.round_count < due_round_count) return;
+  model.measurement_round_count = model.round_count;
+  if (model.round.min_rtt < rtt.get_minimum() * 17 / 16) return;  // A queue would not be this steady.
+  model.was_measurement_at_min_rate = model.is_at_min_rate;
+  model.paused_window = std::exchange(window_, kMinWindow);
 }
 
 void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& rtt) {
@@ -204,8 +253,6 @@ void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& 
   double window = window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / model.round.min_rtt);
   if (is_lossless && model.delayed_round_count <= kMaxDelayedRoundCount) {
     window = std::max(window, std::min(window_ * kGrowthGain, kDelayTolerantWindow));
-  } else if (is_lossless && model.round.is_bulk) {
-    window = kMinWindow;  // A gradual fall would look like a contested queue, and end before the measurement.
   }
   window_ = clamp_window(window);
 }

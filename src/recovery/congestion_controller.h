@@ -40,6 +40,8 @@ class CongestionController {
   struct Model;
 
   void finish_round(TimePoint now, RttEstimator& rtt);
+  void compete_with_tcp(TimePoint now, double loss_rate);
+  void start_due_measurement(const RttEstimator& rtt);
   void handle_delayed_round(double loss_rate, RttEstimator& rtt);
 
   std::uint32_t window_;

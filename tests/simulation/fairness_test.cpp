@@ -1,82 +1,8 @@
 // Connections that share a queue with other traffic. The benchmark tcp_fairness uses the kernel's own TCP.
-#include <cmath>
-#include <cstring>
-
-#include "tests/simulation/testbed.h"
+#include "tests/simulation/tcp_flows.h"
 
 namespace hst::sim {
 namespace {
-
-// CUBIC's window on a client's access link, without retransmissions. Create it after all hosts.
-class CubicFlow {
- public:
-  static constexpr std::size_t kSegmentSize = 1448;
-
-  explicit CubicFlow(Testbed& testbed)
-      : testbed_(testbed),
-        receiver_(
-            testbed.get_network().attach_host("tcp", /*is_server=*/true, [this](const Datagram& datagram) {
-              std::uint64_t number = 0;
-              std::memcpy(&number, datagram.bytes.data(), sizeof number);
-              // The jitter keeps the two flows from locking their phases.
-              Scheduler& scheduler = testbed_.get_scheduler();
-              ack_time_ = std::max(
-                  ack_time_, scheduler.get_time() + kRtt / 2 + scheduler.get_random().draw_duration(1ms));
-              scheduler.schedule_at(ack_time_, [this, number] { handle_ack(number); });
-            })) {
-    fill_window();
-    restart_if_stalled();
-  }
-
-  std::uint64_t get_delivered_size() const { return delivered_count_ * kSegmentSize; }
-
- private:
-  void fill_window() {
-    for (Bytes segment(kSegmentSize); sent_end_ - acknowledged_end_ < window_; ++sent_end_) {
-      std::memcpy(segment.data(), &sent_end_, sizeof sent_end_);
-      Network& network = testbed_.get_network();
-      network.send_datagram(testbed_.client.get_index(), network.get_public_address(receiver_), segment);
-    }
-  }
-
-  void restart_if_stalled() {
-    testbed_.get_scheduler().schedule_after(200ms, [this, earlier_count = delivered_count_] {
-      if (delivered_count_ == earlier_count) {
-        max_window_ = std::exchange(window_, 2);
-        recovery_end_ = acknowledged_end_ = sent_end_;
-        loss_time_ = testbed_.get_time();
-        fill_window();
-      }
-      restart_if_stalled();
-    });
-  }
-
-  void handle_ack(std::uint64_t number) {
-    ++delivered_count_;
-    if (std::exchange(acknowledged_end_, number + 1) != number && number > recovery_end_) {
-      recovery_end_ = sent_end_;
-      loss_time_ = testbed_.get_time();
-      max_window_ = std::exchange(window_, std::max(0.7 * window_, 2.0));
-    } else if (max_window_ == 0) {
-      ++window_;
-    } else {
-      const double seconds = to_seconds(testbed_.get_time() - loss_time_) - std::cbrt(0.75 * max_window_);
-      window_ += std::max(0.53, max_window_ + 0.4 * std::pow(seconds, 3) - window_) / window_;
-    }
-    fill_window();
-  }
-
-  Testbed& testbed_;
-  HostIndex receiver_;
-  double window_ = 10;
-  double max_window_ = 0;
-  TimePoint loss_time_;
-  TimePoint ack_time_;
-  std::uint64_t sent_end_ = 0;
-  std::uint64_t acknowledged_end_ = 0;
-  std::uint64_t recovery_end_ = 0;
-  std::uint64_t delivered_count_ = 0;
-};
 
 constexpr std::uint64_t kSharedBitsPerSecond = 30'000'000;
 
@@ -100,6 +26,63 @@ TEST(FairnessTest, BulkTransferSharesAQueueWithCubic) {
     EXPECT_GE(ratio, 0.5);
     EXPECT_LE(ratio, 2);
   }
+}
+
+struct SharedLink {
+  std::uint64_t bits_per_second;
+  Duration max_queue_delay;
+};
+
+constexpr SharedLink kSharedLinks[] = {{50'000'000, kRtt / 6},
+                                       {50'000'000, kRtt},
+                                       {50'000'000, 4 * kRtt},
+                                       {10'000'000, kRtt / 3},
+                                       {10'000'000, 8 * kRtt}};
+
+// The bulk transfer starts `head_start` before the TCP flows, or after them if that is negative.
+template <typename Flow>
+void expect_fair_shares(std::size_t flow_count, Duration head_start, double max_ratio = 2) {
+  for (const SharedLink& link : kSharedLinks) {
+    Testbed testbed(make_bottleneck_config(link.bits_per_second, link.max_queue_delay));
+    std::deque<Flow> flows;
+    testbed.get_scheduler().schedule_after(std::max<Duration>(head_start, 0s), [&] {
+      while (flows.size() < flow_count) flows.emplace_back(testbed);
+    });
+    testbed.run_for(std::max<Duration>(-head_start, 0s));
+    const ConnectionHistory& history = testbed.establish_connection(make_bulk_workload(1ULL << 40, 0));
+    const auto measure_delivered_sizes = [&](Duration duration) {
+      testbed.run_for(duration);
+      double tcp_size = 0;
+      for (const Flow& flow : flows) tcp_size += 1.0 * flow.get_delivered_size() / flow_count;
+      return std::pair(history.get_stream(Side::kClient).consumed_offset, tcp_size);
+    };
+    const auto [earlier_size, earlier_tcp_size] = measure_delivered_sizes(10s);
+    const auto [size, tcp_size] = measure_delivered_sizes(40s);
+    const double ratio = (size - earlier_size) / (tcp_size - earlier_tcp_size);
+    fmt::print(
+        "flow_count={} head_start={} s, {} Mbit/s, max_queue_delay={} s: {:.2f} times one flow's "
+        "throughput\n",
+        flow_count, to_seconds(head_start), link.bits_per_second / 1'000'000,
+        to_seconds(link.max_queue_delay), ratio);
+    EXPECT_GE(ratio, 1 / max_ratio);
+    EXPECT_LE(ratio, max_ratio);
+  }
+}
+
+TEST(FairnessTest, SharesQueuesWithBbrWhicheverStartsFirst) {
+  for (const Duration head_start : {2s, -2s}) expect_fair_shares<BbrFlow>(1, head_start);
+}
+
+TEST(FairnessTest, SharesQueuesWithCubicWhicheverStartsFirst) {
+  // In a deep queue, CUBIC takes minutes to even out different starts.
+  for (const Duration head_start : {2s, 0s, -2s})
+    expect_fair_shares<CubicFlow>(1, head_start, /*max_ratio=*/3);
+}
+
+// Together they displace a sender as one BBR flow does, so each trial of loss tolerance takes some of their
+// shares.
+TEST(FairnessTest, SharesQueuesWithSeveralCubicFlows) {
+  expect_fair_shares<CubicFlow>(4, 2s, /*max_ratio=*/3);
 }
 
 TEST(FairnessTest, BulkTransferAloneKeepsADeepQueueShortAtAnyRandomLoss) {
