@@ -53,15 +53,22 @@ RelaySocket* Relay::bind_interface(const NodeAddresses& node, const SocketAddres
 
 void Relay::watch_socket(RelaySocket* socket, std::function<void(const IncomingDatagram&)> handler) {
   if (socket == nullptr) return;
-  loop_.watch_descriptor(socket->get_descriptor(), {.is_readable = true},
-                         [this, socket, handler = std::move(handler)](Readiness) {
-                           socket->receive_batch([&](const IncomingDatagram& datagram) {
-                             ++totals_.datagram_count;
-                             totals_.byte_count += datagram.payload.size();
-                             if (!datagram.is_continuation) ++offload_group_;
-                             handler(datagram);
-                           });
-                         });
+  loop_.watch_descriptor(
+      socket->get_descriptor(), {.is_readable = true},
+      [this, socket, handler = std::move(handler)](Readiness) { read_socket(*socket, handler); });
+}
+
+// The alias socket has the output of all nodes. With one batch per iteration like each other socket, a busy
+// relay would pass the requests and drop the replies.
+void Relay::read_socket(RelaySocket& socket, const std::function<void(const IncomingDatagram&)>& handler) {
+  const auto handle_datagram = [&](const IncomingDatagram& datagram) {
+    ++totals_.datagram_count;
+    totals_.byte_count += datagram.payload.size();
+    if (!datagram.is_continuation) ++offload_group_;
+    handler(datagram);
+  };
+  std::size_t batch_count = &socket == &sockets_.front() ? sockets_.size() : 1;
+  while (socket.receive_batch(handle_datagram) && --batch_count > 0) continue;
 }
 
 void Relay::relay_to_node(NodeIndex node, Interface interface, const IncomingDatagram& datagram) {

@@ -52,6 +52,7 @@ class Relay {
 
   RelaySocket* bind_interface(const NodeAddresses& node, const SocketAddress& address);
   void watch_socket(RelaySocket* socket, std::function<void(const IncomingDatagram&)> handler);
+  void read_socket(RelaySocket& socket, const std::function<void(const IncomingDatagram&)>& handler);
   void relay_to_node(NodeIndex node, Interface interface, const IncomingDatagram& datagram);
   void relay_from_node(const IncomingDatagram& datagram);
   void enqueue_datagram(const DeliveryTimes& times, RelaySocket* socket, const SocketAddress& destination,

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "hst/event_loop.h"
 #include "support/errors.h"
@@ -118,7 +119,7 @@ SocketAddress RelaySocket::get_local_address() const {
   return from_sockaddr(reinterpret_cast<sockaddr&>(storage));
 }
 
-void RelaySocket::receive_batch(absl::FunctionRef<void(const IncomingDatagram&)> handler) {
+bool RelaySocket::receive_batch(absl::FunctionRef<void(const IncomingDatagram&)> handler) {
   thread_local Bytes buffer(kBatchSize * kReceiveSize);
   std::array<MessageStorage, kBatchSize> storage;
   std::array<iovec, kBatchSize> vectors;
@@ -150,6 +151,7 @@ void RelaySocket::receive_batch(absl::FunctionRef<void(const IncomingDatagram&)>
       datagram.is_continuation = true;
     } while (!remaining.empty());
   }
+  return std::cmp_equal(count, kBatchSize);
 }
 
 void RelaySocket::send_batch(std::span<const OutgoingDatagram> datagrams) {

@@ -35,8 +35,9 @@ class RelaySocket {
 
   int get_descriptor() const { return descriptor_.get(); }
   SocketAddress get_local_address() const;
-  // Reads one batch without blocking. `handler` must not read from another socket.
-  void receive_batch(absl::FunctionRef<void(const IncomingDatagram&)> handler);
+  // Reads one batch without blocking, and returns whether it was full. `handler` must not read from another
+  // socket.
+  bool receive_batch(absl::FunctionRef<void(const IncomingDatagram&)> handler);
   void send_batch(std::span<const OutgoingDatagram> datagrams);
   // Datagrams lost to a full receive buffer or a failed send.
   std::uint64_t get_drop_count() const;

@@ -15,6 +15,9 @@ using scenario::Scenario;
 // One socket for each terminal stays within a limit of 20,000 descriptors.
 constexpr double kMaxTerminalsPerProcess = 16'000;
 
+// With hundreds of runnable threads of different priorities, Linux puts up to half of them on one core.
+constexpr std::size_t kMaxUnpinnedNodesPerCore = 16;
+
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
 
 std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::* role) {
@@ -43,12 +46,13 @@ void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
   }
 }
 
-// The proxies and terminals represent the network and other machines, which busy nodes would not slow. All
-// nodes together therefore get at most the scheduling weight of those two, which have one process per core.
+// The proxies and terminals represent the network and other machines, which busy nodes would not slow. Many
+// nodes together therefore get the scheduling weight of one process per core.
 int compute_node_nice_increment(std::size_t node_count, std::size_t core_count) {
   constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7).
-  const double excess = static_cast<double>(node_count) / static_cast<double>(2 * core_count);
-  return static_cast<int>(std::log(std::max(excess, 1.0)) / std::log(kWeightRatioPerNiceLevel));
+  if (node_count <= 2 * core_count) return 0;
+  const double nodes_per_core = static_cast<double>(node_count) / static_cast<double>(core_count);
+  return static_cast<int>(std::log(nodes_per_core) / std::log(kWeightRatioPerNiceLevel));
 }
 
 // Whether the proxies alone could use every core of a host that also has the nodes and the terminals.
@@ -114,6 +118,7 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   assign_nodes(scenario, hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
+  plan.pins_processes = plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * hosts[host_index].core_count;
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
   // With a third of the weight, the queues form in the nodes, which can report and prioritize them.

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kProgressInterval = std::chrono::seconds{1};
 constexpr Duration kLogonProgressInterval = std::chrono::seconds{5};
 constexpr Duration kSampleInterval = std::chrono::milliseconds{500};
+// A status request costs about 0.3 ms of CPU time, so the samples use under a tenth of a core.
+constexpr Duration kSampleTimePerNode = std::chrono::milliseconds{4};
 constexpr Duration kGroupPollInterval = std::chrono::milliseconds{50};
 constexpr Duration kSyncInterval = std::chrono::seconds{5};
 constexpr Duration kStartTimeout = std::chrono::minutes{2};
@@ -36,7 +38,7 @@ class HostRun {
     }
     wait_until_time(*start_time_);
     is_measuring_ = true;
-    repeat_callback(kSampleInterval, &HostRun::sample_connection_counts);
+    repeat_callback(get_sample_interval(kSampleInterval), &HostRun::sample_connection_counts);
     repeat_callback(kProgressInterval, &HostRun::print_counters);
     if (config_.coordination) repeat_callback(kSyncInterval, &HostRun::sync_node_results);
     wait_until_time(*start_time_ + config_.scenario.duration);
@@ -100,7 +102,8 @@ class HostRun {
   // A node that started before the others is ready before it has its log group.
   void wait_for_log_groups() {
     const TimePoint deadline = read_clock() + kStartTimeout;
-    while (!wait_until(read_clock() + kGroupPollInterval, [&] { return nodes_.have_formed_log_groups(); })) {
+    while (!wait_until(read_clock() + get_sample_interval(kGroupPollInterval),
+                       [&] { return nodes_.have_formed_log_groups(); })) {
       if (read_clock() >= deadline) throw_timeout(kStartTimeout, "the formation of the log groups");
       sample_connection_counts();
     }
@@ -152,6 +155,10 @@ class HostRun {
     if (config_.scenario.is_traced) result_.trace_counts = events_.count_traces();
     result_.wire_dropped = proxies_.sum_counter(kWireDropped);
     result_.wire_overload_drops = proxies_.sum_counter(kWireOverloadDrops);
+  }
+
+  Duration get_sample_interval(Duration min_interval) const {
+    return std::max(min_interval, std::ssize(config_.plan.local_nodes) * kSampleTimePerNode);
   }
 
   void sample_connection_counts() {

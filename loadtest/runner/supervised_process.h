@@ -32,6 +32,7 @@ class SupervisedProcess {
   bool has_exited() const { return state_ == State::kExited; }
   void send_line(const std::string& line);
   void send_signal(int signal) { child_->send_signal(signal); }
+  void pin_to_core(std::size_t core_index) const { child_->pin_to_core(core_index); }
   // An error message with the process's name, `exit_status`, its last log line and its log file.
   std::string describe_exit(int exit_status) const;
 

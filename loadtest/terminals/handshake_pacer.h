@@ -11,6 +11,8 @@ namespace hst::terminals {
 // ms of CPU time each they would stall the load generator. A busy loop lowers the rate further.
 class HandshakePacer {
  public:
+  static constexpr Duration kInterval = std::chrono::microseconds{1500};
+
   explicit HandshakePacer(EventLoop& loop) : loop_(loop) {}
 
   void schedule_start(std::function<void()> start_handshake) {
@@ -19,8 +21,6 @@ class HandshakePacer {
   }
 
  private:
-  static constexpr Duration kInterval = std::chrono::microseconds{1500};
-
   void start_timer() {
     loop_.add_timer(last_start_time_ + kInterval, [this] {
       last_start_time_ = read_clock();

@@ -15,6 +15,8 @@ constexpr Duration kPacingInterval = std::chrono::milliseconds{2};
 // venue gets a lower rate and not a growing queue.
 constexpr Duration kLogonServiceTime = std::chrono::milliseconds{100};
 constexpr int kLogonRoundTrips = 8;
+// Of one process. Logons for a higher rate would only wait for each other's handshakes.
+constexpr double kMaxHandshakeRate = Seconds{1} / HandshakePacer::kInterval;
 // Limits the closes in progress, so that they do not delay the last orders and handoffs. A terminal that
 // takes longer than the lease, for example to wait for a paused node, no longer counts.
 constexpr std::size_t kMaxClosingCount = 128;
@@ -122,7 +124,9 @@ void Shard::start_setup_logons(double credit) {
        --credit) {
     Terminal* terminal = waiting_for_logon_.front();
     const Seconds logon_time = kLogonServiceTime + kLogonRoundTrips * terminal->get_class().link.rtt.max;
-    if (static_cast<double>(logging_on_.size()) > logon_rate_ * logon_time.count()) break;
+    if (static_cast<double>(logging_on_.size()) >
+        std::min(logon_rate_, kMaxHandshakeRate) * logon_time.count())
+      break;
     terminal->start_logon();
     logging_on_.push_back(terminal);
     waiting_for_logon_.pop_front();

@@ -1,6 +1,7 @@
 #include "support/child_process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -80,6 +81,19 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal) {
   if (!exit_status_) kill(pid_, signal);
+}
+
+void ChildProcess::pin_to_core(std::size_t core_index) const {
+  cpu_set_t cores{};
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_from_errno("cannot read the CPU affinity");
+  std::vector<int> core_numbers;
+  for (int number = 0; number < CPU_SETSIZE; ++number) {
+    if (CPU_ISSET(number, &cores)) core_numbers.push_back(number);
+  }
+  CPU_ZERO(&cores);
+  CPU_SET(core_numbers[core_index % core_numbers.size()], &cores);
+  if (sched_setaffinity(pid_, sizeof cores, &cores) != 0 && errno != ESRCH)
+    throw_from_errno("cannot set the CPU affinity");
 }
 
 std::optional<int> ChildProcess::poll_exit() {

@@ -31,6 +31,8 @@ class ChildProcess {
   int get_pid() const { return pid_; }
   // Has no effect once the exit status has been collected.
   void send_signal(int signal);
+  // Restricts the process, and the threads that it starts later, to one of this process's cores.
+  void pin_to_core(std::size_t core_index) const;
   // Both return the exit status, or nothing while the process runs. On an EventLoop, poll on SIGCHLD.
   std::optional<int> poll_exit();
   std::optional<int> wait_for_exit(Duration timeout);

@@ -56,7 +56,7 @@ TEST(HostPlanTest, LowersThePriorityOnlyOfNodesThatOutnumberTheCores) {
   const auto hosts = load_hosts_text("hosts = [{ address = '127.0.0.1', core_count = 8 }]");
   const std::string text = "terminals = [{ name = 'a', count = 1 }]\ngateway_count = ";
   EXPECT_EQ(make_plan(load_scenario_text(text + "12"), hosts, 0).node_nice_increment, 0);
-  EXPECT_EQ(make_plan(load_scenario_text(text + "600"), hosts, 0).node_nice_increment, 16);
+  EXPECT_EQ(make_plan(load_scenario_text(text + "600"), hosts, 0).node_nice_increment, 19);
 }
 
 TEST(HostPlanTest, SaturatedHostHasOneProxyOrTerminalProcessPerCore) {
