@@ -203,6 +203,8 @@ class Endpoint {
   bool is_delivery_stalled() const;
   // How long the datagrams of established connections have recently waited. Zero without overload.
   Duration get_queue_delay() const;
+  // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
+  void set_busy(bool is_busy);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is
   // waiting for a last packet, and the delivery store has received every record.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;

@@ -116,6 +116,10 @@ using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
 // when either restarts. No call here calls the store.
 class PeerNetwork {
  public:
+  // An empty message reports that its sender is overloaded, and may need this long for its next sign of life.
+  // It is the period of a Linux CPU quota.
+  static constexpr Duration kOverloadReportLifetime = std::chrono::milliseconds{100};
+
   static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
   static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
 
@@ -129,6 +133,8 @@ class PeerNetwork {
   virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
   // It changes whenever further bytes of a message arrive.
   virtual std::uint64_t get_received_size(PeerLinkId /*link*/) const { return 0; }
+  // How long the other server's process waits for a core, according to its latest packet.
+  virtual Duration get_peer_scheduling_delay(PeerLinkId /*link*/) const { return {}; }
   // How long a live peer may currently take to answer, judging by the other links.
   virtual Duration get_max_answer_time() const { return {}; }
 

@@ -41,6 +41,7 @@ class Host {
   // Requires that the host is down. Applies `fault` to the disk first.
   void start_process(DiskFault fault = DiskFault::kNone);
   // The next four do nothing while the host is down.
+  void set_cpu_costs(const CpuCosts& costs) { config_.cpu_costs = costs; }
   void pause_process(Duration duration);
   void kill_process();
   void crash_process(Duration downtime, DiskFault fault = DiskFault::kNone);

@@ -16,8 +16,9 @@ struct CpuCosts {
   Duration read{};      // Of one datagram from the socket.
   Duration datagram{};  // If the Endpoint handles it.
   Duration transmit{};
-  Duration handshake{};  // A server's.
-  Duration order{};      // In the venue's application.
+  Duration handshake{};      // A server's.
+  Duration order{};          // In the venue's application.
+  Duration max_core_wait{};  // After each sleep and each 3 ms of work. Drawn uniformly.
 };
 
 // Each delay is drawn uniformly from zero to its maximum.

@@ -97,8 +97,19 @@ void Process::run_disk_work() {
   run_step_if_due();
 }
 
+bool Process::wait_for_core() {
+  constexpr Duration kTimeSlice = 3ms;
+  const Duration max_wait = host_.get_config().cpu_costs.max_core_wait;
+  const bool has_slept = step_time_ > resume_time_;
+  if (max_wait == 0s || (!has_slept && step_time_ < time_slice_end_)) return false;
+  pause_until(step_time_ + environment_.scheduler.get_random().draw_duration(max_wait));
+  time_slice_end_ = resume_time_ + kTimeSlice;
+  return true;
+}
+
 void Process::run_step_if_due() {
   if (step_time_ != environment_.scheduler.get_time()) return;
+  if (wait_for_core()) return;
   try {
     const auto start_time = std::chrono::steady_clock::now();
     run_step();

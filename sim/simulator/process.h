@@ -40,6 +40,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void schedule_step(TimePoint time);
   void schedule_disk_work();
   void run_disk_work();
+  // Returns whether the due step has been postponed.
+  bool wait_for_core();
   void run_step_if_due();
   void run_step();
   void read_socket();
@@ -58,6 +60,7 @@ class Process : public std::enable_shared_from_this<Process> {
   TimePoint step_time_ = kNever;
   Duration step_cpu_time_{};
   TimePoint disk_work_time_ = kNever;
+  TimePoint time_slice_end_;
   bool has_woken_ = false;
   std::size_t immediate_step_count_ = 0;
   OpenLog log_;

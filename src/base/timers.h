@@ -47,13 +47,15 @@ inline Duration get_repeat_interval(Duration rtt, Duration elapsed_time) {
 // When to transmit an unanswered message again. The times count from its first transmission.
 struct RepeatSchedule {
   Duration get_interval(Duration elapsed_time) const {
-    return std::max({get_repeat_interval(rtt, elapsed_time), min_interval, answer_timeout - elapsed_time});
+    return std::max({get_repeat_interval(rtt, elapsed_time), min_interval, answer_timeout - elapsed_time,
+                     std::min(elapsed_time, max_doubled_interval)});
   }
 
   Duration rtt{};
   Duration answer_timeout{};  // No repetition is due before it.
   Duration min_interval{};
-  std::uint8_t copy_count = 0;  // They follow each transmission at once.
+  Duration max_doubled_interval{};  // Up to it, the intervals double.
+  std::uint8_t copy_count = 0;      // They follow each transmission at once.
 };
 
 // Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").

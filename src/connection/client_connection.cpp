@@ -7,6 +7,8 @@ namespace {
 
 // After a deliberate close, delays the fence so that CLOSE, which carries the reason, arrives first.
 constexpr Duration kFenceDelay = 1s;
+// An overloaded owner's silence rarely means a restart, and the queries would double its input.
+constexpr int kQueueDelaysPerQuery = 8;
 
 }  // namespace
 
@@ -360,7 +362,8 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && is_answer_overdue()) {
+  } else if (owner_ && is_answer_overdue() &&
+             get_silence() >= kQueueDelaysPerQuery * stream_.get_peer_queue_delay()) {
     owner_->send_liveness_query(context_);
   }
   return transmit;

@@ -31,7 +31,8 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
-  if (profile_.handshake_link_flag)
+  // The answers to copies omit the time for which the first flight has waited.
+  if (profile_.handshake_link_flag && !was_complete)
     context_.link_load.add_rtt_sample(packet.id.client_route, get_rtt(), context_.now);
   if (!remaining_flight_count_) remaining_flight_count_ = profile_.max_answered_flight_count;
   if (!is_complete() || was_complete) return;
@@ -60,7 +61,8 @@ bool ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
   if (!timer_.poll_due(context_.now, get_rtt())) return false;
   timer_.limit_deadline(context_.now + get_max_interval());
-  timer_.postpone(context_.now + std::min(get_common_rtt(), context_.config.liveness_timeout / 16));
+  timer_.postpone(context_.now + std::min(std::max(get_common_rtt(), 2 * context_.scheduling_delay),
+                                          context_.config.liveness_timeout / 16));
   if (remaining_flight_count_ && --*remaining_flight_count_ == 0) timeout_.start(get_rtt());
   stream_.send_output(context_, address_, cookie_, SIZE_MAX);
   return true;

@@ -213,6 +213,7 @@ Duration Connection::get_reply_delay() const {
 }
 
 void Connection::receive_packet(const Packet& packet) {
+  const Duration silence = get_silence();
   keepalive_.reset_silence();
   if (packet.header.has_frames) {
     is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
@@ -233,7 +234,7 @@ void Connection::receive_packet(const Packet& packet) {
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
   if (is_in_group(context_.links) && stream_.get_latest_rtt() != earlier_rtt)
-    context_.link_load.add_rtt_sample(get_route(), stream_.get_latest_rtt(), context_.now);
+    sample_link_rtt(silence - packet.header.acknowledgement->delay);
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   if (is_kept && packet.header.segment) {
@@ -280,6 +281,16 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
                   handle_.get_value()};
 }
 
+// The stream measures its latest packet, which misses the time that the earlier ones waited for the peer to
+// run.
+void Connection::sample_link_rtt(Duration answer_time) {
+  const bool is_lossless =
+      stream_.get_long_term_loss_rate() == 0 && stream_.get_send_buffer().get_unreceived_ranges().empty();
+  context_.link_load.add_rtt_sample(
+      get_route(), std::max<Duration>(stream_.get_latest_rtt(), is_lossless ? answer_time : 0s),
+      context_.now);
+}
+
 void Connection::update_late_link_count() {
   const bool is_late = stream_.is_peer_late() && !has_ended();
   if (std::exchange(is_late_link_, is_late) != is_late)
@@ -299,6 +310,8 @@ void Connection::write_stream(OutgoingPacket& packet) {
     stream_.postpone_probe(context_.now, std::min(context_.link_load.late_link_count, kMaxLateLinkCount),
                            context_.config.liveness_timeout / 8);
   }
+  if (is_in_group(context_.links) && packet.header.segment && stream_.get_long_term_loss_rate() == 0)
+    stream_.delay_probe_until(context_.now + context_.link_load.get_peak_rtt(context_.now));
   if (packet.header.segment && !packet.header.segment->allows_late_ack)
     keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;

@@ -61,6 +61,7 @@ class Connection : public HandoffHost {
   void send_datagram(ByteView message);
 
   const EndpointConfig& get_config() const final { return context_.config; }
+  Duration get_scheduling_delay() const final { return context_.scheduling_delay; }
   Stream& get_stream() final { return stream_; }
   EpochVotes& get_votes() final { return channel_->get_votes(); }
   std::optional<LogPosition> find_committed_position() const override { return LogPosition{}; }
@@ -146,13 +147,15 @@ class Connection : public HandoffHost {
     return get_access() >= Access::kSendOnly && !has_ended() && is_activation_committed();
   }
   Duration get_queue_delay() const {
-    return is_in_group(context_.application) ? context_.queue_delay + input_delay_ : 0s;
+    return is_in_group(context_.application) ? context_.queue_delay + input_delay_
+                                             : context_.scheduling_delay;
   }
   // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
   Duration get_reply_delay() const;
   Status check_writable() const;
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
+  void sample_link_rtt(Duration answer_time);
   void update_late_link_count();
   void close_if_ack_is_final();
   void stop_waiting_for_capacity() { context_.capacity_waiters.remove_waiter({awaited_capacity_, handle_}); }

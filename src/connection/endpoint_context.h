@@ -85,7 +85,8 @@ struct EndpointContext {
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
   Recorder recorder;
   HandoffCredit handoff_credit;
-  Duration queue_delay{};  // See Endpoint::get_queue_delay.
+  Duration queue_delay{};       // See Endpoint::get_queue_delay.
+  Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;
   absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;

@@ -48,7 +48,7 @@ class KeepaliveTimer {
                          Duration liveness_timeout) const {
     if (is_dormant_ && silence_start_time_ == kNever) return kNever;
     const Duration idle_time = get_idle_time(side, liveness_timeout);
-    Duration interval = liveness_timeout / 64;
+    Duration interval = std::clamp(rtt, liveness_timeout / 64, liveness_timeout / 16);
     if (repeats_early && side == Side::kClient)
       interval = std::min(interval, get_repeat_interval(rtt, get_silence(last_ping_time_)));
     const TimePoint deadline = std::max(last_receive_time + idle_time, last_ping_time_ + interval);

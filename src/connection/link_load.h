@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "base/timers.h"
 #include "wire/packet_header.h"
 
@@ -12,16 +14,24 @@ class LinkLoad {
   void add_rtt_sample(Route link, Duration rtt, TimePoint now) {
     if (std::exchange(latest_link_, link) != link) earlier_sample_ = latest_sample_;
     latest_sample_ = {rtt, now};
+    const Duration common_rtt = std::min(get_common_rtt(now), kSampleLifetime / kRttsPerAnswer);
+    if (common_rtt >= get_peak_rtt(now)) peak_sample_ = {common_rtt, now};
   }
   // The lower RTT of the two links that were measured last. Zero if they were not measured recently.
   Duration get_common_rtt(TimePoint now) const {
     return now - earlier_sample_.time > kSampleLifetime ? 0s
                                                         : std::min(latest_sample_.rtt, earlier_sample_.rtt);
   }
-  // How long a live peer may take to answer. At 30% loss one exchange in a hundred needs seven attempts, and
-  // each takes about two RTTs.
+  // The highest recent common RTT. The time for which a process waits for a core varies widely.
+  Duration get_peak_rtt(TimePoint now) const {
+    if (peak_sample_.rtt == 0s) return 0s;
+    return std::chrono::duration_cast<Duration>(peak_sample_.rtt *
+                                                std::exp2(-1.0 * (now - peak_sample_.time) / kPeakHalfLife));
+  }
+  // How long a live peer may take to answer.
   Duration get_max_answer_time(TimePoint now, Duration link_rtt = 0s) const {
-    return std::min(14 * std::max(link_rtt, get_common_rtt(now)), kSampleLifetime);
+    return std::min(kRttsPerAnswer * std::max({link_rtt, get_common_rtt(now), get_peak_rtt(now)}),
+                    kSampleLifetime);
   }
 
   int opening_link_count = 0;
@@ -37,10 +47,14 @@ class LinkLoad {
 
   // It bounds how much later than usual a failed peer is noticed.
   static constexpr Duration kSampleLifetime = 10s;
+  // At 30% loss one exchange in a hundred needs seven attempts, and each takes about two RTTs.
+  static constexpr int kRttsPerAnswer = 14;
+  static constexpr Duration kPeakHalfLife = 1s;  // An idle node samples two links in this time.
 
   Route latest_link_ = 0;
   Sample latest_sample_;
   Sample earlier_sample_;  // Of another link.
+  Sample peak_sample_;
 };
 
 }  // namespace hst::core

@@ -249,7 +249,11 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (const std::optional<SocketAddress> address = path_validator_.write_challenge(packet.frames))
     return Transmit{*address, channel_->seal_packet(context_, packet, buffer), handle_.get_value()};
   if (is_activation_committed()) {
-    if (welcome_timer_.poll_due(context_.now, get_expected_rtt())) packet.frames.write_tagged(PingFrame{});
+    if (welcome_timer_.is_running() &&
+        welcome_timer_.poll_due(context_.now, {.rtt = get_expected_rtt(),
+
+                                               .min_interval = context_.queue_delay}))
+      packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }
   return send_packet(packet, buffer);

@@ -18,9 +18,22 @@ std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
 
 }  // namespace
 
+void Dispatcher::measure_scheduling_delay(TimePoint now) {
+  // A client's application may leave its endpoint alone for a long time.
+  if (!context_.status_secret) return;
+  const TimePoint deadline = std::min(context_.scheduler.get_next_deadline(), store_poller_.get_deadline());
+  if (deadline <= context_.now || deadline > now) return;
+  scheduling_delay_.add_timer_lateness(now - deadline);
+}
+
+void Dispatcher::update_queue_delay() {
+  context_.queue_delay = ingress_queue_.get_delay(context_.now) + context_.scheduling_delay;
+}
+
 void Dispatcher::advance_time(TimePoint now) {
+  measure_scheduling_delay(now);
   context_.now = std::max(context_.now, now);
-  context_.queue_delay = ingress_queue_.get_delay(context_.now);
+  update_queue_delay();
   context_.handoff_credit.advance_time(context_.now);
   // Only liveness applies here, before any queued packet is read. Retransmissions and handoff timeouts wait
   // for poll_transmit, because those packets may make them unnecessary.
@@ -53,6 +66,8 @@ void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, 
   const IngressQueue::Classification classification = classify_datagram(datagram);
   if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
   if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
+  if (is_busy_ && classification.traffic_class == TrafficClass::kNewHandshake)
+    return shed_datagram(source, datagram);
   if (classification.first_flight) report_queued_link(source, datagram);
   if (!ingress_queue_.push({source, datagram}, arrival_time, classification)) shed_datagram(source, datagram);
 }
@@ -81,12 +96,16 @@ Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
 }
 
 void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
+  context_.scheduling_delay = scheduling_delay_.get_delay();
   ingress_queue_.observe_socket(context_.now, is_socket_backlogged);
+  if (ingress_queue_.has_recent_socket_backlog(context_.now) ||
+      ingress_queue_.get_delay(context_.now) >= PeerRouter::kMinReportedOverload)
+    peer_router_.report_overload();
   if (ingress_queue_.is_empty()) return;
   while (const auto datagram = ingress_queue_.pop_expired(context_.now))
     shed_datagram(datagram->source, datagram->bytes);
   while (handle_queued_batch() == kPrefetchBatchSize) continue;
-  context_.queue_delay = ingress_queue_.get_delay(context_.now);
+  update_queue_delay();
 }
 
 std::size_t Dispatcher::handle_queued_batch() {

@@ -2,6 +2,7 @@
 
 #include "endpoint/ingress_queue.h"
 #include "endpoint/listener.h"
+#include "endpoint/scheduling_delay.h"
 #include "endpoint/status_responder.h"
 #include "endpoint/store_poller.h"
 #include "peer/peer_router.h"
@@ -19,6 +20,7 @@ class Dispatcher {
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
   void queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time);
   void handle_queued_datagrams(bool is_socket_backlogged);
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   TimePoint get_next_deadline() const;
@@ -41,6 +43,8 @@ class Dispatcher {
   Duration get_peer_silence(const HandoffTarget& target) const;
 
  private:
+  void measure_scheduling_delay(TimePoint now);
+  void update_queue_delay();
   void report_queued_link(const SocketAddress& source, ByteView datagram);
   // Returns the number of datagrams.
   std::size_t handle_queued_batch();
@@ -61,6 +65,8 @@ class Dispatcher {
   StatusResponder status_responder_{context_, table_};
   StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
   IngressQueue ingress_queue_;
+  bool is_busy_ = false;
+  SchedulingDelay scheduling_delay_;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

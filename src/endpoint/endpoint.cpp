@@ -217,6 +217,8 @@ bool Endpoint::is_delivery_stalled() const { return implementation_->get_context
 
 Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }
 
+void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
+
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();
   return context.statistics.connection_count <= ignored_handle_count && context.closing_count == 0 &&

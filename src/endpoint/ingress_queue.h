@@ -60,6 +60,7 @@ class IngressQueue {
   bool is_empty() const { return size_ == 0; }
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
   Duration get_delay(TimePoint now) const;
+  bool has_recent_socket_backlog(TimePoint now) const { return now <= query_hold_time_; }
   // How long the oldest datagram of kInProgress has waited.
   Duration get_in_progress_wait(TimePoint now) const {
     return in_progress_.empty() ? 0s : now - in_progress_.front().arrival_time;

@@ -66,10 +66,12 @@ void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writ
 }
 
 RepeatSchedule ClientHandoff::get_probe_schedule() const {
-  if (get_state() == kProbing) return host_.get_stream().get_repeat_schedule();
+  const RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
+  if (get_state() == kProbing) return schedule;
   // The commit is due one round trip after READY.
   return {.rtt = kConsentedProbeRtt,
-          .answer_timeout = 2 * (consent_.target_rtt + host_.get_stream().get_handoff_queue_delay())};
+          .answer_timeout = 2 * (consent_.target_rtt + host_.get_stream().get_handoff_queue_delay()),
+          .max_doubled_interval = schedule.max_doubled_interval};
 }
 
 bool ClientHandoff::apply_trigger(Trigger trigger) {

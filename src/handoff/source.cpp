@@ -132,7 +132,8 @@ void SourceHandoff::enter_state() {
       timeout_.start(host_.get_config().freeze_timeout);
       return host_.emit_event(FreezeRequested{machine_.get_epoch()});
     case kTransferring:
-      return timeout_.start(host_.get_config().vote_timeout);
+      // Where processes wait for a core, an abort would only add a retry to the load.
+      return timeout_.start(host_.get_config().vote_timeout + 4 * host_.get_scheduling_delay());
     case kVotedAbort:
       timeout_.stop();
       return announce_vote(Vote::kAbortVote);

@@ -188,6 +188,22 @@ std::uint64_t PeerRouter::get_received_size(PeerLinkId link) const {
   return peer_link == nullptr ? 0 : peer_link->get_received_size();
 }
 
+Duration PeerRouter::get_peer_scheduling_delay(PeerLinkId link) const {
+  const PeerLink* peer_link = find_link(link);
+  return peer_link == nullptr ? 0s : peer_link->get_peer_scheduling_delay();
+}
+
+// A datagram needs no acknowledgement, so it leaves however late this server reads its socket.
+void PeerRouter::report_overload() {
+  constexpr int kReportCount = 5;  // At 30% loss, all are lost once in 400 times.
+  if (context_.now < next_overload_report_time_) return;
+  next_overload_report_time_ = context_.now + kOverloadReportLifetime / kReportCount;
+  for (const ConnectionHandle handle : store_links_) {
+    if (PeerLink* link = find_link(PeerLinkId{handle.get_value()}))
+      link->send_datagram({.body = StoreMessage{}});
+  }
+}
+
 // --- Routing ---
 
 ServerConnection& PeerRouter::schedule_party(ConnectionHandle handle) {
@@ -231,6 +247,7 @@ void PeerRouter::handle_event(const Event& event) {
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
     offers_.remove_link(event.handle);
+    store_links_.erase(event.handle);
     handle_link_failure(*peer, {closed->reason_code, closed->reason});
     if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)
       context_.use_replicated_store().handle_link_failure(PeerLinkId{event.handle.get_value()});
@@ -242,6 +259,9 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
     peer->keep_alive();
+    store_links_.insert(link);
+    // Clients take late commits for silence, and the answer to a member's ping may wait behind the entries.
+    if (context_.recorder.get_wait_start_time() <= context_.now - kMinReportedOverload) report_overload();
     return context_.use_replicated_store().handle_message(PeerLinkId{link.get_value()}, peer->key.name,
                                                           store_message->data);
   }

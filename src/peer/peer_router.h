@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "connection/connection_table.h"
@@ -11,6 +13,9 @@ namespace hst::core {
 // Owns an endpoint's peer links, and routes their messages to the handoffs and the replicated store.
 class PeerRouter final : public PeerNetwork {
  public:
+  // The least silence that a log group requires for a failover.
+  static constexpr Duration kMinReportedOverload = 20ms;
+
   PeerRouter(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
   ~PeerRouter();
 
@@ -19,6 +24,8 @@ class PeerRouter final : public PeerNetwork {
   PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();
+  // Tells the store's peers that this server runs, although their messages may wait or be dropped.
+  void report_overload();
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
                                           ConnectionHandle source);
@@ -36,6 +43,7 @@ class PeerRouter final : public PeerNetwork {
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
   std::uint64_t get_received_size(PeerLinkId link) const override;
+  Duration get_peer_scheduling_delay(PeerLinkId link) const override;
   Duration get_max_answer_time() const override {
     return context_.link_load.get_max_answer_time(context_.now);
   }
@@ -70,6 +78,8 @@ class PeerRouter final : public PeerNetwork {
   ConnectionTable& table_;
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
+  absl::btree_set<ConnectionHandle> store_links_;  // Those that have brought a message for the store.
+  TimePoint next_overload_report_time_ = kImmediately;
   OfferQueue offers_;
 };
 

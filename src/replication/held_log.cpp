@@ -104,7 +104,7 @@ void HeldLog::handle_reconnection(const Peer& peer) {
   if (!slot) return;
   consensus_->handle_reconnection(*slot);
   proposals_.mark_all_unsent();
-  next_inquiry_time_ = TimePoint::min();
+  inquiry_timer_ = {};
 }
 
 void HeldLog::run_update(bool is_tick) {
@@ -134,16 +134,15 @@ void HeldLog::run_tick() {
   const Leader* leader = consensus_->find_leader();
   proposals_.remove_expired(now);
   if (!table_.is_sealed()) next_members_ = select_orphan_members(context_, group);
+  bool is_disturbed = owner_monitor_.is_lost(owner_monitor_.get_min_silence());
   // The links between all members are open in advance, so that an election needs no handshake.
   for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
     if (!table_.is_sealed() || (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
       context_.peers.monitor_peer(group.get_member(slot));
     }
+    is_disturbed |= !context_.peers.is_usable(group.get_member(slot));
   }
-  // A node that has missed the end of its generation finds out here.
-  if (table_.is_sealed() || now < next_inquiry_time_) return;
-  next_inquiry_time_ = now + PeerTable::kHeartbeatInterval;
-  send_inquiry();
+  if (!table_.is_sealed() && inquiry_timer_.poll_due(now, is_disturbed)) send_inquiry();
 }
 
 void HeldLog::send_inquiry() {

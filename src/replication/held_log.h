@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "replication/consensus.h"
+#include "replication/inquiry_timer.h"
 #include "replication/owner_monitor.h"
 #include "replication/ownership_table.h"
 #include "replication/proposal_queue.h"
@@ -86,7 +87,7 @@ class HeldLog {
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
-  TimePoint next_inquiry_time_ = TimePoint::min();
+  InquiryTimer inquiry_timer_;
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;  // Since the last tick.
   TimePoint expiry_time_ = kNever;

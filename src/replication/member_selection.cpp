@@ -59,6 +59,8 @@ void MemberSelector::handle_node_change() {
   const auto local_node = std::ranges::find(config.nodes, config.node_name, &LogNode::name);
   if (local_node != config.nodes.end()) local_node_ = *local_node;
   candidates_ = rank_candidates(config.nodes, config.node_name);
+  candidate_peers_.clear();
+  for (const LogNode& node : candidates_) candidate_peers_.push_back(&context_.peers.get_peer(node.name));
 }
 
 // The nodes of a large cluster do not start within member_timeout of each other. Substitutes for the late
@@ -70,9 +72,8 @@ bool MemberSelector::may_be_starting(const Peer& peer) const {
 }
 
 // A node that has not been asked yet counts as serving, so that it gets asked.
-MemberSelector::Option MemberSelector::make_option(const LogNode& node,
+MemberSelector::Option MemberSelector::make_option(const LogNode& node, Peer& peer,
                                                    const std::vector<Member>& current_members) const {
-  Peer& peer = context_.peers.get_peer(node.name);
   Option option{&node, &peer, std::ranges::count(current_members, node.name, &Member::name) > 0};
   const NodeHealth health = context_.peers.is_responsive(peer) ? peer.get_health() : NodeHealth{};
   if ((context_.peers.is_silent(peer) && !may_be_starting(peer)) || health.is_disk_failed) {
@@ -89,13 +90,15 @@ MemberSelector::Option MemberSelector::make_option(const LogNode& node,
 std::vector<MemberSelector::Option> MemberSelector::list_options(
     const std::vector<Member>& current_members) const {
   std::vector<Option> options;
-  for (const LogNode& node : candidates_) options.push_back(make_option(node, current_members));
+  for (std::size_t index = 0; index < candidates_.size(); ++index)
+    options.push_back(make_option(candidates_[index], *candidate_peers_[index], current_members));
   const std::vector<LogNode>& nodes = context_.config.nodes;
   for (const Member& member : current_members) {
     if (member.name == local_node_.name || std::ranges::count(candidates_, member.name, &LogNode::name) > 0)
       continue;
     const auto node = std::ranges::find(nodes, member.name, &LogNode::name);
-    if (node != nodes.end()) options.push_back(make_option(*node, current_members));
+    if (node != nodes.end())
+      options.push_back(make_option(*node, context_.peers.get_peer(node->name), current_members));
   }
   return options;
 }

@@ -35,7 +35,7 @@ class MemberSelector {
   };
 
   bool may_be_starting(const Peer& peer) const;
-  Option make_option(const LogNode& node, const std::vector<Member>& current_members) const;
+  Option make_option(const LogNode& node, Peer& peer, const std::vector<Member>& current_members) const;
   std::vector<Option> list_options(const std::vector<Member>& current_members) const;
   // Indexes into `options`, in ascending order.
   std::vector<std::size_t> select_options(const std::vector<Option>& options) const;
@@ -44,6 +44,7 @@ class MemberSelector {
   Context& context_;
   LogNode local_node_;
   std::vector<LogNode> candidates_;
+  std::vector<Peer*> candidate_peers_;  // In the same order.
 };
 
 }  // namespace hst::replication

@@ -18,6 +18,7 @@ class MessageLink {
 
   // Takes the buffer of a large `message` instead of copying it.
   void send_message(Bytes& message);
+  bool has_queue() const { return !queue_.empty(); }
   bool can_flush() const { return !queue_.empty() && has_network_capacity(); }
   // Passes queued bytes to the network while that has capacity.
   void flush_queue();

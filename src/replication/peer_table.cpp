@@ -30,6 +30,8 @@ void PeerTable::set_local_health(NodeHealth health) {
 void PeerTable::handle_message(PeerLinkId link_id, const std::string& peer_name, ByteView input) {
   Link& link = get_link(link_id, peer_name);
   if (link.is_closed) return;
+  if (input.empty())
+    return record_activity(link, schedule_.get_time() + PeerNetwork::kOverloadReportLifetime);
   std::optional<Message> message = decode_message(input);
   const auto* heartbeat = message ? std::get_if<Heartbeat>(&*message) : nullptr;
   if (heartbeat && link.incarnation == Incarnation{}) link.incarnation = heartbeat->incarnation;
@@ -83,7 +85,9 @@ void PeerTable::handle_heartbeat(Link& link, const Heartbeat& heartbeat) {
     send_heartbeat(link.messages, /*is_ping=*/false);
   } else if (std::exchange(peer.is_ping_unanswered_, false)) {
     // The estimate at most doubles, because a sample may include retransmissions or a pause of the peer.
-    peer.rtt_ = std::min<Duration>(schedule_.get_time() - peer.ping_time_, 2 * peer.rtt_ + 1ms);
+    const Duration sample = schedule_.get_time() - peer.ping_time_;
+    peer.rtt_ = std::min<Duration>(sample, 2 * peer.rtt_ + 1ms);
+    peer.is_rtt_growing_ = peer.rtt_ < sample;
   }
 }
 
@@ -95,11 +99,16 @@ void PeerTable::handle_link_failure(PeerLinkId link_id) {
 }
 
 bool PeerTable::can_flush_links() const {
-  return std::ranges::any_of(links_, [](const auto& link) { return link.second.messages.can_flush(); });
+  return may_have_queue_ &&
+         std::ranges::any_of(links_, [](const auto& link) { return link.second.messages.can_flush(); });
 }
 
 void PeerTable::flush_links() {
-  for (auto& [id, link] : links_) link.messages.flush_queue();
+  if (!std::exchange(may_have_queue_, false)) return;
+  for (auto& [id, link] : links_) {
+    link.messages.flush_queue();
+    may_have_queue_ |= link.messages.has_queue();
+  }
 }
 
 void PeerTable::sample_link_input() {
@@ -107,10 +116,18 @@ void PeerTable::sample_link_input() {
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kProbeInterval;
   for (auto& [id, link] : links_) {
+    if (!link.peer.is_ping_unanswered_) continue;
     const std::uint64_t size = network_->get_received_size(id);
-    if (std::exchange(link.received_size, size) < size && link.incarnation == link.peer.incarnation_)
-      link.peer.input_time_ = now;
+    if (std::exchange(link.received_size, size) < size) record_activity(link, now);
+    // If the waits are distributed exponentially, one in 3,000 is longer.
+    if (link.peer.link_ == &link.messages)
+      link.peer.max_core_wait_ = 4 * network_->get_peer_scheduling_delay(id);
   }
+}
+
+void PeerTable::record_activity(const Link& link, TimePoint time) {
+  if (link.incarnation == link.peer.incarnation_)
+    link.peer.activity_time_ = std::max(link.peer.activity_time_, time);
 }
 
 void PeerTable::close_unused_links() {
@@ -163,20 +180,30 @@ void PeerTable::send_ping(Peer& peer, Duration min_interval) {
   send_heartbeat(*peer.link_, /*is_ping=*/true);
 }
 
+// Any message shows that the peer runs, its own ping included. Pings then only keep the RTT current.
+void PeerTable::monitor_peer(Peer& peer) {
+  const Duration interval = kHeartbeatInterval + (get_member_timeout() - member_timeout_) / 2;
+  const bool is_ping_needed = peer.is_rtt_growing_ || schedule_.get_time() >= peer.receive_time_ + interval;
+  send_ping(peer, is_ping_needed ? interval : kQuietInterval);
+}
+
 std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
   return peer.link_ ? peer.link_->get_backlog_size() : 0;
 }
 
 Duration PeerTable::get_silence(const Peer& peer) const {
   if (!peer.is_ping_unanswered_) return 0s;
-  const TimePoint start_time = std::max({peer.ping_time_ + peer.rtt_, peer.receive_time_, peer.input_time_});
-  return std::max<Duration>(schedule_.get_time() - start_time, 0s);
+  const TimePoint start_time =
+      std::max({peer.ping_time_ + peer.rtt_, peer.receive_time_, peer.activity_time_});
+  return std::max<Duration>(schedule_.get_time() - start_time - peer.max_core_wait_, 0s);
 }
 
 bool PeerTable::is_responsive(const Peer& peer) const {
   // A monitored peer becomes silent before its last message has this age.
-  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + get_member_timeout();
-  return &peer == &local_peer_ || (!is_silent(peer) && schedule_.get_time() < peer.receive_time_ + max_age);
+  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + peer.max_core_wait_ + get_member_timeout();
+  return &peer == &local_peer_ ||
+         (!is_silent(peer) &&
+          schedule_.get_time() < std::max(peer.receive_time_, peer.activity_time_) + max_age);
 }
 
 }  // namespace hst::replication

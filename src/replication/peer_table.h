@@ -35,10 +35,12 @@ class Peer {
   bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.
   TimePoint next_open_time_ = TimePoint::min();
   TimePoint receive_time_ = TimePoint::min();
-  TimePoint input_time_ = TimePoint::min();  // Of the last sample that found new bytes on one of its links.
+  TimePoint activity_time_ = TimePoint::min();  // Up to which new bytes or an overload report show it alive.
   TimePoint ping_time_ = TimePoint::min();
   bool is_ping_unanswered_ = false;
+  Duration max_core_wait_{};  // For which its process may not run, as far as it has reported overload.
   Duration rtt_{};
+  bool is_rtt_growing_ = true;  // The latest sample exceeded `rtt_`.
 };
 
 class PeerListener {
@@ -57,6 +59,8 @@ class PeerListener {
 class PeerTable {
  public:
   static constexpr Duration kHeartbeatInterval = 1s;
+  // For periodic messages whose answer is not expected to change. They add an eighth to the heartbeats.
+  static constexpr Duration kQuietInterval = 8 * kHeartbeatInterval;
   static constexpr Duration kProbeInterval = 5ms;
 
   PeerTable(const ReplicatedLogConfig& config, Incarnation incarnation, Schedule& schedule,
@@ -86,9 +90,7 @@ class PeerTable {
   // Does nothing while the previous ping is unanswered, or younger than `min_interval`.
   void send_ping(Peer& peer, Duration min_interval);
   // A peer's silence is measured only while it is monitored in every tick, or probed.
-  void monitor_peer(Peer& peer) {
-    send_ping(peer, kHeartbeatInterval + (get_member_timeout() - member_timeout_) / 2);
-  }
+  void monitor_peer(Peer& peer);
   void probe_peer(Peer& peer) { send_ping(peer, kProbeInterval); }
 
   bool is_connected(const Peer& peer) const { return peer.is_connected_; }
@@ -128,6 +130,7 @@ class PeerTable {
     buffer_.clear();
     core::append_tagged_message(buffer_, message);
     link.send_message(buffer_);
+    may_have_queue_ |= link.has_queue();
   }
   // An overload of all links must not make their peers look dead.
   Duration get_member_timeout() const {
@@ -136,6 +139,7 @@ class PeerTable {
   Link& get_link(PeerLinkId link_id, const std::string& peer_name);
   void open_link(Peer& peer);
   void close_link(Link& link);
+  static void record_activity(const Link& link, TimePoint time);
   void detach_link(Link& link);
   void send_heartbeat(MessageLink& link, bool is_ping);
   void dispatch_message(Link& link, const Message& message);
@@ -151,6 +155,7 @@ class PeerTable {
   Peer& local_peer_;
   std::map<PeerLinkId, Link> links_;
   TimePoint next_sample_time_ = TimePoint::min();
+  bool may_have_queue_ = false;  // Otherwise no wake-up needs to visit `links_`.
   Bytes buffer_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 // Bounds the work of one loop iteration.
 constexpr int kMaxStartsPerIteration = 256;
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
+// A node with a core of its own opens its links to 600 gateways in this time.
+constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
 
@@ -135,6 +137,10 @@ bool HandoffScheduler::is_expired(const Request& request) const {
   return request.is_cancelled || context_.get_time() >= request.plan->deadline;
 }
 
+bool HandoffScheduler::has_waited_for_link(const Request& request) const {
+  return context_.get_time() - request.scheduled_time >= kMaxLinkWait;
+}
+
 void HandoffScheduler::queue_request(ConnectionHandle handle, Request& request) {
   request.stage = Stage::kQueued;
   queue_.push_back(handle);
@@ -166,7 +172,20 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   }
 }
 
+// A handshake for each connection would prolong both the drain and the overload. Handoffs over few links also
+// share their packets and commits. The PlacementReconciler completes the move when the overload has ended.
+const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
+                                                         const Request& request) const {
+  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate() ||
+      request.is_target_avoided || !has_waited_for_link(request) ||
+      context_.endpoint.get_queue_delay() == Duration{}) {
+    return nullptr;
+  }
+  return targets_.find_linked(host.state.account, *request.plan);
+}
+
 const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, const Request& request) const {
+  if (const ClusterNode* gateway = find_interim_target(host, request)) return gateway;
   if (!request.is_target_avoided) return targets_.find_available(host.state.account, *request.plan);
   // A target that answers this node may still be unreachable for the client.
   MovePlan retry_plan = *request.plan;
@@ -192,6 +211,16 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
 }
 
 void HandoffScheduler::check_requests() {
+  bool has_waiting_logons = false;
+  for (; !handshake_queue_.empty(); handshake_queue_.pop_front()) {
+    const auto entry = requests_.find(handshake_queue_.front());
+    if (entry == requests_.end()) continue;
+    has_waiting_logons = entry->second.cause == MoveCause::kAdmission && has_waited_for_link(entry->second);
+    if (find_interim_target(*context_.sessions.find_host(entry->first), entry->second) == nullptr) break;
+    queue_.push_back(entry->first);
+  }
+  // Further logons would wait until they time out, while other admission nodes may be idle.
+  context_.endpoint.set_busy(has_waiting_logons);
   for (auto& [handle, request] : requests_) check_request(*context_.sessions.find_host(handle), request);
   if (!requests_.empty()) check_timer_.set_timeout(kCheckInterval);
 }

@@ -80,11 +80,13 @@ class HandoffScheduler {
   };
 
   bool is_expired(const Request& request) const;
+  bool has_waited_for_link(const Request& request) const;
   void queue_request(ConnectionHandle handle, Request& request);
   // Starts an attempt for a queued request, makes the request wait, or finishes it.
   void process_request(SessionHost& host, Request& request);
   void process_first_request(std::deque<ConnectionHandle>& queue);
-  // Returns null if no gateway is available.
+  // Both return null if no gateway is available.
+  const ClusterNode* find_interim_target(const SessionHost& host, const Request& request) const;
   const ClusterNode* select_target(const SessionHost& host, const Request& request) const;
   void start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway);
   void check_requests();

@@ -5,6 +5,8 @@ namespace {
 
 // No event reports that a gateway is available again. This is also how long a refusal counts.
 constexpr Duration kPlacementCheckInterval = std::chrono::milliseconds{500};
+// The sessions can trade here, so their moves wait for an overload to end, unless they may be its cause.
+constexpr int kOverloadDelayFactor = 20;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ void PlacementReconciler::check_placement(SessionHost& host) {
 void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
-  const Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
+  Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
+  if (context_.endpoint.get_queue_delay() > Duration{}) delay *= kOverloadDelayFactor;
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
     std::vector<SessionHost*> hosts = context_.sessions.find_hosts(entry->first);

@@ -12,16 +12,24 @@ const ClusterNode* TargetSelector::find_eligible(std::string_view account, const
 }
 
 const ClusterNode* TargetSelector::find_available(std::string_view account, const MovePlan& plan) const {
-  const auto is_available = [this](const ClusterNode& gateway) {
-    return find_refusal(gateway.name) == nullptr && !is_silent(gateway.to_handoff_target());
-  };
   if (!plan.avoided_target.empty()) {
     const auto is_preferred = [&](const ClusterNode& gateway) {
       return gateway.name != plan.avoided_target && is_available(gateway);
     };
     if (const ClusterNode* gateway = find_target(account, plan, is_preferred)) return gateway;
   }
-  return find_target(account, plan, is_available);
+  return find_target(account, plan, std::bind_front(&TargetSelector::is_available, this));
+}
+
+const ClusterNode* TargetSelector::find_linked(std::string_view account, const MovePlan& plan) const {
+  return find_target(account, plan, [this](const ClusterNode& gateway) {
+    return context_.endpoint.get_peer_link_state(gateway.to_handoff_target()) == PeerLinkState::kOpen &&
+           is_available(gateway);
+  });
+}
+
+bool TargetSelector::is_available(const ClusterNode& gateway) const {
+  return find_refusal(gateway.name) == nullptr && !is_silent(gateway.to_handoff_target());
 }
 
 bool TargetSelector::are_all_shutting_down(TimePoint start_time) const {

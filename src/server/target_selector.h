@@ -39,6 +39,8 @@ class TargetSelector {
   // that is not silent and has not refused recently.
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
+  // Like find_available, among the gateways to which a link is open.
+  const ClusterNode* find_linked(std::string_view account, const MovePlan& plan) const;
   // Whether every eligible gateway's last refusal is kShuttingDown and arrived after `start_time`.
   bool are_all_shutting_down(TimePoint start_time) const;
   bool is_silent(const HandoffTarget& target) const;
@@ -54,6 +56,7 @@ class TargetSelector {
 
   const ClusterNode* find_target(std::string_view account, const MovePlan& plan,
                                  const Directory::GatewayFilter& filter) const;
+  bool is_available(const ClusterNode& gateway) const;
   const Refusal* find_refusal(const std::string& name) const;
 
   const Context& context_;

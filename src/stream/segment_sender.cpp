@@ -286,18 +286,21 @@ bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0
 Duration SegmentSender::get_probe_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
   const Duration min_margin = is_path_lossy() ? kLossyProbeMargin : profile_->clean_probe_margin;
-  const Duration base = rtt.get_current() + 2 * peer_queue_delay_ + get_measured_queue_delay() / 2 +
+  // A commit passes several overloaded processes, and each probe adds to their load.
+  const int queue_count = recovery_.has_recent_loss() ? 2 : 2 << std::min<int>(probe_count_, 3);
+  const Duration base = rtt.get_current() + queue_count * peer_queue_delay_ + get_measured_queue_delay() / 2 +
                         std::max(4 * rtt.get_deviation(), min_margin) +
                         (is_ack_late_ ? kLateAckDelay : kAckDelay);
   // Without earlier loss, silence more likely means a queue than a burst of losses.
   const int backoff_divisor = recovery_.get_long_term_loss_rate() > 0
                                   ? profile_->probe_backoff_divisor
                                   : std::min(profile_->probe_backoff_divisor, 4);
+  const Duration max_timeout = kMaxProbeInterval + 2 * peer_queue_delay_;
   Duration timeout = base;
-  for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < kMaxProbeInterval; ++count)
+  for (int count = kProbesWithoutBackoff; count < probe_count_ && timeout < max_timeout; ++count)
     timeout += timeout / backoff_divisor;
   // After an overload the smoothed RTT can be many seconds, and only new packets correct it.
-  return std::min(timeout, kMaxProbeInterval);
+  return std::min(timeout, max_timeout);
 }
 
 }  // namespace hst::core

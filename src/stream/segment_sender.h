@@ -35,6 +35,7 @@ class SegmentSender {
   bool is_peer_late() const { return probe_count_ > 1; }
   // Multiplies the time until the next probe.
   void postpone_probe(TimePoint now, int factor, Duration max_timeout);
+  void delay_probe_until(TimePoint time) { probe_deadline_ = std::max(probe_deadline_, time); }
   bool is_probe_due() const { return is_probe_due_; }
   // Completes `packet`. `is_reply` says that it carries an ACK for which the peer is waiting.
   void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);

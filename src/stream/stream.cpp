@@ -53,8 +53,12 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
             .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) + queue_time,
             .copy_count = kHandoffCopyCount};
   }
-  if (queue_time > 0s)
-    return {.rtt = get_current_rtt(), .min_interval = get_answer_timeout(answer_time) + queue_time};
+  if (const Duration delay = std::max(queue_time, get_peer_queue_delay()); delay > 0s) {
+    // A handoff passes about eight queues, so a longer wait suggests a loss.
+    return {.rtt = get_current_rtt(),
+            .min_interval = get_answer_timeout(answer_time) + delay,
+            .max_doubled_interval = std::min<Duration>(8 * delay, 2s)};
+  }
   return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
 }
 

@@ -58,6 +58,7 @@ class Stream {
   bool is_probe_due() const { return sender_.is_probe_due(); }
   // See SegmentSender.
   bool is_peer_late() const { return sender_.is_peer_late(); }
+  void delay_probe_until(TimePoint time) { sender_.delay_probe_until(time); }
   void postpone_probe(TimePoint now, int factor, Duration max_timeout) {
     sender_.postpone_probe(now, factor, max_timeout);
   }

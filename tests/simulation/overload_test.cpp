@@ -13,9 +13,11 @@ struct OverloadConfig {
   int cpu_slowdown = 1;  // Relative to the roofline in performance.md.
   Duration order_cpu_time = 1us;
   std::optional<Duration> failover_timeout;
+  std::size_t gateway_count = 2;
+  Duration max_core_wait{};
 };
 
-// One admission node, and two gateways of which only the first has terminals.
+// One admission node, and gateways of which the last has no terminals.
 class OverloadedVenue {
  public:
   explicit OverloadedVenue(const OverloadConfig& config) : config_(config) {
@@ -23,6 +25,9 @@ class OverloadedVenue {
     DirectoryState directory = venue_.get_directory();
     directory.members.back().weight = 1e-9;
     venue_.set_directory(directory);
+    simulation_.get_observers().on_transition = [this](HostIndex, const TraceRecord& record) {
+      if (record.machine == "source" && record.to_state == "aborted") ++abort_count_;
+    };
     simulation_.run_for(1s);
     wait_for_repair(simulation_);
     for (Host*& host : terminal_hosts_)
@@ -63,6 +68,43 @@ class OverloadedVenue {
   }
 
   void pause_gateway(Duration duration) { simulation_.get_host(1).pause_process(duration); }
+  // Acts like a CPU quota on a busy process: it runs for only `run_time` in each `period`.
+  void throttle_gateway(Duration run_time, Duration period, Duration duration) {
+    for (Duration delay = run_time; delay < duration; delay += period)
+      simulation_.get_scheduler().schedule_after(delay, [=, this] { pause_gateway(period - run_time); });
+  }
+  // Returns the number of sessions that remain on them after `duration`.
+  std::size_t drain_half_of_gateways(Duration duration) {
+    DirectoryState directory = venue_.get_directory();
+    for (std::size_t index = 1; index <= config_.gateway_count / 2; ++index)
+      directory.drain_marks.insert(directory.members[index].name);
+    venue_.set_directory(directory);
+    simulation_.run_for(duration);
+    std::size_t count = 0;
+    for (std::size_t index = 1; index <= config_.gateway_count / 2; ++index) count += count_sessions(index);
+    return count;
+  }
+  // Returns the sessions that are not on their account's gateway after `duration`.
+  std::string end_overload(Duration duration) {
+    for (Host* server : simulation_.get_servers()) server->set_cpu_costs({});
+    simulation_.run_for(duration);
+    return venue_.describe_misplaced_sessions([](const SessionHistory&) { return true; });
+  }
+  void end_admission_overload() { simulation_.get_host(0).set_cpu_costs({}); }
+  std::size_t count_sessions(std::size_t node_index) {
+    return simulation_.get_host(node_index).get_program<ServerProgram>().get_server().get_connection_count();
+  }
+  std::uint64_t count_datagrams() { return simulation_.get_network().get_statistics().datagram_count; }
+  std::size_t get_abort_count() const { return abort_count_; }
+  // Elections and replaced members.
+  std::uint64_t count_group_changes() {
+    std::uint64_t count = 0;
+    for (const Host* server : simulation_.get_servers()) {
+      const ReplicationStatus status = server->get_process().get_log().replicated->get_status();
+      count += status.election_count + status.member_change_count;
+    }
+    return count;
+  }
   std::uint64_t count_waiting_logons() const {
     return history_.terminals.size() - count_connected_terminals();
   }
@@ -82,7 +124,8 @@ class OverloadedVenue {
                           .datagram = 5 * unit,
                           .transmit = 5 * unit,
                           .handshake = 500 * unit,
-                          .order = config_.order_cpu_time},
+                          .order = config_.order_cpu_time,
+                          .max_core_wait = config_.max_core_wait},
             .socket_capacity = 8192,
             .log = {.segment_size = 1 << 20}};
   }
@@ -111,6 +154,7 @@ class OverloadedVenue {
   }
 
   OverloadConfig config_;
+  std::size_t abort_count_ = 0;  // Of handoff attempts.
   Simulation simulation_{/*seed=*/1, std::getenv("HST_SIM_TRACE") != nullptr};
   FaultInjector faults_{simulation_, /*is_replicated=*/false};
   Coverage coverage_;
@@ -119,7 +163,7 @@ class OverloadedVenue {
                         .coverage = coverage_,
                         .is_replicated = true,
                         .has_shutdown = !config_.queues_datagrams};
-  Venue venue_{simulation_, history_, std::vector(3, make_node_config())};
+  Venue venue_{simulation_, history_, std::vector(1 + config_.gateway_count, make_node_config())};
   std::array<Host*, 4> terminal_hosts_{};
 };
 
@@ -176,6 +220,7 @@ TEST(OverloadTest, OrdersAtFourTimesTheCapacityCauseNoFailover) {
       {"slow handlers", 1, 300us, 1000},
       {"slow handlers and few connections", 1, 300us, 4},
       {"a quarter of a core", 4, 4us, 4000},
+      {"a tenth of a core", 10, 10us, 1000},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
@@ -192,7 +237,68 @@ TEST(OverloadTest, OrdersAtFourTimesTheCapacityCauseNoFailover) {
       venue.run_orders(capacity / 4, 10s);
       EXPECT_LT(venue.count_waiting_orders(), capacity / 4.0 * to_seconds(25ms));
     });
+    EXPECT_EQ(venue.count_group_changes(), 0U);
   }
+}
+
+// Their sockets overflow and drop the log's acknowledgements too, so the goodput falls.
+TEST(OverloadTest, NodesThatCannotReadTheirSocketsCauseNoFailover) {
+  for (const auto& [cpu_slowdown, terminal_count] : {std::pair(10, 4000), std::pair(20, 1000)}) {
+    const int capacity = kOrderCapacity / cpu_slowdown;
+    OverloadedVenue venue({.cpu_slowdown = cpu_slowdown, .failover_timeout = 100ms});
+    venue.connect_terminals(terminal_count);
+    venue.run_orders(4 * capacity, 2s);
+    venue.run_orders(capacity / 10, 15s);
+    EXPECT_LT(venue.count_waiting_orders(), capacity / 10.0 * to_seconds(25ms));
+    EXPECT_EQ(venue.count_group_changes(), 0U);
+  }
+}
+
+// The part of scenarios/wide_drain.toml that does not depend on the load test's own processes.
+TEST(OverloadTest, NodesThatWaitForACoreNeitherRepeatNorAbortTheirWork) {
+  constexpr int kTerminalCount = 400;
+  constexpr int kOrderRate = 300;
+  OverloadedVenue venue({.gateway_count = 40, .max_core_wait = 400ms});
+  venue.run_logons(kTerminalCount / 40, 40s);
+  venue.run_logons(1, 20s);
+  EXPECT_LT(venue.count_waiting_logons(), 5U);
+  const std::uint64_t earlier_count = venue.count_datagrams();
+  venue.run_orders(kOrderRate, 10s);
+  const double datagrams_per_order = (venue.count_datagrams() - earlier_count) / (10.0 * kOrderRate);
+  EXPECT_EQ(venue.count_group_changes(), 0U);
+  EXPECT_EQ(venue.drain_half_of_gateways(10s), 0U);
+  EXPECT_EQ(venue.end_overload(10s), "");
+  fmt::print("{:.1f} datagrams per order, {} in all, {} aborts\n", datagrams_per_order,
+             venue.count_datagrams(), venue.get_abort_count());
+  EXPECT_LT(datagrams_per_order, 7);
+  EXPECT_LT(venue.get_abort_count(), kTerminalCount / 100.0);
+}
+
+// Each logon needs a new link, and the links open more slowly than the logons arrive.
+TEST(OverloadTest, LogonsThatWaitForLinksDeferFurtherOnes) {
+  OverloadedVenue venue({.gateway_count = 80, .max_core_wait = 400ms});
+  venue.end_admission_overload();
+  venue.run_logons(50, 4s);
+  EXPECT_LT(venue.count_sessions(0), 100U);
+  venue.end_overload(5s);
+  EXPECT_EQ(venue.count_waiting_logons(), 0U);
+}
+
+TEST(OverloadTest, WaitingForACoreCausesNoFailover) {
+  OverloadedVenue venue({.failover_timeout = 100ms, .max_core_wait = 200ms});
+  venue.run_logons(20, 5s);
+  venue.run_orders(1000, 20s);
+  EXPECT_LT(venue.count_waiting_orders(), 2000U);
+  EXPECT_EQ(venue.count_group_changes(), 0U);
+}
+
+TEST(OverloadTest, ACpuQuotaCausesNoFailover) {
+  OverloadedVenue venue({.failover_timeout = 100ms});
+  venue.connect_terminals(1000);
+  venue.throttle_gateway(10ms, 100ms, 4s);
+  venue.run_orders(4 * kOrderCapacity / 10, 2s);
+  venue.run_orders(kOrderCapacity / 40, 4s);
+  EXPECT_LT(venue.count_waiting_orders(), kOrderCapacity / 40.0 * to_seconds(25ms));
 }
 
 }  // namespace
