@@ -58,6 +58,8 @@ The design takes the last row's interval, one datagram, with a ratio of the mean
 | Declare a loss after 4/3 RTT instead of 9/8, so that the ACK can show its repair | At 30% with 4 ms syncs, 3.74 instead of 4.58 bytes per byte. Nothing with fast syncs |
 | Keep the copies inside the window | 15.4 ms (3.71) at 30%, no faster than the design's 15.3 (3.21). Not kept |
 | Forget a large packet in 3 packets instead of 8 | 6.1 (2.06) at 1% with the 600-byte interval. The longer interval saves more. Not kept |
+| A window of 12 KiB, or twice as many gaps in the decoder | Still 0.6% of handoffs above 25 ms at 30%. Not kept |
+| Send due symbols ahead of further new data | Bursts of 12 kB at 10% loss took a mean of 50 instead of 63 ms, and handoffs gained nothing. Not kept |
 
 A trace on the relay showed one more cause: any QUEUE_DELAY stopped the symbols, so a short queue at the gateway became a stall of 130 ms. They now continue up to half an RTT
 of queue delay. The ratio also follows the recent loss rate when that is far above the history. Neither was measured by itself.
@@ -86,6 +88,7 @@ At 1 order/s both send only copies. The p99 excess latency is then 62 ms at 1% a
 - **Thin streams.** Below four packets in a round trip, copies start only after a recent loss. At 1% a lost order therefore usually waits for a probe. Copying every order
   would double the packets of most connections.
 - **Bursts.** The rate assumes independent losses, so the longest bursts take about a round trip.
-- **230 ms at 30%.** About one handoff in a hundred needs a retransmission. The cause was not found.
+- **Runs of losses at 30%.** At 30 ms RTT, 0.6% of handoffs exceed 25 ms. In the one that we traced, about 19 of 25 consecutive packets were lost. A handoff at 230 ms spans
+  five times as many packets, so such a run reaches its p99.
 - **A full queue.** The orders fill 88% of that link, and each handoff resends a round trip of them. A trace shows that the redundancy ends and the backlog stays: below 19 kB in
   flight, full packets leave without pacing, and 40% of them overflow. Not carrying the loss rate across a handoff while redundancy is suspended only lowered the median from 13.7 to 10.6 s.

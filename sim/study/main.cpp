@@ -13,6 +13,7 @@ namespace {
 struct NetworkCase {
   const char* name;
   LinkConditions access_link;
+  StoreKind store = StoreKind::kLocal;  // In the order study.
 };
 
 // One connection that moves back and forth between two servers.
@@ -20,7 +21,7 @@ class Study : public Simulation {
  public:
   Study(const LinkConditions& access_link, const Workload& workload, const HostConfig& config = {})
       : Simulation(/*seed=*/1),
-        servers_{&add_server(config), &add_server(config)},
+        servers_{&add_server(config), &add_server(config), &add_server(config)},
         client_(add_client({}, access_link)),
         history_(open_connection(client_, *servers_[0], workload)) {
     get_network().get_server_link() = {.loss_probability = access_link.loss_probability,
@@ -69,7 +70,7 @@ class Study : public Simulation {
   }
 
  private:
-  std::array<Host*, 2> servers_;
+  std::array<Host*, 3> servers_;  // The third only keeps a copy of the logs.
   Host& client_;
   ConnectionHistory& history_;
 };
@@ -86,7 +87,7 @@ void study_orders(const NetworkCase& network, Duration order_interval) {
   const Duration handoff_interval = 5 * rtt + 120ms;
   const std::vector<ScheduledWrite> orders =
       draw_order_schedule(/*seed=*/1, order_interval, 3 * kHandoffCount * handoff_interval);
-  HostConfig config{.store = StoreKind::kLocal, .min_sync_delay = 300us, .log = {}};
+  HostConfig config{.store = network.store, .min_sync_delay = 300us, .log = {}};
   Study study(network.access_link, make_order_workload(orders), config);
   const double earlier_bytes = study.count_client_bytes();
   const double earlier_datagrams = study.count_client_datagrams();
@@ -174,6 +175,8 @@ void run_studies(bool includes_orders, bool includes_bulk, const std::regex& fil
         {"5% loss, 30 ms", {.delay = 15ms, .loss_probability = 0.05}},
         {"30% loss, 5 ms", {.delay = 2500us, .loss_probability = 0.3}},
         lossy,
+        {"1% loss, 3 copies", {.delay = 15ms, .loss_probability = 0.01}, StoreKind::kReplicated},
+        {"30% loss, 3 copies", lossy.access_link, StoreKind::kReplicated},
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
         {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}},
         {"5 Mbit/s, 20 kB, 5%",
