@@ -1,5 +1,7 @@
 #include "bench/cases/catalog.h"
 
+#include <algorithm>
+
 namespace hst::bench {
 namespace {
 
@@ -39,6 +41,34 @@ BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condi
                                 {"quic_x3", bind(kQuic, 3)}})};
 }
 
+std::vector<BenchmarkCase> list_command_cases() {
+  using namespace std::chrono_literals;
+  return {
+      {"connect", "Time of hst connect to echo a file", {}, 1, {{"hst", measure_connect_command}}},
+      {"ctl", "Time of hst ctl commands", {}, 1000, {{"hst", measure_ctl_command}}},
+      {"log", "Time of hst log and of log recovery", {}, 667, {{"hst", measure_log_command}}},
+      {"interfaces",
+       "Time of a resume and of echoes through each client interface",
+       500ms,
+       1,
+       {{"cpp", std::bind_front(measure_interface, ClientInterface::kCpp)},
+        {"c", std::bind_front(measure_interface, ClientInterface::kC)},
+        {"python", std::bind_front(measure_interface, ClientInterface::kPython)},
+        {"connect", std::bind_front(measure_interface, ClientInterface::kConnect)}}},
+      {"repair",
+       "Time until a member has the log again, after a lost disk or a pause",
+       {},
+       667,
+       {{"hst", measure_repair}}},
+      {"feed",
+       "Time to read the feed through C++ and hst log, and its latency",
+       2s,
+       667,
+       {{"hst", measure_feed}}},
+      {"history_check", "Time of the history check", 3s, 2000, {{"hst", measure_history_check}}},
+  };
+}
+
 }  // namespace
 
 std::vector<BenchmarkCase> list_cases() {
@@ -56,7 +86,7 @@ std::vector<BenchmarkCase> list_cases() {
   auto order_cpu = add_one_copy_variant(bind_implementations(measure_order_cpu, transports));
   order_cpu.front().name = "hst_colocated";
   order_cpu.insert(order_cpu.begin(), {"hst", std::bind_front(measure_order_cpu_at, kClientRtt, kHst)});
-  return {
+  std::vector<BenchmarkCase> cases{
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
        add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods))},
       make_loss_case("0", "through the packet relay, without loss", {}),
@@ -134,29 +164,9 @@ std::vector<BenchmarkCase> list_cases() {
        add_one_copy_variant(bind_implementations(measure_logon_rate, {kHst, kTcpTls}))},
       {"wire_overhead", "Bytes per datagram above the payload", 15s, 1,
        add_one_copy_variant({{"hst", measure_wire_overhead}})},
-      {"connect", "Time of hst connect to echo a file", {}, 1, {{"hst", measure_connect_command}}},
-      {"ctl", "Time of hst ctl commands", {}, 1000, {{"hst", measure_ctl_command}}},
-      {"log", "Time of hst log and of log recovery", {}, 667, {{"hst", measure_log_command}}},
-      {"interfaces",
-       "Time of a resume and of echoes through each client interface",
-       500ms,
-       1,
-       {{"cpp", std::bind_front(measure_interface, ClientInterface::kCpp)},
-        {"c", std::bind_front(measure_interface, ClientInterface::kC)},
-        {"python", std::bind_front(measure_interface, ClientInterface::kPython)},
-        {"connect", std::bind_front(measure_interface, ClientInterface::kConnect)}}},
-      {"repair",
-       "Time until a member has the log again, after a lost disk or a pause",
-       {},
-       667,
-       {{"hst", measure_repair}}},
-      {"feed",
-       "Time to read the feed through C++ and hst log, and its latency",
-       2s,
-       667,
-       {{"hst", measure_feed}}},
-      {"history_check", "Time of the history check", 3s, 2000, {{"hst", measure_history_check}}},
   };
+  std::ranges::copy(list_command_cases(), std::back_inserter(cases));
+  return cases;
 }
 
 }  // namespace hst::bench
