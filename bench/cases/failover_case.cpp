@@ -21,6 +21,21 @@ struct FailoverResult {
   bool is_generator_on_time = true;
 };
 
+// At least kLoadFraction of both the gateway's order rate and its core. Noise or a slow generator can make
+// the search stop early, but cannot make the core busy.
+double find_load_rate(Testbed& testbed, const RunOptions& options) {
+  const Duration duration = options.duration / 4;
+  RateSearch search(testbed, options.connection_count, compute_skewed_rates, kClientRtt);
+  double rate = std::max(kLoadFraction * search.find_rate(duration), kVenueGatewayRate);
+  while (true) {
+    const Trial trial = run_trial(testbed, {duration, compute_skewed_rates(options.connection_count, rate)});
+    const double cpu_fraction = trial.owner_cpu_us_per_order * rate / 1e6;
+    const bool is_saturated = trial.p99_ms > to_milliseconds(2 * kClientRtt);
+    if (cpu_fraction >= kLoadFraction || is_saturated) return rate;
+    rate *= std::clamp(kLoadFraction / cpu_fraction, 1.05, 1.5);
+  }
+}
+
 // Sends `signal` to gateway 0, which owns every connection, after a quarter of the load.
 FailoverResult run_failover(int signal, std::optional<double> order_rate, const RunOptions& options) {
   Testbed testbed({.gateway_count = 3,
@@ -33,13 +48,7 @@ FailoverResult run_failover(int signal, std::optional<double> order_rate, const 
                   options);
   testbed.connect_terminals(options.connection_count);
   testbed.gather_terminals();
-  bool is_capacity_valid = true;
-  if (!order_rate) {
-    RateSearch search(testbed, options.connection_count, compute_skewed_rates, kClientRtt);
-    order_rate = kLoadFraction * search.find_rate(options.duration / 4);
-    // Otherwise the search has found the generator's capacity, and the load would be too low.
-    is_capacity_valid = search.get_last_failed_trial().is_generator_on_time;
-  }
+  if (!order_rate) order_rate = find_load_rate(testbed, options);
   const Load load{.duration = options.duration,
                   .order_rates = compute_skewed_rates(options.connection_count, *order_rate),
                   .traced_terminal_count = options.connection_count};
@@ -59,7 +68,7 @@ FailoverResult run_failover(int signal, std::optional<double> order_rate, const 
   FailoverResult result{.order_rate = *order_rate,
                         .owner_cpu_percent = 100.0 * cpu_time / (load.duration / 4),
                         .generator_lag_ms = get_p99_ms(load_result.generator_lag),
-                        .is_generator_on_time = is_capacity_valid && is_generator_on_time(load_result)};
+                        .is_generator_on_time = is_generator_on_time(load_result)};
   for (const auto& [terminal, trace] : load_result.traces) {
     if (const std::optional<Duration> latency = find_outage_latency(trace.orders, failure_time))
       result.delays.record(*latency - kClientRtt);
@@ -72,6 +81,8 @@ FailoverResult run_failover(int signal, std::optional<double> order_rate, const 
 Measurement measure_failover_delay(std::optional<double> order_rate, const RunOptions& options) {
   const FailoverResult killed = run_failover(SIGKILL, order_rate, options);
   const FailoverResult paused = run_failover(SIGSTOP, killed.order_rate, options);
+  // The fraction varies by a few percent between trials.
+  const bool is_loaded = order_rate || killed.owner_cpu_percent >= 100 * kLoadFraction - 5;
   return {{{"p99_delay", std::max(get_p99_ms(killed.delays), get_p99_ms(paused.delays)), "ms"},
            {"killed_p99", get_p99_ms(killed.delays), "ms"},
            {"killed_p50", get_percentile_ms(killed.delays, 0.5), "ms"},
@@ -81,7 +92,7 @@ Measurement measure_failover_delay(std::optional<double> order_rate, const RunOp
            {"order_rate", killed.order_rate, "orders/s"},
            {"generator_lag_p99", std::max(killed.generator_lag_ms, paused.generator_lag_ms), "ms"},
            {"owner_cpu", killed.owner_cpu_percent, "%"}},
-          killed.is_generator_on_time && paused.is_generator_on_time};
+          is_loaded && killed.is_generator_on_time && paused.is_generator_on_time};
 }
 
 }  // namespace hst::bench
