@@ -345,7 +345,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   update_timers();
   // The server drops a protected packet that arrives ahead of the last handshake flight.
   is_behind_flight_ = channel_ && handshake_ && !context_.cleartext_datagrams.empty();
-  if (!channel_ || is_behind_flight_) return std::nullopt;
+  if (!channel_ || is_behind_flight_ || context_.now < get_batch_time()) return std::nullopt;
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
   const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
@@ -354,6 +354,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
     keepalive_.record_ping(context_.now);
   }
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
+  if (is_awaiting_activation()) failover_->record_poll(transmit.has_value(), stream_.get_rtt());
   if (!transmit) {
     std::optional<Transmit> control = poll_non_owner_channels(buffer);
     if (control) control->flow = handle_.get_value();
@@ -371,7 +372,7 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
 
 // The server of a resume denies the ownership until the last handshake flight has reached it.
 bool ClientConnection::is_answer_overdue() const {
-  const bool may_lack_flight = handshake_ && failover_ && failover_->is_resuming();
+  const bool may_lack_flight = is_awaiting_activation() && failover_->is_resuming();
   return get_silence() >=
          get_expected_rtt() + (may_lack_flight ? failover_->get_handshake_timeout() : kOverdueSilence);
 }
@@ -431,10 +432,11 @@ std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteVie
 
 TimePoint ClientConnection::get_deadline() const {
   if (is_behind_flight_) return kImmediately;
-  TimePoint deadline = std::min(Connection::get_deadline(), retired_channels_.get_deadline());
+  TimePoint deadline =
+      std::min(std::max(Connection::get_deadline(), get_batch_time()), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
   if (failover_) deadline = std::min(deadline, failover_->get_deadline());
-  if (failover_ && !has_ended())
+  if (failover_ && !has_ended() && !handshake_)
     deadline = std::min(deadline, failover_->get_ping_time(keepalive_.get_silence_start_time()));
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());

@@ -82,6 +82,10 @@ class ClientConnection final : public Connection {
 
   void update_timers();
   void monitor_owner();
+  bool is_awaiting_activation() const { return handshake_ && is_established_; }  // Only in a resume.
+  TimePoint get_batch_time() const {
+    return is_awaiting_activation() ? failover_->get_batch_time() : kImmediately;
+  }
   bool is_answer_overdue() const;
   ResumePoint get_resume_point() const;
   void report_final_offset(FinalOffsetResolved result);

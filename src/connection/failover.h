@@ -40,6 +40,12 @@ class Failover {
   LogMember select_member() const;
   Duration get_handshake_timeout() const;
   void write_frames(Writer& frames) const;
+  // The member delivers nothing before the activation, and has all of the lost owner's clients to serve. So
+  // packets leave in batches, four times in an RTT. A batch ends with the first poll that has no packet.
+  void record_poll(bool has_packet, Duration rtt) {
+    if (std::exchange(is_batch_open_, has_packet) && !has_packet) batch_time_ = context_.now + rtt / 4;
+  }
+  TimePoint get_batch_time() const { return batch_time_; }
   // The log of `owner` has the state until then.
   void set_former_owner(const PossibleOwner& owner) { former_owner_ = owner; }
   const std::optional<PossibleOwner>& get_former_owner() const { return former_owner_; }
@@ -92,6 +98,8 @@ class Failover {
   TimePoint outage_start_time_ = kNever;
   TimePoint next_early_handshake_time_ = kImmediately;
   InputMonitor input_monitor_;
+  TimePoint batch_time_ = kImmediately;
+  bool is_batch_open_ = false;
   bool is_fencing_ = false;
 };
 
