@@ -64,6 +64,7 @@ bool is_saturated(const Scenario& scenario, const Host& host, const HostPlan& pl
 // On a saturated host, proxies and terminals together have one process per core, so they rarely wait for
 // each other.
 std::size_t get_max_shard_count(const Scenario& scenario, const Host& host, const HostPlan& plan) {
+  if (plan.pins_processes) return host.core_count;  // Every core gets the same load.
   return is_saturated(scenario, host, plan) ? (host.core_count + 1) / 2 : host.core_count;
 }
 

@@ -49,7 +49,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
   change_callback_ = std::move(change_callback);
   watcher_ = std::jthread([this](const std::stop_token& stop) {
     store_->watch_state(stop, [this](DirectoryState state) {
-      post_to_loop([this, state = std::move(state)] { handle_stored_state(state); });
+      post_to_loop([this, state = std::move(state)]() mutable { handle_stored_state(std::move(state)); });
     });
   });
 }
@@ -86,8 +86,11 @@ void DirectoryWatcher::post_to_loop(std::function<void()> task) {
 }
 
 void DirectoryWatcher::handle_stored_state(DirectoryState state) {
+  if (!directory_file_.empty()) {
+    stored_state_.members = std::move(state.members);
+    return reload_directory_file();
+  }
   stored_state_.members = state.members;
-  if (!directory_file_.empty()) return reload_directory_file();
   if (state != stored_state_) local_changes_ = {};
   stored_state_ = std::move(state);
   update_view();
@@ -127,8 +130,17 @@ void DirectoryWatcher::start_save(std::function<void()> save_files) {
 }
 
 void DirectoryWatcher::update_view() {
-  DirectoryState state = stored_state_;
+  DirectoryState state{{}, stored_state_.drain_marks, stored_state_.overrides, stored_state_.revocations};
   state.apply_change(local_changes_.get_change());
+  // One change arrives several times, and a copy of a large cluster's members takes a millisecond.
+  const auto& [members, drain_marks, overrides, revocations] = directory_.get_state();
+  const auto has_host_name = [](const ClusterNode& node) { return !node.named_addresses.empty(); };
+  if (std::tie(drain_marks, overrides, revocations, members) ==
+          std::tie(state.drain_marks, state.overrides, state.revocations, stored_state_.members) &&
+      std::ranges::none_of(members, has_host_name)) {
+    return;
+  }
+  state.members = stored_state_.members;
   addresses_.update_nodes(state.members);
   if (state == directory_.get_state()) return;
   // A drain needs its targets' current addresses, and a node that returns to service may have a new one.

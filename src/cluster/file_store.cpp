@@ -92,7 +92,7 @@ void FileStore::watch_state(const std::stop_token& stop, const StateCallback& ca
   bool has_failed = false;
   std::optional<FileVersion> members_version;
   std::vector<ClusterNode> members;
-  std::optional<std::pair<FileVersion, std::vector<ClusterNode>>> reported_inputs;
+  std::optional<FileVersion> reported_version;  // Of the directory file, with the current `members`.
   do {
     // The versions are read first, so that a write during the load causes another load.
     const std::pair versions{get_file_version(cluster_file_), get_file_version(directory_file_)};
@@ -100,15 +100,18 @@ void FileStore::watch_state(const std::stop_token& stop, const StateCallback& ca
     // A failure to open a file or to resolve a host name may be transient.
     if (!std::exchange(has_failed, false) && !has_changed) continue;
     try {
-      if (members_version != versions.first) members = load_cluster_file(cluster_file_).nodes;
-      members_version = versions.first;
-      // An edit of the cluster file's settings is no directory change.
-      const std::pair inputs{versions.second, members};
-      if (reported_inputs == inputs) continue;
+      if (members_version != versions.first) {
+        std::vector<ClusterNode> new_members = load_cluster_file(cluster_file_).nodes;
+        // An edit of the cluster file's settings is no directory change.
+        if (new_members != members) reported_version.reset();
+        members = std::move(new_members);
+        members_version = versions.first;
+      }
+      if (reported_version == versions.second) continue;
       DirectoryState state = load_directory_file(directory_file_);
       state.members = members;
       callback(std::move(state));
-      reported_inputs = inputs;
+      reported_version = versions.second;
     } catch (const std::exception& error) {
       has_failed = true;
       if (has_changed)
