@@ -41,10 +41,10 @@ void CloseState::apply_timeout() {
   timeout_.anchor(context_.now);
 }
 
-void CloseState::write_frames(Duration rtt, StreamOffset saved_offset, Capabilities peer_capabilities,
-                              Writer& frames) {
+void CloseState::write_frames(const RepeatSchedule& schedule, StreamOffset saved_offset,
+                              Capabilities peer_capabilities, Writer& frames) {
   if (phase_ < Phase::kClosing) return;
-  if (close_timer_.poll_due(context_.now, rtt) || is_reply_due_) {
+  if (close_timer_.poll_due(context_.now, schedule) || is_reply_due_) {
     frames.write_tagged(CloseFrame{saved_offset, is_deliberate(),
                                    /*requests_reply=*/close_timer_.is_running(), reason_.text});
     const bool has_details = reason_.code != ReasonCode::kUnspecified || reason_.retry_delay > 0s;

@@ -29,7 +29,8 @@ class CloseState {
   void handle_packet(const Packet& packet);
   // Applies the timeout of kClosing or kLingering.
   void apply_timeout();
-  void write_frames(Duration rtt, StreamOffset saved_offset, Capabilities peer_capabilities, Writer& frames);
+  void write_frames(const RepeatSchedule& schedule, StreamOffset saved_offset, Capabilities peer_capabilities,
+                    Writer& frames);
 
   Phase get_phase() const { return phase_; }
   CloseCause get_cause() const { return cause_; }

@@ -257,7 +257,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     // A frozen source does not own FIN, so it must not acknowledge it.
     const ReceiveBuffer& received = stream_.get_receive_buffer();
     close_state_->write_frames(
-        stream_.get_rtt(),
+        {.rtt = stream_.get_rtt(), .min_interval = stream_.get_peer_queue_delay()},
         get_access() == Access::kFrozen ? received.get_acknowledged_offset() : received.get_saved_offset(),
         peer_capabilities_, packet.frames);
   }

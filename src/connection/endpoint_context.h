@@ -87,6 +87,7 @@ struct EndpointContext {
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
   Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.
+  bool has_served_failover_client = false;  // One with a failover_timeout.
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;
   absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;

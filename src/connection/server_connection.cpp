@@ -121,6 +121,7 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
                                     resume_secret_hash_};
   ownership_recorder_ =
       std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
+  context_.has_served_failover_client |= is_resumable();
   if (!is_resumable() || channel_->get_epoch() == Epoch{1}) return;
   // Until the activation is committed, a resume starts from the predecessor's state.
   hold_output();

@@ -197,7 +197,9 @@ Duration PeerRouter::get_peer_scheduling_delay(PeerLinkId link) const {
 void PeerRouter::report_overload() {
   constexpr int kReportCount = 5;  // At 30% loss, all are lost once in 400 times.
   if (context_.now < next_overload_report_time_) return;
-  next_overload_report_time_ = context_.now + kOverloadReportLifetime / kReportCount;
+  // Without a client that fails over, only a silence of a log group's default member_timeout has an effect.
+  const Duration max_silence = context_.has_served_failover_client ? kOverloadReportLifetime : 2s;
+  next_overload_report_time_ = context_.now + max_silence / kReportCount + context_.scheduling_delay;
   for (const ConnectionHandle handle : store_links_) {
     if (PeerLink* link = find_link(PeerLinkId{handle.get_value()}))
       link->send_datagram({.body = StoreMessage{}});

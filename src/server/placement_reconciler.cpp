@@ -27,7 +27,8 @@ void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
   Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
-  if (context_.endpoint.get_queue_delay() > Duration{}) delay *= kOverloadDelayFactor;
+  if (context_.endpoint.get_queue_delay() > Duration{}) overload_end_time_ = now + delay;
+  if (now < overload_end_time_) delay *= kOverloadDelayFactor;
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
     std::vector<SessionHost*> hosts = context_.sessions.find_hosts(entry->first);

@@ -32,6 +32,7 @@ class PlacementReconciler {
   MoveOperations& operations_;
   // The accounts that belong elsewhere, and since when their sessions could have moved.
   absl::btree_map<std::string, TimePoint> misplaced_accounts_;
+  TimePoint overload_end_time_ = TimePoint::min();
   Timer timer_{context_.timers, [this] { move_due_sessions(); }};
 };
 

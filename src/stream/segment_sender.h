@@ -41,6 +41,7 @@ class SegmentSender {
   void fill_packet(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
 
   const RecoveryProfile& get_profile() const { return *profile_; }
+  void set_peer_queue_delay(Duration delay) { peer_queue_delay_ = delay; }
   Duration get_peer_queue_delay() const { return peer_queue_delay_; }
   const LossRecovery& get_recovery() const { return recovery_; }
 
