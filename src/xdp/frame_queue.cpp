@@ -1,7 +1,6 @@
 #include "xdp/frame_queue.h"
 
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <thread>
 
@@ -39,8 +38,9 @@ int FrameQueue::open_socket(const NetworkInterface& interface, std::uint32_t que
   fill_ring_ = send_ring_ = {};
   receive_ring_ = completion_ring_ = {};
   const std::size_t memory_size = (receive_buffer_count + kSendBufferCount) * kBufferSize;
-  memory_.reset(static_cast<std::uint8_t*>(std::aligned_alloc(getpagesize(), memory_size)));
-  if (!memory_) return -ENOMEM;
+  void* memory = mmap(nullptr, memory_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return -errno;
+  memory_ = {static_cast<std::uint8_t*>(memory), Unmapper{memory_size}};
 
   const xsk_umem_config umem_config{
       .fill_size = receive_buffer_count, .comp_size = kSendBufferCount, .frame_size = kBufferSize};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/mman.h>
 #include <xdp/xsk.h>
 
 #include <memory>
@@ -42,8 +43,11 @@ class FrameQueue {
   // Twice what a UdpDriver sends in one iteration.
   static constexpr std::uint32_t kSendBufferCount = 2048;
 
+  struct Unmapper {
+    std::size_t size;
+    void operator()(std::uint8_t* memory) const { munmap(memory, size); }
+  };
   struct Deleter {
-    void operator()(std::uint8_t* memory) const { std::free(memory); }
     void operator()(xsk_umem* umem) const { xsk_umem__delete(umem); }
     void operator()(xsk_socket* socket) const { xsk_socket__delete(socket); }
   };
@@ -59,7 +63,8 @@ class FrameQueue {
   xsk_ring_cons receive_ring_{};
   xsk_ring_prod send_ring_{};
   xsk_ring_cons completion_ring_{};
-  std::unique_ptr<std::uint8_t, Deleter> memory_;
+  // Not from malloc, which could reuse it while the device still writes to it after the close.
+  std::unique_ptr<std::uint8_t, Unmapper> memory_;
   std::unique_ptr<xsk_umem, Deleter> umem_;
   std::unique_ptr<xsk_socket, Deleter> socket_;
   // Both hold offsets in memory_, of buffers that the kernel does not have.
