@@ -32,6 +32,7 @@ class RangeSet {
   std::size_t size() const { return ranges_.size(); }
   const Range<Value>& front() const { return ranges_.front(); }
   void clear() { ranges_.clear(); }
+  void shrink_to_fit() { ranges_.shrink_to_fit(); }
 
   bool contains(Value value) const {
     const auto range = find_first_ending_after(value);

@@ -23,6 +23,7 @@ class Channel {
   bool is_in_order(const Packet& packet) const { return packet.header.number == received_end_; }
   // A packet that is not kept is never SACKed.
   void record_packet(TimePoint now, const Packet& packet, bool is_kept);
+  void forget_packet_gaps() { received_.forget_gaps(); }
 
   // The next two packets will answer a path challenge with `token`. A client that has lost its path gets few
   // challenges.

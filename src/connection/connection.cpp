@@ -8,6 +8,11 @@ constexpr std::size_t kMaxAttachedDatagramSize = 256;
 // However many peers are dead, a link with an RTT of 1 ms still sends eight probes within vote_timeout.
 constexpr int kMaxLateLinkCount = 12;
 
+// The peer has received a reply, and has then had no data to send for kLateAckDelay.
+bool is_late_acknowledgement(const PacketHeader& header) {
+  return !header.segment && header.acknowledgement && header.acknowledgement->delay >= kLateAckDelay;
+}
+
 }  // namespace
 
 Connection::Connection(EndpointContext& context, ConnectionGroup& group, ConnectionHandle handle, Side side,
@@ -63,14 +68,23 @@ void Connection::handle_capacity_growth() {
   notify_application();
 }
 
-Status Connection::set_buffer_quota(std::size_t size, const Connection* partner) {
-  if (buffer_quota_) return Status::kInvalidState;
-  buffer_quota_ =
-      partner != nullptr && partner->buffer_quota_ ? partner->buffer_quota_ : std::make_shared<BufferQuota>();
-  buffer_quota_->limit = size;
+Status Connection::set_buffer_quota(std::size_t size, Connection* partner) {
+  if (std::exchange(has_buffer_quota_, true)) return Status::kInvalidState;
+  if (partner != nullptr && partner != this && partner->has_buffer_quota_) {
+    if (!partner->buffer_quota_) partner->join_buffer_quota(std::make_shared<BufferQuota>());
+    join_buffer_quota(partner->buffer_quota_);
+  } else if (size < group_.profile.send_buffer_size + group_.profile.receive_buffer_size +
+                        stream_.get_buffered_size()) {
+    join_buffer_quota(std::make_shared<BufferQuota>());
+  }
+  if (buffer_quota_) buffer_quota_->limit = size;
+  return Status::kOk;
+}
+
+void Connection::join_buffer_quota(std::shared_ptr<BufferQuota> quota) {
+  buffer_quota_ = std::move(quota);
   stream_.get_send_buffer().add_quota(*buffer_quota_);
   stream_.get_receive_buffer().add_quota(*buffer_quota_);
-  return Status::kOk;
 }
 
 Status Connection::consume(std::size_t size, ByteView record_payload) {
@@ -237,6 +251,11 @@ void Connection::receive_packet(const Packet& packet) {
     sample_link_rtt(silence - packet.header.acknowledgement->delay);
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
+  // After a burst with loss, these allocations would keep all pages of the burst resident.
+  if (is_late_acknowledgement(packet.header) && stream_.get_buffered_size() == 0) {
+    stream_.get_receive_buffer().discard_history();
+    channel_->forget_packet_gaps();
+  }
   if (is_kept && packet.header.segment) {
     handle_kept_segment(*packet.header.segment, packet.data.size());
     for (const OffsetRange& range : stream_.apply_repair_symbols(packet))

@@ -48,7 +48,7 @@ class Connection : public HandoffHost {
     return check_writable() == Status::kOk ? stream_.get_send_buffer().get_free_size() : 0;
   }
   Status request_writable();
-  Status set_buffer_quota(std::size_t size, const Connection* partner);
+  Status set_buffer_quota(std::size_t size, Connection* partner);
   void set_input_delay(Duration delay) { input_delay_ = delay; }
   ByteView peek() const { return is_delivering() ? stream_.get_receive_buffer().peek() : ByteView{}; }
   Status consume(std::size_t size, ByteView record_payload);
@@ -132,8 +132,9 @@ class Connection : public HandoffHost {
   BatchNumber activation_batch_;  // The stream sends nothing before it is committed.
   AcknowledgementGate acknowledgement_gate_;
   KeepaliveTimer keepalive_;
-  std::optional<Channel> channel_;             // Empty until a client's TLS handshake is complete.
-  std::shared_ptr<BufferQuota> buffer_quota_;  // May be null. It outlives the stream.
+  std::optional<Channel> channel_;  // Empty until a client's TLS handshake is complete.
+  // Null while the connection is alone in a quota that it cannot reach. It outlives the stream.
+  std::shared_ptr<BufferQuota> buffer_quota_;
   Stream stream_;
 
  private:
@@ -153,6 +154,7 @@ class Connection : public HandoffHost {
   // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
   Duration get_reply_delay() const;
   Status check_writable() const;
+  void join_buffer_quota(std::shared_ptr<BufferQuota> quota);
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
   void sample_link_rtt(Duration answer_time);
@@ -162,6 +164,7 @@ class Connection : public HandoffHost {
 
   const Side side_;
   const bool is_recorded_;
+  bool has_buffer_quota_ = false;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
   bool is_late_link_ = false;  // It counts in LinkLoad::late_link_count.

@@ -118,7 +118,7 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
   output.set_release_limit(output.get_end_offset());
   if (context_.recorder.get_replicated_store() == nullptr) return;
   const ActivationRecord activation{stream_.get_receive_buffer().get_consumed_offset(), predecessor,
-                                    resume_secret_hash_};
+                                    resume_secret_hash_.get_value()};
   ownership_recorder_ =
       std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
   context_.has_served_failover_client |= is_resumable();
@@ -363,7 +363,7 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Soc
       .client_route = channel_->get_peer_route(),
       .client_rtt = stream_.get_rtt(),
       .buffered_size = stream_.get_buffered_size(),
-      .client = {peer_capabilities_, resume_secret_hash_},
+      .client = {peer_capabilities_, resume_secret_hash_.get_value()},
       .application_protocol = context_.config.application_protocol,
       .state_version = context_.config.state_version,
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/heap_optional.h"
 #include "connection/connection.h"
 #include "connection/log_reporter.h"
 #include "connection/ownership_recorder.h"
@@ -123,7 +124,7 @@ class ServerConnection final : public Connection {
   std::unique_ptr<EndRequestMessage> deferred_end_;        // Waits for the outcome of a vote.
   PathValidator path_validator_;
   LogReporter log_reporter_;
-  std::optional<Secret> resume_secret_hash_;
+  HeapOptional<Secret> resume_secret_hash_;
   ReplyCounter probe_replies_;
   Duration probe_timestamp_{};  // To be echoed.
   RepeatTimer welcome_timer_;

@@ -57,6 +57,11 @@ void ReceivedPackets::write_sack(OutgoingPacket& packet, TimePoint now) {
     forget_oldest_range();
 }
 
+void ReceivedPackets::forget_gaps() {
+  while (numbers_.size() > 1 && numbers_.front().end < segment_end_) forget_oldest_range();
+  numbers_.shrink_to_fit();
+}
+
 void ReceivedPackets::forget_oldest_range() {
   forgotten_end_ = numbers_.front().end;
   numbers_.erase({{}, forgotten_end_});

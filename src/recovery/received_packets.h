@@ -16,6 +16,8 @@ class ReceivedPackets {
   void insert(const PacketHeader& header, TimePoint now);
   // Fills the SACK fields of the packet's acknowledgement, and adds a SackFrame if they do not suffice.
   void write_sack(OutgoingPacket& packet, TimePoint now);
+  // Frees the ranges before that of the last segment. A packet from their gaps then counts as a duplicate.
+  void forget_gaps();
 
  private:
   void forget_oldest_range();

@@ -74,12 +74,6 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   } else if (!packet.data.empty() && sender_.get_recovery().get_long_term_loss_rate() > 0) {
     receive_buffer_.keep_history();
   }
-  // A late acknowledgement says that the peer has had no data for that long.
-  if (const auto& acknowledgement = packet.header.acknowledgement;
-      !packet.header.segment && acknowledgement && acknowledgement->delay >= kLateAckDelay &&
-      receive_buffer_.get_size() == 0) {
-    receive_buffer_.discard_history();
-  }
   sender_.handle_feedback(now, packet, send_buffer_);
   if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
   if (packet.find_frame<RangeQueryFrame>()) {
