@@ -80,6 +80,10 @@ PARTS: dict[str, list[list[list[Case]]]] = {
             ],
         ],
     ],
+    "interfaces": [
+        [[Case("interfaces", "cpp,c,python,connect", ".")]],
+        [[Case("repair", "hst", "."), Case("feed", "hst", ".")]],
+    ],
 }
 
 
