@@ -206,7 +206,10 @@ void NodeProcess::check_disk_space() {
 void NodeProcess::trim_heap() {
   const std::clock_t start_time = std::clock();
   malloc_trim(0);
-  const double cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+  const double latest_cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+  // A single slow call has released the pages of a burst, and the rest of that burst may follow.
+  const double cpu_seconds =
+      std::min(std::exchange(trim_cpu_seconds_, latest_cpu_seconds), latest_cpu_seconds);
   const Duration interval =
       std::clamp(from_seconds(cpu_seconds / kHeapTrimCpuShare), kMinHeapTrimInterval, kMaxHeapTrimInterval);
   loop_.add_timer(read_clock() + interval, [this] { trim_heap(); });
