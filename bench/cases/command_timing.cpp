@@ -1,5 +1,7 @@
 #include "bench/cases/command_timing.h"
 
+#include <fmt/core.h>
+
 namespace hst::bench {
 
 using namespace std::chrono_literals;
