@@ -122,8 +122,11 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   plan.pins_processes = plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * hosts[host_index].core_count;
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
+  if (!is_saturated(scenario, hosts[host_index], plan)) return plan;
   // With a third of the weight, the queues form in the nodes, which can report and prioritize them.
-  if (is_saturated(scenario, hosts[host_index], plan)) plan.node_nice_increment += 5;
+  plan.node_nice_increment += 5;
+  plan.has_core_per_shard =
+      plan.proxy_shards.size() + plan.terminal_shards.size() <= hosts[host_index].core_count;
   return plan;
 }
 

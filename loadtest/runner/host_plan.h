@@ -23,6 +23,7 @@ struct HostPlan {
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.
   std::vector<std::size_t> terminal_shards;
   std::size_t terminal_shard_count = 0;  // Of all hosts.
+  bool has_core_per_shard = false;       // For each proxy and terminal process.
 };
 
 // Returns an unused address of a host.

@@ -54,6 +54,11 @@ class HostRun {
     start_servers({});
     wait_for_log_groups();
     if (!log_on_terminals(read_clock() + kLogonTimeout)) throw_timeout(kLogonTimeout, "the logons");
+    // The kernel would put processes that wake each other on one core.
+    if (config_.plan.has_core_per_shard) {
+      proxies_.pin_to_cores(0);
+      terminals_.pin_to_cores(config_.plan.proxy_shards.size());
+    }
     constexpr Duration kNotificationTime = std::chrono::milliseconds{100};
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
     proxies_.set_start_time(start_time);

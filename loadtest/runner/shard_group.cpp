@@ -43,6 +43,10 @@ void ShardGroup::set_start_time(WallTime start_time) {
   for (Shard& shard : shards_) shard.process->send_line(start_line_);
 }
 
+void ShardGroup::pin_to_cores(std::size_t first_core_index) {
+  for (const Shard& shard : shards_) shard.process->pin_to_core(first_core_index++);
+}
+
 void ShardGroup::stop_shards() {
   for (Shard& shard : shards_) shard.process->send_signal(SIGTERM);
 }

@@ -18,6 +18,8 @@ class ShardGroup {
   void start_shard(std::size_t shard_index, const std::vector<std::string>& extra_arguments);
   // Also applies to the shards that start later.
   void set_start_time(WallTime start_time);
+  // Gives each shard its own core, from `first_core_index` on.
+  void pin_to_cores(std::size_t first_core_index);
   void stop_shards();
 
   bool are_all_ready() const;
