@@ -48,8 +48,14 @@ class FaultScenarioTest : public runner::RunFixture {
 };
 
 TEST_F(FaultScenarioTest, LossyDrain) {
+  // Loss alone delays about one vote in a thousand enough for the client to overtake it.
+  const std::string cuts = R"(events = [
+  { at = "4s", action = "cut", from = "gateway-[4-7]", to = "gateway-[0-3]", one_way = true, duration = "150ms" },
+  { at = "6s", action = "cut", from = "gateway-[4-7]", to = "gateway-[0-3]", one_way = true, duration = "150ms" },
+  { at = "8s", action = "cut", from = "gateway-[4-7]", to = "gateway-[0-3]", one_way = true, duration = "150ms" },)";
   expect_reduced_pass("lossy_drain", {{"count = 2000", "count = 100"},
                                       {"count = 39000", "count = 2100"},
+                                      {"events = [", cuts},
                                       {"order_rate = 5000", "order_rate = 500"},
                                       {"min = 20000", "min = 1000"}});
 }
