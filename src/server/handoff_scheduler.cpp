@@ -178,7 +178,8 @@ const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host
                                                          const Request& request) const {
   if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate() ||
       request.is_target_avoided || !has_waited_for_link(request) ||
-      context_.endpoint.get_queue_delay() == Duration{}) {
+      (context_.endpoint.get_queue_delay() == Duration{} &&
+       (links_.can_start_handshake() || !links_.is_throttled()))) {
     return nullptr;
   }
   return targets_.find_linked(host.state.account, *request.plan);
