@@ -55,7 +55,8 @@ struct RepeatSchedule {
   Duration answer_timeout{};  // No repetition is due before it.
   Duration min_interval{};
   Duration max_doubled_interval{};  // Up to it, the intervals double.
-  std::uint8_t copy_count = 0;      // They follow each transmission at once.
+  std::uint8_t copy_count = 0;      // They follow a transmission at once.
+  bool is_first_copied = true;      // Otherwise only the repetitions have copies.
 };
 
 // Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").
@@ -76,7 +77,7 @@ class RepeatTimer {
   bool poll_due(TimePoint now, const RepeatSchedule& schedule) {
     if (due_copy_count_ > 0) return due_copy_count_-- > 0;
     if (now < deadline_) return false;
-    due_copy_count_ = schedule.copy_count;
+    if (schedule.is_first_copied || deadline_ != kImmediately) due_copy_count_ = schedule.copy_count;
     if (deadline_ == kImmediately) start_time_ = now;
     deadline_ = now + schedule.get_interval(now - start_time_);
     return true;

@@ -31,7 +31,7 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
       target_group_ = {prepare_.epoch,
                        select_member_addresses(host_.get_config(), accept->target_group, client_address_)};
-    host_.get_stream().set_handoff_queue_delay(accept->queue_delay);
+    host_.get_stream().set_handoff_queue_delay(std::max(accept->queue_delay, host_.get_scheduling_delay()));
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
@@ -133,7 +133,8 @@ void SourceHandoff::enter_state() {
       return host_.emit_event(FreezeRequested{machine_.get_epoch()});
     case kTransferring:
       // Where processes wait for a core, an abort would only add a retry to the load.
-      return timeout_.start(host_.get_config().vote_timeout + 4 * host_.get_scheduling_delay());
+      return timeout_.start(host_.get_config().vote_timeout +
+                            4 * (host_.get_scheduling_delay() + peer_->get_scheduling_delay()));
     case kVotedAbort:
       timeout_.stop();
       return announce_vote(Vote::kAbortVote);

@@ -32,6 +32,7 @@ class PeerLink {
   void watch_backlog() { use_connection().request_writable(); }
   Duration get_peer_scheduling_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
   bool is_established() const { return connection_.is_established(); }
+  Duration get_peer_queue_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
   // How long an answer has been overdue, beyond what packet loss explains.
   Duration get_silence() const;
 

@@ -69,6 +69,10 @@ class PeerRouter::Sender final : public PeerSender {
     return link->get_backlog();
   }
 
+  Duration get_scheduling_delay() const override {
+    return peer_->control_link ? peer_->control_link->get_peer_queue_delay() : 0s;
+  }
+
   bool poll_offer_progress() override {
     const std::uint64_t count = peer_->answered_offer_count;
     return std::exchange(polled_answer_count_, count) < count && count <= max_earlier_answer_count_;

@@ -7,8 +7,8 @@ constexpr std::uint8_t kWindowRepeatCount = 4;
 constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
 // Bounds what unexpected loss adds to each step of a handoff on a long path.
 constexpr Duration kMaxAnswerTimeout = 80ms;
-// With copies, the same number of datagrams per second.
-constexpr Duration kMaxCopiedAnswerTimeout = (1 + kHandoffCopyCount) * kMaxAnswerTimeout;
+// Likewise for a burst that loses a message with its copies. It is half of the longest RTT that P5 covers.
+constexpr Duration kMaxCopiedAnswerTimeout = 120ms;
 
 Duration get_answer_timeout(Duration answer_time) {
   return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
@@ -50,17 +50,22 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
 
 RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
   const Duration answer_time = round_trip_count * get_rtt();
-  const Duration queue_time = round_trip_count * handoff_queue_delay_;
+  const Duration delay = std::max(round_trip_count * handoff_queue_delay_, get_peer_queue_delay());
   if (has_recent_loss()) {
+    // Random loss rarely explains two unanswered transmissions with copies.
     return {.rtt = get_current_rtt(),
-            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) + queue_time,
+            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) + delay,
+            .max_doubled_interval = 2 * kMaxCopiedAnswerTimeout,
             .copy_count = kHandoffCopyCount};
   }
-  if (const Duration delay = std::max(queue_time, get_peer_queue_delay()); delay > 0s) {
-    // A handoff passes about eight queues, so a longer wait suggests a loss.
+  if (delay > 0s) {
+    // A handoff passes about eight queues, so a longer wait suggests a loss. These repetitions are so slow
+    // that a loss must not need many.
     return {.rtt = get_current_rtt(),
             .min_interval = get_answer_timeout(answer_time) + delay,
-            .max_doubled_interval = std::min<Duration>(8 * delay, 2s)};
+            .max_doubled_interval = std::min<Duration>(8 * delay, 2s),
+            .copy_count = kHandoffCopyCount,
+            .is_first_copied = false};
   }
   return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
 }
