@@ -34,8 +34,8 @@ PARTS: dict[str, list[list[list[Case]]]] = {
         [
             [
                 Case("handoff_delay", HST + ",tcp_pipelined", "p50"),
-                Case("handoff_delay_loss_1", HST + ",tcp_pipelined_bbr,quic,quic_x2", LOSS_METRICS),
-                Case("handoff_delay_loss_30", HST + ",tcp_pipelined_bbr,quic,quic_x3", LOSS_METRICS),
+                Case("handoff_delay_loss_1", HST + ",tcp_pipelined_bbr,quic,quic_x2,quic_x3", LOSS_METRICS),
+                Case("handoff_delay_loss_30", HST + ",quic,quic_x3", LOSS_METRICS),
             ],
             [Case("order_rate", "hst,hst_xdp,tcp_exported_keys", "short|cpu")],
         ],

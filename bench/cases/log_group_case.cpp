@@ -15,7 +15,7 @@ Measurement make_group_measurement(const WriteRates& concurrent, const WriteRate
                                    Duration failover_time) {
   return {{{"commits_per_core", concurrent.per_cpu_second, "writes/s"},
            {"commit_rate", concurrent.per_second, "writes/s"},
-           {"commit_latency", to_milliseconds(sequential.mean_latency), "ms"},
+           {"commit_latency", to_milliseconds(sequential.latency), "ms"},
            {"failover_time", to_milliseconds(failover_time), "ms"}}};
 }
 
@@ -23,11 +23,12 @@ WriteRates measure_hst_writes(std::uint32_t client_count, const RunOptions& opti
   Testbed testbed({.admission_count = 2, .is_log_enabled = true, .pinned_node = ""}, options);
   testbed.connect_terminals(client_count);
   const Duration initial_cpu_time = testbed.read_total_cpu_time();
-  const auto count = static_cast<double>(
-      testbed.run_load({.duration = options.duration, .closed_loop_depth = 1}).latency.get_count());
-  const double rate = count / to_seconds(options.duration);
-  const WriteRates rates{rate, count / to_seconds(testbed.read_total_cpu_time() - initial_cpu_time),
-                         from_seconds(client_count / rate)};
+  const LatencyHistogram latency =
+      testbed.run_load({.duration = options.duration, .closed_loop_depth = 1}).latency;
+  const auto count = static_cast<double>(latency.get_count());
+  const WriteRates rates{count / to_seconds(options.duration),
+                         count / to_seconds(testbed.read_total_cpu_time() - initial_cpu_time),
+                         latency.get_percentile(0.5).value()};
   testbed.verify_logs();
   return rates;
 }

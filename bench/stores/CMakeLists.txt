@@ -1,1 +1,1 @@
-hst_add_module(hst_bench_stores hst_bench_harness)
+hst_add_module(hst_bench_stores hst_bench_harness hst_bench_transports)

@@ -14,14 +14,14 @@ namespace hst::bench {
 struct WriteRates {
   double per_second = 0;
   double per_cpu_second = 0;  // Of all members.
-  Duration mean_latency{};
+  Duration latency{};
 };
 
 class ExternalStore {
  public:
   virtual ~ExternalStore() = default;
 
-  // Runs the store's own benchmark tool.
+  // Runs the store's own benchmark tool. With one client, only the latency is meaningful.
   virtual WriteRates run_benchmark(std::uint32_t client_count, Duration duration) = 0;
   // Kills the leader, and returns the time until another member has committed a write.
   Duration measure_failover();

@@ -2,9 +2,10 @@
 // valkey-benchmark can send WAITAOF after each SET for a given duration.
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "bench/stores/external_store.h"
+#include "bench/transports/sockets.h"
+#include "hst/event_loop.h"
+#include "support/latency_histogram.h"
 #include "support/units.h"
 
 namespace hst::bench {
@@ -40,18 +41,18 @@ class ValkeyStore final : public ExternalStore {
     // keeps asking, all others would wait for that second.
     const std::unique_ptr<ChildProcess> poller = start_command(
         fmt::format("valkey-benchmark -p {} -c 1 -l -q -- incr poll ; wait 1 0", server_ports_[0]));
+    if (client_count == 1) return {.latency = measure_median_latency(duration)};
     const double initial_count = count_writes();
     const Duration initial_cpu_time = read_member_cpu_time();
     run_command(
-        fmt::format("valkey-benchmark -p {} -c {} --duration {} --threads {} -d 161 -r 100000 -q -- "
-                    "set key:__rand_int__ __data__ ; waitaof 1 1 0",
-                    server_ports_[0], client_count, whole_duration.count(), std::min(client_count, 4U)));
+        fmt::format("valkey-benchmark -p {} -c {} --duration {} --threads 4 -d 161 -q -- "
+                    "set key __data__ ; waitaof 1 1 0",
+                    server_ports_[0], client_count, whole_duration.count()));
     const Duration cpu_time = read_member_cpu_time() - initial_cpu_time;
     const double count = count_writes() - initial_count;
     if (count == 0)
       throw std::runtime_error("valkey-benchmark wrote nothing; it must be version 9.1 or later");
-    const double rate = count / to_seconds(whole_duration);
-    return {rate, count / to_seconds(cpu_time), from_seconds(client_count / rate)};
+    return {count / to_seconds(whole_duration), count / to_seconds(cpu_time)};
   }
 
  private:
@@ -69,6 +70,25 @@ class ValkeyStore final : public ExternalStore {
     const std::string output = run_command(fmt::format("valkey-cli -p {}", server_ports_[member_index]),
                                            fmt::format("set probe 1\nwaitaof 1 {} 100\n", replica_count));
     return output == "OK\n1\n2\n" || output == fmt::format("OK\n1\n{}\n", replica_count);
+  }
+
+  // valkey-benchmark times only the first reply of a sequence.
+  Duration measure_median_latency(Duration duration) const {
+    constexpr std::string_view kReplyExample = "+OK\r\n*2\r\n:1\r\n:1\r\n";
+    const std::string request = fmt::format("set key {}\r\nwaitaof 1 1 0\r\n", std::string(161, 'x'));
+    const OwnedDescriptor socket = create_socket(SOCK_STREAM);
+    connect_socket(socket, parse_address(fmt::format("127.0.0.1:{}", server_ports_[0])));
+    LatencyHistogram latencies;
+    std::string reply{kReplyExample};
+    for (const TimePoint end_time = read_clock() + duration; read_clock() < end_time;) {
+      const TimePoint start_time = read_clock();
+      send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
+      check_condition(recv(socket.get(), reply.data(), reply.size(), MSG_WAITALL) == std::ssize(reply) &&
+                          reply.starts_with("+OK\r\n*2"),
+                      "Valkey did not confirm a write");
+      latencies.record(read_clock() - start_time);
+    }
+    return latencies.get_percentile(0.5).value();
   }
 
   void start_sentinel(int port, Duration failure_timeout) {
