@@ -28,9 +28,8 @@ TimePoint BatchPacer::get_submit_time(std::size_t size, std::size_t uncommitted_
   if (size >= kFullSize) return kImmediately;
   if (fixed_interval_) return open_batch_.is_expedited ? kImmediately : last_submit_time_ + *fixed_interval_;
   const Duration load_interval = static_cast<Duration::rep>(uncommitted_count) * kIntervalPerUncommittedBatch;
-  // An expedited batch does not wait for one commit, but a drain cannot start a commit for each handoff.
-  if (open_batch_.is_expedited)
-    return last_submit_time_ + std::max<Duration>(load_interval - kIntervalPerUncommittedBatch, 0s);
+  // A single handoff never waits, but a drain cannot start a commit for each.
+  if (open_batch_.is_expedited) return last_expedited_time_ + load_interval;
   const bool is_full = open_batch_.waiter_count >= kFullWaiterCount;
   return last_submit_time_ + (is_full ? load_interval : std::max(load_interval, open_batch_.client_interval));
 }

@@ -25,6 +25,7 @@ class BatchPacer {
   TimePoint get_submit_time(std::size_t size, std::size_t uncommitted_count) const;
   void handle_submission(TimePoint now) {
     last_submit_time_ = now;
+    if (open_batch_.is_expedited) last_expedited_time_ = now;
     open_batch_ = {};
   }
   // The open batch has ended without a record, so it has cost no commit.
@@ -39,6 +40,7 @@ class BatchPacer {
 
   const std::optional<Duration> fixed_interval_;
   TimePoint last_submit_time_ = kImmediately;
+  TimePoint last_expedited_time_ = kImmediately;
   OpenBatch open_batch_;
 };
 

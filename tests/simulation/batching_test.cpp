@@ -100,10 +100,10 @@ TEST(BatchingTest, CommitIntervalAppliesToAnyClientAndStore) {
 
 class OpenBatchTest : public testing::Test {
  protected:
-  // Returns the source's handle of a new connection with two unread bytes.
+  // Returns the source's handle of a new connection with three unread bytes.
   ConnectionHandle connect_trader() {
     const HandlePair handles = testbed.connect_client();
-    testbed.send_order(handles, "12");
+    testbed.send_order(handles, "123");
     return handles.source;
   }
   void consume_byte(ConnectionHandle handle) {
@@ -118,6 +118,7 @@ class OpenBatchTest : public testing::Test {
 
 TEST_F(OpenBatchTest, FreezeSubmitsTheBatchDuringACommit) {
   const ConnectionHandle trader = connect_trader();
+  consume_byte(trader);
   const ConnectionHandle moved = connect_trader();
   const PreparedHandoff handoff = testbed.prepare_handoff(moved);
   consume_byte(trader);
