@@ -55,11 +55,13 @@ return {
     "CHUNK direction:direction base_offset offset fin:boolean data:bytes forwarded:boolean",
     "STATE delivered_offset received_offset receive_limit fin_received:boolean saved_offset sent_offset"
       .. " written_offset send_limit fin_written:boolean rtt_us congestion_window loss_rate lost_count"
-      .. " total_count path_token:token source_incarnation:id source_position application_state:bytes",
+      .. " total_count path_token:token source_incarnation:id source_position application_state:bytes"
+      .. " provisional:boolean",
     "VOTE vote:vote",
     "FORGOTTEN",
     "END_REQUEST kind:end_kind" .. REASON,
     "STORE message:store_message",
+    "STATE_COMMITTED",
   },
   cleartext_packets = {
     [0x80] = "HANDSHAKE client_route token:token from_client:boolean peer_link:boolean server_route"

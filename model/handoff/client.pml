@@ -21,7 +21,9 @@ end:
     )
   :: STEP(  /* The client's vote is always the second, so it decides. */
       (pending_epoch == epoch || (IS(MutantClientVotesTwice) && prepared_epoch == epoch && owner_epoch != epoch)) &&
-          (sent[epoch].committed || (sent[epoch].commit_vote && client_phase == Connected)) ->
+          (sent[epoch].committed ||
+           (sent[epoch].commit_vote && client_phase == Connected &&
+            (sent[epoch].is_state_committed || IS(MutantClientSecondsEarlyVote)))) ->
       decide_commit(epoch);
       saved_offset = (IS(MutantCommitWithoutOffset) -> saved_offset : sent[epoch].cutover_offset);
       owner_epoch = epoch;

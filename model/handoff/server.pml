@@ -84,19 +84,30 @@ end:
     )
   :: STEP(  /* Freeze. */
       attempt[epoch] == Preparing && phase[SOURCE] != Ended &&
-          (sent[epoch].ready || IS(MutantStateWithoutConsent)) &&
-          (!has_unsynced_byte[SOURCE] || IS(MutantFreezeBeforeSettling)) ->
+          (sent[epoch].ready || IS(MutantStateWithoutConsent)) ->
       phase[SOURCE] = Frozen;
-      attempt[epoch] = Transferred;
+      attempt[epoch] = Provisional;
       sent[epoch].state = true;
       sent[epoch].cutover_offset = read_offset[SOURCE]
+    )
+  :: STEP(  /* The last batch has committed. */
+      attempt[epoch] == Provisional && phase[SOURCE] != Ended &&
+          (!has_unsynced_byte[SOURCE] || IS(MutantCommitBeforeSettling)) ->
+      attempt[epoch] = Transferred;
+      sent[epoch].is_state_committed = true
     )
   :: STEP(  /* A timeout, a cancellation or a broken peer link before STATE. */
       attempt[epoch] == Offered || attempt[epoch] == Preparing ->
       decide_abort(epoch);
       attempt[epoch] = Idle
     )
-  :: STEP(  /* The same after STATE. A fenced source votes too. */
+  :: STEP(  /* The same, or a refusal, after a provisional STATE. */
+      attempt[epoch] == Provisional ->
+      WITNESS(WitnessSourceAbortsAfterEarlyVote, sent[epoch].commit_vote);
+      decide_abort(epoch);
+      resume_source()
+    )
+  :: STEP(  /* The same after the last commit. A fenced source votes too. */
       attempt[epoch] == Transferred ->
       attempt[epoch] = AbortVoted;
       sent[epoch].abort_vote = true
@@ -157,6 +168,9 @@ end:
       fi
     )
   :: STEP(phase[epoch] == CommitVoted && sent[epoch].aborted -> end_epoch(epoch))
+  :: STEP(  /* The client reports that the source of a provisional STATE is lost. This is not a vote. */
+      phase[epoch] == CommitVoted && !sent[epoch].is_state_committed && phase[SOURCE] == Ended -> end_epoch(epoch)
+    )
   :: STEP(
       IS(MutantRestartIsVote) && phase[epoch] == Ended && sent[epoch].abort_vote && !sent[epoch].aborted ->
       decide_abort(epoch)

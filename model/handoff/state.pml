@@ -12,7 +12,8 @@
 
 mtype:variant = { Unmodified,
   MutantDeliverWhileFrozen,
-  MutantFreezeBeforeSettling,
+  MutantCommitBeforeSettling,
+  MutantClientSecondsEarlyVote,
   MutantResumeOnTimeout,
   MutantSourceVotesTwice,
   MutantTargetVotesTwice,
@@ -37,6 +38,7 @@ mtype:variant = { Unmodified,
   WitnessCommitAfterAbortedAttempt,
   WitnessCommitOverridesAbortVote,
   WitnessAbortOverridesCommitVote,
+  WitnessSourceAbortsAfterEarlyVote,
   WitnessActivationAfterSourceCrash,
   WitnessFinalOffsetExceedsSavedOffset
 }
@@ -47,6 +49,7 @@ mtype:variant = { Unmodified,
 typedef Messages {
   bool offer, accepted, prepare, ready, state;
   bool is_state_invalid;  /* The target's application cannot restore the session from STATE. */
+  bool is_state_committed;  /* STATE is not provisional, or STATE_COMMITTED has followed it. */
   bool commit_vote;  /* From the target. */
   bool abort_vote;   /* From the source, after STATE. */
   bool committed;
@@ -73,8 +76,9 @@ bool is_fenced[ARRAY_SIZE];
 #define Idle 0
 #define Offered 1
 #define Preparing 2
-#define Transferred 3
-#define AbortVoted 4
+#define Provisional 3
+#define Transferred 4
+#define AbortVoted 5
 byte attempt[ARRAY_SIZE];
 byte source_epoch[ARRAY_SIZE];
 byte last_epoch = 1;  /* The epoch counter, which moves with the connection. */
@@ -117,6 +121,7 @@ inline clear_dead_values() {
     log_offset[index] = (index < owner_epoch -> 0 : log_offset[index]);
     if
     :: attempt[index] == Idle && !sent[index].prepare && pending_epoch != index && phase[index] >= Active ->
+      sent[index].is_state_committed = false;
       sent[index].commit_vote = false;
       sent[index].abort_vote = false;
       sent[index].committed = false;

@@ -228,6 +228,7 @@ void ConnectionHistory::record_outcome(Side side, const HandoffFinished& finishe
   if (finished.outcome == HandoffOutcome::kUnknown) return;
   const bool is_committed = finished.outcome == HandoffOutcome::kCommitted;
   record_decision(finished.epoch, is_committed, to_string(side));
+  if (is_committed) verify_state_is_committed(finished.epoch);
   if (side == Side::kServer && !is_committed) ownerships_.back().state = Ownership::State::kActive;
 }
 

@@ -130,7 +130,7 @@ class ConnectionHistory {
   void record_commit(std::uint64_t sequence_number);
   // The owner's store reports that a fence has ended the ownership.
   void record_fence(Epoch epoch, const DeliveryAnswer& fence);
-  // A target has received STATE.
+  // A party has committed the attempt.
   void verify_state_is_committed(Epoch attempt_epoch) const;
   // The client knows of `epoch`, so its next final offset fences that ownership.
   void record_client_epoch(Epoch epoch) { client_epoch_ = std::max(client_epoch_, epoch); }

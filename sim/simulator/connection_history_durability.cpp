@@ -35,12 +35,12 @@ void ConnectionHistory::record_fence(Epoch epoch, const DeliveryAnswer& fence) {
               end_offset, ownership->end_offset);
 }
 
-// STATE of an attempt that has ended may arrive after the source has started further batches.
+// A party may learn the outcome after a later owner has started further batches.
 void ConnectionHistory::verify_state_is_committed(Epoch attempt_epoch) const {
   if (attempts_.back().epoch != attempt_epoch || ownerships_.back().state != Ownership::State::kFrozen)
     return;
   SIM_REQUIRE(!snapshots_.has_uncommitted_snapshot(),
-              "durability: connection {}: STATE left the source before its last batch was committed", index_);
+              "durability: connection {}: a handoff committed before the source's last batch", index_);
 }
 
 // The owner may have consumed more, and may not know of the fence yet.

@@ -88,7 +88,6 @@ void EndpointMonitor::record_commits() {
 std::optional<Reason> EndpointMonitor::validate_state(ConnectionHandle handle) {
   const HandleState* state = find_state(handle);
   if (!state || state->is_resume) return std::nullopt;
-  state->offered_history->verify_state_is_committed(state->epoch);
   if (!environment_.scheduler.get_random().draw_bool(host_.get_config().state_refusal_probability))
     return std::nullopt;
   return Reason(ReasonCode::kInvalidState, "refused by the model application");

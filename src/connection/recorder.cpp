@@ -74,6 +74,12 @@ std::optional<Recorder::HeldOutput> Recorder::poll_released_output() {
   return output;
 }
 
+std::optional<std::uint64_t> Recorder::find_position(BatchNumber batch) const {
+  if (is_committed(batch)) return committed_position_;
+  if (batch == get_open_batch()) return std::nullopt;
+  return batches_[batch.get_value() - committed_batch_.get_value() - 1].position;
+}
+
 bool Recorder::update_stall() {
   const bool is_stalled = open_size_ + submitted_size_ >= max_uncommitted_size_ || isolation_time_ != kNever;
   return std::exchange(is_stalled_, is_stalled) && !is_stalled;

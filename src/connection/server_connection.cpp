@@ -312,11 +312,12 @@ void ServerConnection::release_output(const Recorder::HeldOutput& output) {
   notify_application();
 }
 
-std::optional<LogPosition> ServerConnection::find_committed_position() const {
-  if (!context_.recorder.is_committed(last_batch_)) return std::nullopt;
-  if (!is_recorded()) return LogPosition{};
-  return LogPosition{context_.get_incarnation(/*is_recorded=*/true),
-                     context_.recorder.get_committed_position()};
+std::optional<LastBatch> ServerConnection::find_last_batch() const {
+  if (!is_recorded()) return LastBatch{};
+  const std::optional<std::uint64_t> position = context_.recorder.find_position(last_batch_);
+  if (!position) return std::nullopt;
+  return LastBatch{{context_.get_incarnation(/*is_recorded=*/true), *position},
+                   context_.recorder.is_committed(last_batch_)};
 }
 
 Status ServerConnection::record_checkpoint(ByteView application_state) {

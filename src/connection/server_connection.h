@@ -41,7 +41,7 @@ class ServerConnection final : public Connection {
   // --- Durability ---
 
   void release_output(const Recorder::HeldOutput& output);
-  std::optional<LogPosition> find_committed_position() const override;
+  std::optional<LastBatch> find_last_batch() const override;
   // Ends the epoch, and returns what it delivered.
   DeliveryAnswer handle_client_fence();
   // The log group has fenced the epoch. The records beyond `answer` will never commit.

@@ -8,6 +8,12 @@
 
 namespace hst::core {
 
+// The last batch of records that a connection's output depends on.
+struct LastBatch {
+  LogPosition position;  // After the batch.
+  bool is_committed = true;
+};
+
 class HandoffHost {
  public:
   virtual ~HandoffHost() = default;
@@ -20,8 +26,13 @@ class HandoffHost {
   virtual void emit_event(Event::Details details) = 0;
   // Fills in the time and the connection.
   virtual void trace_transition(TraceRecord record) = 0;
-  // The position of the log, once every record that the connection's output depends on is committed.
-  virtual std::optional<LogPosition> find_committed_position() const = 0;
+  // Empty until that batch is submitted.
+  virtual std::optional<LastBatch> find_last_batch() const = 0;
+
+  bool is_last_batch_committed() const {
+    const std::optional<LastBatch> batch = find_last_batch();
+    return batch && batch->is_committed;
+  }
 };
 
 }  // namespace hst::core

@@ -1,5 +1,6 @@
 #include "handoff/source.h"
 
+#include "base/check.h"
 #include "handoff/public_address.h"
 
 namespace hst::core {
@@ -37,6 +38,8 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
   } else if (const auto* message = std::get_if<VoteMessage>(&body)) {
     if (message->vote == Vote::kCommitted) target_confirmation_ = Confirmation::kReceived;
+    if (message->vote == Vote::kCommitVote && get_state() == kTransferring)
+      early_vote_ = EarlyVote::kReceived;
     apply_trigger(to_trigger(message->vote), "the target aborted the handoff");
   } else if (std::holds_alternative<ForgottenMessage>(body)) {
     target_confirmation_ = Confirmation::kImpossible;
@@ -65,13 +68,16 @@ void SourceHandoff::handle_link_failure(const Reason& reason) {
 bool SourceHandoff::freeze(ByteView application_state) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
+  // It costs another message, and gains nothing for a connection whose next order is far off.
+  const bool is_busy = !host_.is_last_batch_committed() || host_.get_stream().get_sent_packet_count() > 1;
+  if (is_busy) early_vote_ = EarlyVote::kRequested;
   return true;
 }
 
 void SourceHandoff::advance_attempt(TimePoint now) {
   transfer_bytes();
   // An abort would not shorten the wait for this server's own commit, so vote_timeout starts after it.
-  if (get_state() == kTransferring && !host_.find_committed_position()) return;
+  if (get_state() == kTransferring && !host_.is_last_batch_committed()) return;
   if (timeout_.has_expired(now)) {
     if (sender_.is_transfer_pending() && sender_.poll_progress()) {
       timeout_.start(host_.get_config().vote_timeout);
@@ -87,12 +93,20 @@ void SourceHandoff::advance_attempt(TimePoint now) {
 void SourceHandoff::transfer_bytes() {
   if (get_state() == kPreparing || get_state() == kCopying) sender_.copy_ahead();
   if (get_state() == kCopying && !sender_.is_transfer_pending()) apply_trigger(Trigger::kCopyDone);
-  if (get_state() == kTransferring) {
-    const std::optional<LogPosition> position = host_.find_committed_position();
-    if (position && sender_.send_state(consent_, *position, application_state_))
-      apply_trigger(Trigger::kState);
-  }
+  if (get_state() == kTransferring) transfer_state();
   sender_.forward_segments();
+}
+
+void SourceHandoff::transfer_state() {
+  const std::optional<LastBatch> batch = host_.find_last_batch();
+  if (!batch || (!batch->is_committed && early_vote_ == EarlyVote::kNotRequested)) return;
+  if (!sender_.send_state(consent_, *batch, application_state_)) return;
+  const ReceiveBuffer& input = host_.get_stream().get_receive_buffer();
+  HST_CHECK(input.is_fully_acknowledged(),
+            "acknowledged_offset={} is behind consumed_offset={} at the cutover",
+            input.get_acknowledged_offset().get_value(), input.get_consumed_offset().get_value());
+  apply_trigger(Trigger::kState);
+  if (early_vote_ == EarlyVote::kReceived) apply_trigger(Trigger::kCommitVote);
 }
 
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {

@@ -50,9 +50,13 @@ class SourceHandoff {
  private:
   enum class Confirmation : std::uint8_t { kAwaited, kReceived, kImpossible };
 
+  // Whether the target votes during the last commit.
+  enum class EarlyVote : std::uint8_t { kNotRequested, kRequested, kReceived };
+
   bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
   void transfer_bytes();
+  void transfer_state();
   void announce_vote(Vote vote);
   void report_outcome(HandoffOutcome outcome);
   std::string_view describe_timeout() const;
@@ -69,6 +73,7 @@ class SourceHandoff {
   RepeatTimer prepare_timer_;
   bool is_client_involved_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;
+  EarlyVote early_vote_ = EarlyVote::kNotRequested;
   ReadyFrame consent_;
   Bytes application_state_;
   Reason abort_reason_;

@@ -19,8 +19,13 @@ void StateSender::copy_ahead() {
   }
 }
 
-bool StateSender::send_state(const ReadyFrame& consent, const LogPosition& position,
-                             ByteView application_state) {
+bool StateSender::send_state(const ReadyFrame& consent, const LastBatch& batch, ByteView application_state) {
+  if (sent_state_ == SentState::kProvisional) {
+    if (!batch.is_committed) return false;
+    peer_.send_message(*link_kind_, StateCommittedMessage{});
+    sent_state_ = SentState::kCommitted;
+    return true;
+  }
   const bool is_large = stream_.get_buffered_size() + application_state.size() > kMaxControlTransferSize;
   if (!link_kind_) start_copying(is_large ? LinkKind::kBulk : LinkKind::kControl);
   awaited_offset_.reset();
@@ -28,15 +33,15 @@ bool StateSender::send_state(const ReadyFrame& consent, const LogPosition& posit
 
   TransferredState state{.path = stream_.estimate_path(consent.target_rtt),
                          .path_token = consent.path_token,
-                         .source_incarnation = position.incarnation,
-                         .source_position = position.position,
+                         .source_incarnation = batch.position.incarnation,
+                         .source_position = batch.position.position,
                          .application_state = application_state};
   stream_.get_receive_buffer().export_state(state);
   stream_.get_send_buffer().export_state(state);
-  peer_.send_message(*link_kind_, StateMessage{state});
-  has_sent_state_ = true;
+  peer_.send_message(*link_kind_, StateMessage{state, /*is_provisional=*/!batch.is_committed});
+  sent_state_ = batch.is_committed ? SentState::kCommitted : SentState::kProvisional;
   if (link_kind_ == LinkKind::kBulk) awaited_offset_ = peer_.get_bulk_backlog().end;
-  return true;
+  return batch.is_committed;
 }
 
 bool StateSender::is_transfer_pending() {
@@ -52,7 +57,7 @@ bool StateSender::poll_progress() {
 void StateSender::add_segment(const Segment& segment, std::size_t size) {
   const StreamOffset end = segment.offset + size;
   if (link_kind_) from_client_.ranges.insert({segment.offset, end});
-  if (has_sent_state_ && segment.has_fin) peer_.forward_chunk(ChunkMessage{.offset = end, .has_fin = true});
+  if (has_sent_state() && segment.has_fin) peer_.forward_chunk(ChunkMessage{.offset = end, .has_fin = true});
 }
 
 bool StateSender::is_link_full() {
@@ -79,17 +84,17 @@ bool StateSender::send_chunks() {
 template <typename Buffer>
 bool StateSender::send_chunks(Direction direction, const Buffer& buffer, StreamOffset base_offset,
                               OffsetRangeSet& ranges) {
-  const std::size_t max_size = has_sent_state_ ? PeerSender::kMaxDatagramChunkSize : kChunkSize;
+  const std::size_t max_size = has_sent_state() ? PeerSender::kMaxDatagramChunkSize : kChunkSize;
   ranges.erase({{}, base_offset});
   while (!ranges.empty()) {
-    if (!has_sent_state_ && is_link_full()) return false;
+    if (!has_sent_state() && is_link_full()) return false;
     const OffsetRange range{ranges.front().begin,
                             std::min(ranges.front().end, ranges.front().begin + max_size)};
     const ChunkMessage chunk{.direction = direction,
                              .base_offset = base_offset,
                              .offset = range.begin,
                              .data = buffer.get_view(range)};
-    if (has_sent_state_) {
+    if (has_sent_state()) {
       peer_.forward_chunk(chunk);
     } else {
       peer_.send_message(*link_kind_, chunk);

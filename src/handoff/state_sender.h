@@ -1,5 +1,6 @@
 #pragma once
 
+#include "handoff/handoff_host.h"
 #include "handoff/peer_sender.h"
 #include "stream/stream.h"
 
@@ -13,8 +14,9 @@ class StateSender {
 
   // Before the freeze: keeps the target's copy of large buffers up to date.
   void copy_ahead();
-  // After the freeze: returns whether STATE has left. If not, call it again when the backlog shrinks.
-  [[nodiscard]] bool send_state(const ReadyFrame& consent, const LogPosition& position,
+  // After the freeze: returns whether STATE has left and is not provisional. If not, call it again when the
+  // backlog shrinks or `batch` commits.
+  [[nodiscard]] bool send_state(const ReadyFrame& consent, const LastBatch& batch,
                                 ByteView application_state);
   // Whether the target has yet to read the first full copy or, after the freeze, STATE on the bulk link.
   bool is_transfer_pending();
@@ -25,7 +27,7 @@ class StateSender {
   void add_segment(const Segment& segment, std::size_t size);
   // After STATE: sends the queued segments as datagrams.
   void forward_segments() {
-    if (has_sent_state_) send_chunks();
+    if (has_sent_state()) send_chunks();
   }
 
  private:
@@ -37,6 +39,9 @@ class StateSender {
     bool is_first_copy_sent() const { return ranges.empty() || ranges.front().begin >= first_copy_end; }
   };
 
+  enum class SentState : std::uint8_t { kNone, kProvisional, kCommitted };
+
+  bool has_sent_state() const { return sent_state_ != SentState::kNone; }
   bool is_link_full();
   void start_copying(LinkKind link_kind);
   // These return whether all buffered bytes have been sent.
@@ -48,7 +53,7 @@ class StateSender {
   PeerSender& peer_;
   const Stream& stream_;
   std::optional<LinkKind> link_kind_;  // Empty until copying starts.
-  bool has_sent_state_ = false;
+  SentState sent_state_ = SentState::kNone;
   Backlog from_client_;
   Backlog to_client_;
   StreamOffset queued_written_offset_;

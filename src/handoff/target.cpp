@@ -24,8 +24,9 @@ TargetHandoff::TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
   if (const auto* message = std::get_if<VoteMessage>(&body))
     apply_trigger(to_trigger(message->vote), "the source aborted the handoff");
+  if (get_state() == kVotedCommit && std::holds_alternative<StateCommittedMessage>(body)) await_source_vote();
   if (get_state() != kPrepared) return;
-  if (const auto* message = std::get_if<StateMessage>(&body)) import_state(message->state);
+  if (const auto* message = std::get_if<StateMessage>(&body)) import_state(*message);
   if (const auto* chunk = std::get_if<ChunkMessage>(&body); chunk != nullptr && !import_chunk(*chunk)) {
     apply_trigger(Trigger::kCancel, "the buffered bytes exceed max_buffered_bytes");
   }
@@ -38,8 +39,9 @@ void TargetHandoff::handle_client_frames(const Packet& packet) {
     apply_trigger(to_trigger(vote->vote), "the client reported the source's abort");
   }
   const auto* probe = packet.find_frame<ProbeFrame>();
+  // Only the source could second a vote on a provisional state.
   if (probe != nullptr && probe->is_source_lost)
-    apply_trigger(Trigger::kCancel, "the client has lost the source");
+    apply_trigger(is_state_provisional_ ? Trigger::kEnd : Trigger::kCancel, "the client has lost the source");
 }
 
 bool TargetHandoff::accept(const AcceptMessage& message) {
@@ -61,7 +63,9 @@ bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
                                                    : stream.get_send_buffer().import_chunk(chunk);
 }
 
-void TargetHandoff::import_state(const TransferredState& state) {
+void TargetHandoff::import_state(const StateMessage& message) {
+  const TransferredState& state = message.state;
+  is_state_provisional_ = message.is_provisional;
   credit_.complete_handoff(handle_, state.path.rtt);
   Stream& stream = host_.get_stream();
   if (state.application_state.size() > host_.get_config().max_application_state_size) {
@@ -93,7 +97,7 @@ void TargetHandoff::enter_state() {
   source_vote_timeout_.stop();
   switch (get_state()) {
     case kVotedCommit:
-      source_vote_timeout_.start(kSourceVoteTimeout + 2 * host_.get_stream().get_handoff_queue_delay());
+      if (!is_state_provisional_) await_source_vote();
       return peer_->send_vote(Vote::kCommitVote);
     case kActive:
       // The source repeats the outcome too, and a client that lacks it keeps probing.
@@ -113,6 +117,11 @@ void TargetHandoff::enter_state() {
     case kPrepared:
       return;
   }
+}
+
+void TargetHandoff::await_source_vote() {
+  is_state_provisional_ = false;
+  source_vote_timeout_.start(kSourceVoteTimeout + 2 * host_.get_stream().get_handoff_queue_delay());
 }
 
 void TargetHandoff::announce_to_client(Vote vote) {

@@ -43,9 +43,10 @@ class TargetHandoff {
 
  private:
   bool import_chunk(const ChunkMessage& chunk);
-  void import_state(const TransferredState& state);
+  void import_state(const StateMessage& message);
   bool apply_trigger(Trigger trigger, const Reason& reason = {});
   void enter_state();
+  void await_source_vote();
   void announce_to_client(Vote vote);
 
   HandoffHost& host_;
@@ -54,6 +55,7 @@ class TargetHandoff {
   const ConnectionHandle handle_;
   StateMachine<TargetTable> machine_;
   Timeout source_vote_timeout_;
+  bool is_state_provisional_ = false;  // See StateMessage.
   StreamOffset cutover_offset_;
   PathEstimate path_estimate_;
   std::optional<Token> path_token_;

@@ -21,7 +21,7 @@ enum class Trigger : std::uint8_t {
   kReady,
   kCopyDone,
   kFreeze,
-  kState,   // STATE has left the source, or has arrived at the target.
+  kState,   // STATE has left the source and its records are committed, or it has arrived at the target.
   kCancel,  // A local reason to abort: a timeout, a failed peer link, a limit or the application.
   kEnd,     // The connection has ended at this party, for example by a fence or the liveness timeout.
 };
@@ -44,7 +44,7 @@ struct SourceTable {
     kPreparing,
     kCopying,       // The client has consented; large buffers are still on their way.
     kFreezing,      // Delivery has stopped; the application saves its state.
-    kTransferring,  // Frozen; STATE waits for the last commit, or for the bulk link.
+    kTransferring,  // Frozen; it waits for the last commit, or for the bulk link.
     kAwaitingVote,
     kVotedAbort,
     kReleased,
@@ -60,7 +60,7 @@ struct SourceTable {
                                           "transferring", "awaiting_vote", "voted_abort", "released",
                                           "unknown",      "aborted",       "refused"};
   static constexpr auto kTransitions = std::to_array<Transition<State>>({
-      // Until STATE leaves, the target cannot vote to commit, so the source aborts alone.
+      // The client learns no vote on a provisional STATE, so up to the last commit the source aborts alone.
       {kOffering, kAccept, kPreparing},
       {kOffering, kRefuse, kRefused},
       {kOffering, kAbortOutcome, kAborted},
@@ -79,6 +79,7 @@ struct SourceTable {
       {kFreezing, kCancel, kAborted},
       {kFreezing, kEnd, kAborted},
       {kTransferring, kState, kAwaitingVote},
+      {kTransferring, kRefuse, kRefused},
       {kTransferring, kAbortOutcome, kAborted},
       {kTransferring, kCancel, kAborted},
       {kTransferring, kEnd, kAborted},

@@ -93,9 +93,7 @@ RangeReportFrame ReceiveBuffer::make_range_report() const {
 }
 
 void ReceiveBuffer::export_state(TransferredState& state) const {
-  HST_CHECK(is_fully_acknowledged(), "acknowledged_offset={} is behind consumed_offset={} at the cutover",
-            acknowledged_offset_.get_value(), get_consumed_offset().get_value());
-  state.delivered_offset = acknowledged_offset_;
+  state.delivered_offset = get_consumed_offset();
   state.received_offset = contiguous_offset_;
   state.receive_limit = advertised_limit_;
   state.has_received_fin = is_finished();

@@ -23,6 +23,8 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   double get_long_term_loss_rate() const { return sender_.get_recovery().get_long_term_loss_rate(); }
   bool has_recent_loss() const { return sender_.get_recovery().has_recent_loss(); }
+  // Since the oldest packet in flight.
+  std::size_t get_sent_packet_count() const { return sender_.get_recovery().get_sent_packet_count(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }

@@ -40,7 +40,7 @@ inline constexpr std::size_t kMaxApplicationStateSize = std::size_t{16} << 20;
 
 // All of a frozen connection but its buffered bytes, which precede it as ChunkMessages.
 struct TransferredState {
-  StreamOffset delivered_offset;  // The cutover: the source delivered and acknowledged the bytes before it.
+  StreamOffset delivered_offset;  // The cutover: the source delivered the bytes before it.
   StreamOffset received_offset;   // The end of the unread bytes.
   StreamOffset receive_limit;     // The window that the source advertised.
   bool has_received_fin = false;  // At `received_offset`.
@@ -52,7 +52,7 @@ struct TransferredState {
   PathEstimate path;
   Token path_token{};
   Incarnation source_incarnation;
-  std::uint64_t source_position = 0;  // Committed, and after the source's records of this connection.
+  std::uint64_t source_position = 0;  // After the source's records of this connection.
   ByteView application_state;
   HST_WIRE_FIELDS(delivered_offset, received_offset, receive_limit, has_received_fin, saved_offset,
                   sent_offset, written_offset, send_limit, has_written_fin, path, path_token,
@@ -103,7 +103,10 @@ struct ChunkMessage {
 struct StateMessage {
   static constexpr std::uint8_t kType = 5;
   TransferredState state;
-  HST_WIRE_FIELDS(state)
+  // The source's log has not committed `state.source_position` yet, so the client must not learn the target's
+  // vote.
+  bool is_provisional = false;
+  HST_WIRE_FIELDS(state, is_provisional)
 };
 
 struct VoteMessage {
@@ -137,9 +140,16 @@ struct StoreMessage {
   HST_WIRE_FIELDS(data)
 };
 
+// Follows a provisional StateMessage, once the source's log has committed its position.
+struct StateCommittedMessage {
+  static constexpr std::uint8_t kType = 10;
+  HST_WIRE_FIELDS()
+};
+
 struct PeerMessage {
-  using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
-                            VoteMessage, ForgottenMessage, EndRequestMessage, StoreMessage>;
+  using Body =
+      std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage, VoteMessage,
+                   ForgottenMessage, EndRequestMessage, StoreMessage, StateCommittedMessage>;
   ConnectionEpoch attempt;
   Body body;
 };
