@@ -13,6 +13,9 @@ namespace {
 constexpr std::uint64_t kMinSegmentSize = 4 << 10;
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
 constexpr Duration kMaintenanceInterval = std::chrono::seconds{1};
+// Between the chunks of a spare that is ahead of the commits. A chunk occupies the CPU or the disk for about
+// 1 ms, so prewriting then takes a twentieth of them.
+constexpr Duration kPrewritePause = std::chrono::milliseconds{20};
 // It exceeds the longest interval between the batches of a busy owner, so only a node that is almost idle
 // syncs for lazy submissions.
 constexpr Duration kLazyDelay = std::chrono::milliseconds{5};
@@ -211,6 +214,7 @@ Duration PhysicalLog::run_maintenance_step() {
   const SegmentPreparer::StepResult result = preparer_.run_step();
   if (result == SegmentPreparer::StepResult::kWaitEnded) workers_.sync->wake();
   available_size_ = file_system_.get_available_size();
+  if (result == SegmentPreparer::StepResult::kAhead) return kPrewritePause;
   return result == SegmentPreparer::StepResult::kSyncNeeded ? Duration::zero() : kMaintenanceInterval;
 }
 

@@ -62,7 +62,7 @@ void SegmentPreparer::accept_request() {
 SegmentPreparer::StepResult SegmentPreparer::run_step() {
   if (!job_) return StepResult::kIdle;
   try {
-    return advance_job(*job_) ? finish_job(State::kReady) : StepResult::kSyncNeeded;
+    return advance_job(*job_);
   } catch (const Error&) {
     file_system_.remove_file(kTemporaryName);
     job_->segment.file.reset();
@@ -71,23 +71,28 @@ SegmentPreparer::StepResult SegmentPreparer::run_step() {
   }
 }
 
-bool SegmentPreparer::advance_job(Job& job) {
+std::uint64_t SegmentPreparer::get_target_size(const Job& job) const {
+  const double fraction = is_awaited_ ? 1 : std::min(kPrewriteLead * used_fraction_, 1.0);
+  return static_cast<std::uint64_t>(fraction * static_cast<double>(job.segment.header.size));
+}
+
+SegmentPreparer::StepResult SegmentPreparer::advance_job(Job& job) {
   auto& [header, name, file] = job.segment;
-  if (file) {
-    file->sync_data();
-  } else {
+  if (!file) {
     file = file_system_.create_file(kTemporaryName);
     header.salt = file_system_.generate_random();
     header.identity = file->get_status().identity;
+  } else if (std::exchange(job.synced_size, job.written_size) < job.written_size) {
+    file->sync_data();
+    if (job.written_size < header.size && job.written_size >= get_target_size(job)) return StepResult::kAhead;
   }
   if (job.written_size == header.size) {
     file->lock_suffix(kSectorSize);
     file_system_.rename_file(kTemporaryName, name);
     file_system_.sync_directory();
-    return true;
+    return finish_job(State::kReady);
   }
-  const double target_fraction = is_awaited_ ? 1 : std::min(kPrewriteLead * used_fraction_, 1.0);
-  const auto target_size = static_cast<std::uint64_t>(target_fraction * static_cast<double>(header.size));
+  const std::uint64_t target_size = get_target_size(job);
   Bytes chunk;
   do {
     chunk.resize(std::min(kPrewriteChunkSize, header.size - job.written_size));
@@ -95,7 +100,7 @@ bool SegmentPreparer::advance_job(Job& job) {
     file->write_at(job.written_size, chunk);
     job.written_size += chunk.size();
   } while (job.written_size < target_size);
-  return false;
+  return StepResult::kSyncNeeded;
 }
 
 SegmentPreparer::StepResult SegmentPreparer::finish_job(State result) {

@@ -32,7 +32,7 @@ class SegmentPreparer {
 
   // A request takes effect only here, so that the worker can free disk space for it before run_step().
   void accept_request();
-  enum class StepResult : std::uint8_t { kIdle, kSyncNeeded, kWaitEnded };
+  enum class StepResult : std::uint8_t { kIdle, kSyncNeeded, kAhead, kWaitEnded };
   // Throws only if an awaited spare cannot be written: a full disk may have space again until then.
   StepResult run_step();
 
@@ -42,10 +42,12 @@ class SegmentPreparer {
     SegmentFile segment;
     bool is_last_attempt = false;
     std::uint64_t written_size = 0;
+    std::uint64_t synced_size = 0;
   };
 
-  // Returns whether the segment is complete.
-  bool advance_job(Job& job);
+  // How much of the spare should be written by now.
+  std::uint64_t get_target_size(const Job& job) const;
+  StepResult advance_job(Job& job);
   StepResult finish_job(State result);
 
   LogFileSystem& file_system_;

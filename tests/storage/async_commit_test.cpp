@@ -76,6 +76,20 @@ TEST_F(AsyncCommitTest, SpareKeepsUpWithSlowSyncs) {
   EXPECT_LE(std::ranges::max(log->take_sync_durations()), 4 * sync_delay);
 }
 
+TEST_F(AsyncCommitTest, SpareThatIsAheadPausesBetweenItsChunks) {
+  sync_delay = 1ms;
+  restart_log();
+  // The last commit starts the third segment, whose spare has 16 chunks.
+  for (int index = 0; index < 6; ++index) {
+    advance_time(1s);
+    submit_text(std::string(60'000, 'x'));
+  }
+  advance_time(100 * sync_delay);
+  EXPECT_THAT(disk.list_files(), testing::Contains("preparing"));
+  advance_time(1s);
+  EXPECT_THAT(disk.list_files(), testing::Not(testing::Contains("preparing")));
+}
+
 TEST_F(AsyncCommitTest, IdleLogExpiresItsActiveSegment) {
   config.retention_age = 1min;
   restart_log();
