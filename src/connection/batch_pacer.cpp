@@ -15,12 +15,8 @@ constexpr Duration kIntervalPerUncommittedBatch = 1ms;
 
 }  // namespace
 
-Duration BatchPacer::get_client_interval(Duration rtt) const {
-  return fixed_interval_.value_or(std::min(rtt / kIntervalsPerRtt, EndpointConfig::kMaxCommitInterval));
-}
-
 void BatchPacer::add_waiter(Duration rtt) {
-  open_batch_.client_interval = std::min(open_batch_.client_interval, get_client_interval(rtt));
+  open_batch_.client_interval = std::min(open_batch_.client_interval, rtt / kIntervalsPerRtt);
   ++open_batch_.waiter_count;
 }
 

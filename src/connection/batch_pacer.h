@@ -15,8 +15,6 @@ class BatchPacer {
   // Without `fixed_interval`, the interval follows the clients' RTTs and the load.
   explicit BatchPacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
 
-  // The interval that a client with `rtt` accepts.
-  Duration get_client_interval(Duration rtt) const;
   // The output for a client with `rtt` waits for the open batch.
   void add_waiter(Duration rtt);
   // A handoff or a resume waits for the open batch.

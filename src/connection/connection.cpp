@@ -218,12 +218,12 @@ void Connection::start_epoch(PathEstimate estimate) {
 }
 
 // The peer's probe timeout has room for jitter, for the delay that this side reports and, on a clean path,
-// for a batch.
+// for a batch and its commit.
 Duration Connection::get_reply_delay() const {
   const bool can_await_batch = is_recorded_ && !stream_.has_recent_loss();
   const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
   return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 +
-         (can_await_batch ? context_.recorder.get_client_interval(stream_.get_rtt()) : 0s);
+         (can_await_batch ? kClientRecovery.clean_probe_margin / 2 : 0s);
 }
 
 void Connection::receive_packet(const Packet& packet) {

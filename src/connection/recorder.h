@@ -32,7 +32,6 @@ class Recorder {
   BatchNumber hold_output(const HeldOutput& output, Duration client_rtt);
   // See BatchPacer.
   void expedite_batch() { pacer_.expedite_batch(); }
-  Duration get_client_interval(Duration rtt) const { return pacer_.get_client_interval(rtt); }
 
   bool has_open_batch() const { return open_size_ > 0 || is_holding_open_output(); }
   // When the open batch is due, or kNever if there is none.

@@ -308,6 +308,7 @@ void ServerConnection::release_output(const Recorder::HeldOutput& output) {
   stream_.get_send_buffer().set_release_limit(output.send_end_offset);
   acknowledgement_gate_.handle_commit(output.consumed_offset);
   apply_acknowledgement_gate();
+  stream_.end_reply_delay(channel_->get_last_segment_time());
   confirm_activation();
   notify_application();
 }

@@ -116,6 +116,11 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
 
+void Stream::end_reply_delay(TimePoint arrival_time) {
+  if (acknowledgement_deadline_ != kNever && reported_saved_offset_ != receive_buffer_.get_saved_offset())
+    acknowledgement_deadline_ = std::min(acknowledgement_deadline_, arrival_time + kAckDelay);
+}
+
 TimePoint Stream::apply_deadlines(TimePoint now, Duration input_lag) {
   sender_.handle_timeout(now - input_lag, send_buffer_);
   // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.

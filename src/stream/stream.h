@@ -53,6 +53,8 @@ class Stream {
                                    Duration reply_delay);
   // Call it for a packet whose segment was kept. Returns the ranges that its repair symbols have recovered.
   OffsetRangeSet apply_repair_symbols(const Packet& packet);
+  // No further reply is expected for the segment that arrived at `arrival_time`.
+  void end_reply_delay(TimePoint arrival_time);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
   // Timeouts wait `input_lag` longer, for which the peer's answer may be queued at this side.
   TimePoint apply_deadlines(TimePoint now, Duration input_lag);

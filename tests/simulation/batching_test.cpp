@@ -98,6 +98,22 @@ TEST(BatchingTest, CommitIntervalAppliesToAnyClientAndStore) {
   }
 }
 
+TEST(BatchingTest, AcknowledgementWaitsForTheReplyOfASlowCommit) {
+  const OrderCosts costs = measure_orders(
+      {.server = {.store = StoreKind::kLocal, .min_sync_delay = 5ms}, .access_link = {}}, 20ms);
+  EXPECT_NEAR(costs.datagram_count, costs.commit_count, 1);
+}
+
+TEST(BatchingTest, AcknowledgementWithoutAReplyHasItsUsualDelay) {
+  ScriptedTestbed testbed;
+  const HandlePair handles = testbed.connect_client();
+  testbed.run_for(1s);
+  testbed.send_order(handles, "order");
+  ASSERT_EQ(testbed.source.get_endpoint().consume(handles.source, 5), Status::kOk);
+  testbed.run_for(kRtt / 2 + 3ms);
+  EXPECT_EQ(get_saved_offset(testbed.client, handles.client), 5U);
+}
+
 class OpenBatchTest : public testing::Test {
  protected:
   // Returns the source's handle of a new connection with three unread bytes.
