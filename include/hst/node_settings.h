@@ -36,9 +36,8 @@ struct NodeSettings {
   // because real orders have no generated body.
   bool should_verify_order_bodies = false;
 
-  bool is_log_enabled = true;      // The key is "log".
-  std::size_t replica_count = 3;   // Copies of each log, the owner's included.
-  bool commits_in_memory = false;  // See ReplicatedLogConfig.
+  bool is_log_enabled = true;     // The key is "log".
+  std::size_t replica_count = 3;  // Copies of each log, the owner's included.
   Duration repair_delay = std::chrono::minutes{10};
   // Both are unlimited, because the log is the only record of the placed orders.
   Duration log_retention = Duration::max();

@@ -38,9 +38,6 @@ struct ReplicatedLogConfig {
   Duration answer_retention = std::chrono::minutes{5};
   // Absence after which a holder's closed generations are copied to another node.
   Duration repair_delay = std::chrono::minutes{10};
-  // Experiment: a quorum's memory commits an entry, and disks follow within 5 ms. A power loss on two members
-  // then loses acknowledged orders, which violates P6.
-  bool commits_in_memory = false;
   DeliveryLogConfig storage;
   // Receives a sentence for the operator about each election, change of members and seal of `log`. It must
   // not call the ReplicatedLog.

@@ -102,7 +102,6 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
   if (const auto value = table.find("replica_count"))
     settings.replica_count = value->as_integer(1, LogGroup::kMaxReplicaCount);
-  if (const auto value = table.find("commits_in_memory")) settings.commits_in_memory = value->as_bool();
   if (const auto value = table.find("repair_delay"))
     settings.repair_delay = value->as_duration({}, std::chrono::days{365});
   if (const auto value = table.find("log_retention"))

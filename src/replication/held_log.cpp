@@ -124,10 +124,7 @@ void HeldLog::run_update(bool is_tick) {
   consensus_->update_role(writer_.poll_synced_state());
   if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
   writer_.write_changes(get_mutable_replica());
-  SyncedState synced = writer_.poll_synced_state();
-  if (context_.config.commits_in_memory && synced.accepted_term == get_replica().get_state().accepted_term)
-    synced.end_index = get_replica().get_end_index();
-  consensus_->send_messages(synced);
+  consensus_->send_messages(writer_.poll_synced_state());
   apply_committed_entries();
 }
 

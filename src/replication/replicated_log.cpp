@@ -78,8 +78,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       registry.run_update(is_tick);
       owner.observe_commits();
       resumes.run_update();
-      context.sync_queue.submit_changes(context.config.commits_in_memory ? storage::Urgency::kLazy
-                                                                         : storage::Urgency::kNormal);
+      context.sync_queue.submit_changes();
     }
     repairer->advance_time(schedule.get_time());
     schedule.request_update_at(repairer->get_next_deadline());

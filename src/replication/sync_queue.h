@@ -20,9 +20,8 @@ class SyncQueue {
     unsynced_size_ += size;
     return durable_count_ + submissions_.size();
   }
-  void submit_changes(storage::Urgency urgency) {
-    if (open_size_ > 0)
-      submissions_.push_back({storage_.submit_changes(urgency), std::exchange(open_size_, 0)});
+  void submit_changes() {
+    if (open_size_ > 0) submissions_.push_back({storage_.submit_changes(), std::exchange(open_size_, 0)});
   }
   // Returns whether another submission has become durable.
   bool poll_progress() {

@@ -27,7 +27,6 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
                              .replica_count = settings.replica_count,
                              .seal_timeout = settings.endpoint.liveness_timeout,
                              .repair_delay = settings.repair_delay,
-                             .commits_in_memory = settings.commits_in_memory,
                              .storage = storage,
                              .event_callback = [](Incarnation log, const std::string& text) {
                                log_info("replication",

@@ -50,8 +50,8 @@ void GroupStorage::append_entry(GenerationId id, std::uint64_t index, const Entr
   open_batch_.append_item(EntryItem{.generation = id, .index = index, .entry = entry});
 }
 
-std::uint64_t GroupStorage::submit_changes(Urgency urgency) {
-  if (!open_batch_.is_empty()) submitted_position_ = submit_open_batch(urgency);
+std::uint64_t GroupStorage::submit_changes() {
+  if (!open_batch_.is_empty()) submitted_position_ = submit_open_batch(Urgency::kNormal);
   return submitted_position_;
 }
 

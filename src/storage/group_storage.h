@@ -38,7 +38,7 @@ class GroupStorage {
   // Discards the generation's entries from `index` on, and appends a copy of `entry`. It leaves no gap.
   void append_entry(GenerationId id, std::uint64_t index, const EntryView& entry);
   // Starts to sync the changes so far, and returns the durable position from which on they are durable.
-  std::uint64_t submit_changes(Urgency urgency = Urgency::kNormal);
+  std::uint64_t submit_changes();
 
   // The next three need no submit_changes(). They share the next sync, or get their own after a short delay.
   // The entries of `id` before `end_index` are committed, and the generation is known to be part of its log.
