@@ -38,6 +38,9 @@ class LogFile {
   virtual void sync_data() = 0;
   // Makes later reads come from the device: after a failed sync, the cache has bytes that the device lacks.
   virtual void drop_cache() = 0;
+  // A hint for an empty file: this object will read nothing and write only whole sectors, the first one
+  // included.
+  virtual void bypass_cache() {}
 
   // Tells readers that the bytes from `offset` on are not committed, until this object is destroyed. `offset`
   // never decreases.

@@ -16,6 +16,7 @@ class ForwardingFile : public LogFile {
   void write_at(std::uint64_t offset, ByteView bytes) override { base_->write_at(offset, bytes); }
   void sync_data() override { base_->sync_data(); }
   void drop_cache() override { base_->drop_cache(); }
+  void bypass_cache() override { base_->bypass_cache(); }
   void lock_suffix(std::uint64_t offset) override { base_->lock_suffix(offset); }
   std::optional<std::uint64_t> find_locked_suffix() const override { return base_->find_locked_suffix(); }
 

@@ -4,11 +4,14 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <utility>
 
 #include "hst/error.h"
 #include "hst/log_file_system.h"
+#include "storage/format.h"
 #include "storage/thread_worker.h"
 
 namespace hst {
@@ -59,8 +62,7 @@ class PosixFile final : public LogFile {
 
   void write_at(std::uint64_t offset, ByteView bytes) override {
     while (!bytes.empty()) {
-      const ssize_t result =
-          TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      const ssize_t result = write_prefix(offset, bytes);
       if (result < 0) throw_storage_error("write", path_);
       bytes = bytes.subspan(static_cast<std::size_t>(result));
       offset += static_cast<std::uint64_t>(result);
@@ -74,6 +76,15 @@ class PosixFile final : public LogFile {
   void drop_cache() override {
     const int error_number = ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
     if (error_number != 0) throw_storage_error("drop the cache of", path_, error_number);
+  }
+
+  // Before Linux 6.1, only a write shows whether the file system and the device accept single sectors.
+  void bypass_cache() override {
+    if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
+    direct_buffer_ = std::make_unique_for_overwrite<DirectBuffer>();
+    if (write_prefix(0, Bytes(storage::kSectorSize)) > 0) return;
+    direct_buffer_.reset();
+    if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
   }
 
   // All locks are open file description locks, because unlike flock() a reader can test them without taking
@@ -106,8 +117,24 @@ class PosixFile final : public LogFile {
   void keep_open(std::unique_ptr<PosixFile> file) { dependent_file_ = std::move(file); }
 
  private:
+  // Direct writes need aligned memory. Its pages stay unused unless a write is that large.
+  struct alignas(4096) DirectBuffer {
+    std::array<std::uint8_t, std::size_t{1} << 20> bytes;
+  };
+
+  // Returns the result of one pwrite().
+  ssize_t write_prefix(std::uint64_t offset, ByteView bytes) {
+    if (direct_buffer_) {
+      const std::size_t size = std::min(bytes.size(), direct_buffer_->bytes.size());
+      std::copy_n(bytes.begin(), size, direct_buffer_->bytes.begin());
+      bytes = ByteView(direct_buffer_->bytes).first(size);
+    }
+    return TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  }
+
   Path path_;
   int descriptor_;
+  std::unique_ptr<DirectBuffer> direct_buffer_;  // Null unless the descriptor has O_DIRECT.
   bool has_suffix_lock_ = false;
   std::unique_ptr<PosixFile> dependent_file_;
 };

@@ -80,6 +80,7 @@ SegmentPreparer::StepResult SegmentPreparer::advance_job(Job& job) {
   auto& [header, name, file] = job.segment;
   if (!file) {
     file = file_system_.create_file(kTemporaryName);
+    file->bypass_cache();
     header.salt = file_system_.generate_random();
     header.identity = file->get_status().identity;
   } else if (std::exchange(job.synced_size, job.written_size) < job.written_size) {
