@@ -46,6 +46,7 @@ class Channel {
   Route get_peer_route() const { return peer_route_; }
   const SocketAddress& get_peer_address() const { return peer_address_; }
   void set_peer_address(const SocketAddress& address) { peer_address_ = address; }
+  TimePoint get_last_segment_time() const { return received_.get_segment_time(); }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
   EpochVotes& get_votes() { return votes_; }
   const EpochVotes& get_votes() const { return votes_; }

@@ -373,12 +373,18 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Soc
                                            channel_->get_peer_address(), offer);
 }
 
+bool ServerConnection::is_busy() const {
+  // With longer pauses between orders, fewer than one in ten cutovers of about 1 ms delays any.
+  constexpr Duration kMaxPause = 10ms;
+  return context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_sent_packet_count() > 1;
+}
+
 Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {
   if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
   const Status status = apply_input<Leaving>([&](SourceHandoff& source) {
     return epoch == last_epoch_ && !close_state_ &&
            acknowledgement_gate_.has_application_acknowledged(stream_.get_receive_buffer()) &&
-           source.freeze(application_state);
+           source.freeze(application_state, is_busy());
   });
   if (status != Status::kOk || !is_recorded()) return status;
   if (ownership_recorder_)

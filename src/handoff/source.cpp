@@ -65,11 +65,9 @@ void SourceHandoff::handle_link_failure(const Reason& reason) {
   apply_trigger(Trigger::kCancel, {reason.code, "the peer link to the target failed: " + reason.text});
 }
 
-bool SourceHandoff::freeze(ByteView application_state) {
+bool SourceHandoff::freeze(ByteView application_state, bool is_busy) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
-  // It costs another message, and gains nothing for a connection whose next order is far off.
-  const bool is_busy = !host_.is_last_batch_committed() || host_.get_stream().get_sent_packet_count() > 1;
   if (is_busy) early_vote_ = EarlyVote::kRequested;
   return true;
 }

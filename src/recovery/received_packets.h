@@ -12,6 +12,8 @@ class ReceivedPackets {
   bool is_duplicate(PacketNumber number) const {
     return number < forgotten_end_ || numbers_.contains(number);
   }
+  // When the newest packet with stream data arrived.
+  TimePoint get_segment_time() const { return segment_time_; }
   // Requires that the packet's stream data, if any, was kept.
   void insert(const PacketHeader& header, TimePoint now);
   // Fills the SACK fields of the packet's acknowledgement, and adds a SackFrame if they do not suffice.
