@@ -11,8 +11,7 @@ SharedBytes remove_void_records(const SharedBytes& batch, const Leader& leader, 
     const std::uint8_t* record_begin = input.data();
     const std::optional<storage::Record> record = storage::decode_record(input);
     HST_CHECK(record.has_value(), "a batch has an invalid record at offset={}", record_begin - batch->data());
-    const OwnershipKey key =
-        std::visit([](const auto& value) { return OwnershipKey{value.connection, value.epoch}; }, *record);
+    const OwnershipKey key = to_key(*record);
     if (table.is_fenced(key) || leader.has_uncommitted_fence(key)) {
       if (!remaining_records) remaining_records.emplace(batch->data(), record_begin);
     } else if (remaining_records) {

@@ -1,7 +1,8 @@
 #include "replication/ownership_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "hst/events.h"
-#include "storage/records.h"
 #include "wire/message_buffer.h"
 
 namespace hst::replication {
@@ -67,11 +68,24 @@ Bytes OwnershipTable::encode_snapshot() const {
 
 void OwnershipTable::apply_records(std::uint64_t index, std::uint64_t position, ByteView records) {
   position_ = position;
-  while (!records.empty()) {
-    const std::optional<storage::Record> record = storage::decode_record(records);
-    if (!record) return;
-    std::visit([&](const auto& alternative) { apply_record(index, alternative); }, *record);
-  }
+  // A core has about this many cache misses in progress.
+  constexpr std::size_t kGroupSize = 16;
+  absl::InlinedVector<storage::Record, kGroupSize> group;
+  do {
+    group.clear();
+    while (group.size() < kGroupSize && !records.empty()) {
+      const std::optional<storage::Record> record = storage::decode_record(records);
+      if (!record) break;
+      group.push_back(*record);
+    }
+    // These lookups depend on nothing, so their cache misses overlap.
+    for (const storage::Record& record : group) {
+      const auto row = rows_.find(to_key(record));
+      if (row != rows_.end()) __builtin_prefetch(&row->second.state);
+    }
+    for (const storage::Record& record : group)
+      std::visit([&](const auto& alternative) { apply_record(index, alternative); }, record);
+  } while (group.size() == kGroupSize);
 }
 
 void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {

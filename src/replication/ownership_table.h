@@ -7,8 +7,13 @@
 
 #include "replication/entry.h"
 #include "replication/resumable_state.h"
+#include "storage/records.h"
 
 namespace hst::replication {
+
+inline OwnershipKey to_key(const storage::Record& record) {
+  return std::visit([](const auto& value) { return OwnershipKey{value.connection, value.epoch}; }, record);
+}
 
 struct OwnershipRow {
   bool is_activated = false;
