@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kReportInterval = 4s;
 // A report waits for a packet with few other frames, because a group can fill a third of one.
 constexpr std::size_t kMaxAccompanyingSize = kBaseDatagramSize / 10;
-// Ordinary commits, also with a lost packet between the servers, are not reported.
-constexpr Duration kMinReportedStall = 20ms;
 
 }  // namespace
 
@@ -25,10 +23,8 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   if (context.recorder.get_replicated_store() == nullptr ||
       !client_capabilities.contains(Capability::kLogGroups))
     return;
-  if (const TimePoint start_time = context.recorder.get_wait_start_time();
-      start_time <= context.now - kMinReportedStall) {
-    frames.write_tagged(StallFrame{context.now - start_time});
-  }
+  if (context.recorder.is_commit_overdue(context.now))
+    frames.write_tagged(StallFrame{context.now - context.recorder.get_wait_start_time()});
   if (!is_report_due && !has_welcome) return;
   const LogGroup& group = *context.find_local_group();
   if (has_welcome || group.version != first_group_version_)

@@ -52,11 +52,17 @@ class Recorder {
   TimePoint get_wait_start_time() const {
     return std::min(isolation_time_, batches_.empty() ? kNever : batches_.front().submit_time);
   }
+  bool is_commit_overdue(TimePoint now) const {
+    return get_wait_start_time() <= now - kMaxOrdinaryCommitTime;
+  }
   std::uint64_t get_committed_position() const { return committed_position_; }
   // Null unless the store is replicated.
   ReplicatedStore* get_replicated_store() const { return replicated_store_; }
 
  private:
+  // It includes a lost packet between the servers.
+  static constexpr Duration kMaxOrdinaryCommitTime = 20ms;
+
   struct Batch {
     std::uint64_t position;
     std::size_t size;

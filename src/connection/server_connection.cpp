@@ -373,10 +373,13 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Soc
                                            channel_->get_peer_address(), offer);
 }
 
-bool ServerConnection::is_busy() const {
+// An early vote costs a message, and keeps the target from aborting until the source's log has committed.
+bool ServerConnection::should_request_early_vote() const {
   // With longer pauses between orders, fewer than one in ten cutovers of about 1 ms delays any.
   constexpr Duration kMaxPause = 10ms;
-  return context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_sent_packet_count() > 1;
+  const bool is_busy =
+      context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_sent_packet_count() > 1;
+  return is_busy && !context_.recorder.is_commit_overdue(context_.now);
 }
 
 Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {
@@ -384,7 +387,7 @@ Status ServerConnection::freeze(Epoch epoch, ByteView application_state) {
   const Status status = apply_input<Leaving>([&](SourceHandoff& source) {
     return epoch == last_epoch_ && !close_state_ &&
            acknowledgement_gate_.has_application_acknowledged(stream_.get_receive_buffer()) &&
-           source.freeze(application_state, is_busy());
+           source.freeze(application_state, should_request_early_vote());
   });
   if (status != Status::kOk || !is_recorded()) return status;
   if (ownership_recorder_)

@@ -115,8 +115,7 @@ class ServerConnection final : public Connection {
   // The source may forget the connection once it has this confirmation.
   void confirm_activation();
   void hold_output();
-  // Whether the next order may be near enough to wait for a cutover.
-  bool is_busy() const;
+  bool should_request_early_vote() const;
   // Passes `request` on if the connection has left.
   void apply_frozen_end_request(const EndRequestMessage& request);
 

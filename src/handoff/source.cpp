@@ -65,10 +65,10 @@ void SourceHandoff::handle_link_failure(const Reason& reason) {
   apply_trigger(Trigger::kCancel, {reason.code, "the peer link to the target failed: " + reason.text});
 }
 
-bool SourceHandoff::freeze(ByteView application_state, bool is_busy) {
+bool SourceHandoff::freeze(ByteView application_state, bool requests_early_vote) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
   application_state_.assign(application_state.begin(), application_state.end());
-  if (is_busy) early_vote_ = EarlyVote::kRequested;
+  if (requests_early_vote) early_vote_ = EarlyVote::kRequested;
   return true;
 }
 

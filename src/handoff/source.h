@@ -22,8 +22,8 @@ class SourceHandoff {
   void handle_connection_end() {
     apply_trigger(Trigger::kEnd, {ReasonCode::kConnectionEnded, "the connection ended"});
   }
-  // These return whether they applied to the current state. If `is_busy`, the vote overlaps the last commit.
-  bool freeze(ByteView application_state, bool is_busy);
+  // These return whether they applied to the current state.
+  bool freeze(ByteView application_state, bool requests_early_vote);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
   // Requires is_frozen(). The target applies `request` if the handoff commits.
   void forward_end_request(const EndRequestMessage& request) {

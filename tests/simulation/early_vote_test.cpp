@@ -18,16 +18,18 @@ TEST(EarlyVoteTest, TargetActivatesOneServerHopAfterTheLastCommit) {
   }
 }
 
-// The target has voted, and the source's last commit takes kStallDuration.
+// A frozen source's last commit takes kStallDuration. The stall has begun when a party entered `stall_state`.
 struct StalledCutover {
   static constexpr Duration kStallDuration = 5s;
 
-  explicit StalledCutover(const HostConfig& server) : testbed({.server = server}) {
+  explicit StalledCutover(const HostConfig& server, std::string_view state = "consented")
+      : stall_state(state), testbed({.server = server}) {
     testbed.run_for(kRtt);
-    for (const Host* host : {&testbed.source, &testbed.target, &testbed.third_server})
-      host->get_storage()->stall_syncs(kStallDuration);
     testbed.get_observers().on_transition = [this](HostIndex, const TraceRecord& record) {
       if (record.machine == "target") target_state = record.to_state;
+      if (record.to_state != stall_state) return;
+      for (const Host* host : {&testbed.source, &testbed.target, &testbed.third_server})
+        host->get_storage()->stall_syncs(kStallDuration);
     };
     testbed.start_handoff(history, testbed.target);
     testbed.run_for(2s);
@@ -35,6 +37,7 @@ struct StalledCutover {
 
   const HandoffAttempt& get_attempt() const { return history.get_attempts().at(0); }
 
+  std::string_view stall_state;
   std::string target_state;
   Testbed testbed;
   ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
@@ -50,10 +53,16 @@ TEST(EarlyVoteTest, NobodyCommitsBeforeTheSourcesLastBatch) {
   }
 }
 
+TEST(EarlyVoteTest, SourceWithAnOverdueCommitRequestsNone) {
+  StalledCutover cutover({.store = StoreKind::kLocal}, "offering");
+  EXPECT_EQ(cutover.target_state, "prepared");
+  cutover.testbed.expect_exact_streams(cutover.history);
+}
+
 TEST(EarlyVoteTest, ClientSecondsTheVoteOnceTheStateIsCommitted) {
   Testbed testbed(
-      {.server = {.store = StoreKind::kLocal, .min_sync_delay = 20ms}, .server_link = {.delay = 50ms}});
-  ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 10ms));
+      {.server = {.store = StoreKind::kLocal, .min_sync_delay = 8ms}, .server_link = {.delay = 50ms}});
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 5ms));
   testbed.freeze_connection(history);
   testbed.source.pause_process(15s);
   testbed.run_for(2s);
