@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kEchoSize = 100'000'000;
+constexpr std::uint32_t kLoggedOrdersPerConnection = 300;  // One minute at the average rate.
 
 constexpr std::string_view kHistoryScenario = R"(duration = "{}"
 admission_count = 4

@@ -5,8 +5,6 @@
 
 namespace hst::bench {
 
-inline constexpr std::uint32_t kLoggedOrdersPerConnection = 300;  // One minute at the average rate.
-
 // `measure_size` takes the multiple of the usual size.
 Measurement measure_both_sizes(const std::function<std::vector<Metric>(std::uint32_t)>& measure_size);
 Metric make_elapsed_metric(const std::string& name, TimePoint start_time);

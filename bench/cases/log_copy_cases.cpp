@@ -19,12 +19,15 @@ ServerLayout make_one_group_layout() {
   return {.admission_count = 2, .is_log_enabled = true, .pinned_node = ""};
 }
 
-// Each order is one record.
+// Logs, as fast as possible, the orders that a venue's gateway gets in `scale` times the case's duration.
 void fill_log(Testbed& testbed, std::uint32_t scale, const RunOptions& options) {
-  const std::uint64_t order_count =
-      std::uint64_t{scale} * options.connection_count * kLoggedOrdersPerConnection;
-  while (testbed.get_sent_order_count() < order_count)
-    testbed.run_load({.duration = 100ms, .closed_loop_depth = 1});
+  // With at least this many connections, each order is one record.
+  constexpr std::uint32_t kOutstandingCount = 512;
+  const Load load{.duration = 50ms,
+                  .closed_loop_depth = std::max(kOutstandingCount / options.connection_count, 1U)};
+  const auto order_count =
+      static_cast<std::uint64_t>(scale * kVenueGatewayRate * to_seconds(options.duration));
+  while (testbed.get_sent_order_count() < order_count) testbed.run_load(load);
 }
 
 bool has_all_orders(const Testbed& testbed, const std::string& node_name) try {
@@ -41,6 +44,9 @@ Metric time_replication(const std::string& name, Testbed& testbed) {
     testbed.wait_for_replication();
     Metric metric = make_elapsed_metric(name, start_time);
     if (has_all_orders(testbed, kMemberName)) return metric;
+    // SCRATCH{
+    fmt::print(stderr, "[{} early {:.0f}]", name, metric.value);
+    // SCRATCH}
     check_condition(read_clock() < start_time + kCopyTimeout, "a member lacked orders for 2 min");
   }
 }
@@ -110,7 +116,7 @@ Measurement measure_feed(const RunOptions& options) {
     consumer.read_orders(testbed.get_sent_order_count());
     const Metric catch_up = make_elapsed_metric("catch_up", start_time);
 
-    const Load load{options.duration,
+    const Load load{std::min<Duration>(options.duration, 2s),
                     compute_skewed_rates(options.connection_count, scale * kVenueGatewayRate)};
     const LatencyHistogram latency = consumer.measure_latency(testbed.start_load(load) + load.duration);
     testbed.finish_load();
