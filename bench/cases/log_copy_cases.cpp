@@ -44,9 +44,6 @@ Metric time_replication(const std::string& name, Testbed& testbed) {
     testbed.wait_for_replication();
     Metric metric = make_elapsed_metric(name, start_time);
     if (has_all_orders(testbed, kMemberName)) return metric;
-    // SCRATCH{
-    fmt::print(stderr, "[{} early {:.0f}]", name, metric.value);
-    // SCRATCH}
     check_condition(read_clock() < start_time + kCopyTimeout, "a member lacked orders for 2 min");
   }
 }

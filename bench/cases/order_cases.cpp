@@ -17,29 +17,6 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
   // The kernel threads of the disk need idle CPUs.
   if (!layout.is_log_enabled) testbed.start_polling();
   RateSearch search(testbed, options.connection_count, compute_rates);
-  // SCRATCH{
-  if (const char* rates = getenv("RATES")) {
-    for (char* p = const_cast<char*>(rates); *p;) {
-      double r = strtod(p, &p) * 1000;
-      if (getenv("PERF") && !*p)
-        (void)!system(fmt::format("perf record -q -F 10000 -g -o /tmp/o.perf -p {} -- sleep {} &",
-                                  testbed.get_pid("gateway-0"), to_seconds(options.duration))
-                          .c_str());
-      if (r == 0) {
-        const Duration c = testbed.read_node_cpu_time("gateway-0");
-        const LoadResult l = testbed.run_load({options.duration});
-        fmt::print(stderr, "[sat {:.0f}k cpu={:.2f}] ",
-                   l.latency.get_count() / to_seconds(options.duration + 20ms) / 1000,
-                   get_microseconds_each(testbed.read_node_cpu_time("gateway-0") - c, l.latency.get_count()));
-        continue;
-      }
-      const Trial t = run_trial(testbed, {options.duration, compute_rates(options.connection_count, r)});
-      fmt::print(stderr, "[{}k p99={:.1f} cpu={:.2f} {}] ", r / 1000, t.p99_ms, t.owner_cpu_us_per_order,
-                 t.is_generator_on_time ? "" : "lag");
-    }
-    return {{{"x", 0, ""}}};
-  }
-  // SCRATCH}
   const double short_trial_rate = search.find_rate(options.duration / 10);
   const double rate =
       confirm_rate(short_trial_rate, std::bind_front(&RateSearch::is_sustained, &search, options.duration));

@@ -82,13 +82,6 @@ class LoadGenerator::Worker {
   }
 
   void prevent_sleep() {
-    // SCRATCH{
-    if (context_.load.traced_terminal_count == 0 && context_.load.order_rates.empty() && getenv("RATES")) {
-      static const unsigned depth = getenv("DEPTH") ? atoi(getenv("DEPTH")) : 32;
-      while (context_.outstanding_count < depth && loop_.get_time() < context_.load_end_time)
-        terminals_[context_.random() % terminals_.size()].submit_order(loop_.get_time());
-    }
-    // SCRATCH}
     loop_.add_timer(loop_.get_time(), [this] { prevent_sleep(); });
   }
 

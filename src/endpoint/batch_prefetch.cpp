@@ -13,10 +13,6 @@ void prefetch_connection(const Connection* connection) {
 // Each pass follows one pointer for all datagrams, so that its misses overlap.
 void prefetch_batch(const ConnectionTable& table, const Scheduler& scheduler,
                     std::span<const ReceivedDatagram> datagrams) {
-  // SCRATCH{
-  static const bool off = getenv("NO_BATCH");
-  if (off) return;
-  // SCRATCH}
   // The processor detects the sequential reads of a longer payload by itself.
   for (const auto& [source, payload] : datagrams)
     prefetch_memory(payload.data(), std::min(payload.size(), BlockPool::kBlockSize));

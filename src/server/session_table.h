@@ -37,10 +37,6 @@ class SessionTable {
   // Loads what the next events of `endpoint` need into the cache. A session's address is in its host, so the
   // host is loaded earlier. An event takes about as long as one miss.
   void prefetch_next_sessions(const Endpoint& endpoint) const {
-    // SCRATCH{
-    static const bool off = getenv("NO_SESSION");
-    if (off) return;
-    // SCRATCH}
     const auto prefetch_object = [](const void* object) {
       constexpr std::size_t kCacheLineSize = 64;
       for (std::size_t offset = 0; object != nullptr && offset < sizeof(SessionHost) + kCacheLineSize;
