@@ -3,8 +3,8 @@ import shutil
 
 from isolated_cluster import IsolatedClusterTestCase, run_init
 
-# Release 0.1.0 wrote it, and it is never regenerated: `hst init`, `hst up`, `hst ctl move alice gateway-1`, one
-# line from alice, and `hst ctl drain gateway-2`. The certificates were then deleted, because they expire.
+# Release 0.1.0 wrote it, and it is never regenerated: `hst init`, `hst up`, `hst ctl move alice gateway-1`,
+# one line from alice, and `hst ctl drain gateway-2`. The certificates were then deleted, because they expire.
 ARCHIVE = pathlib.Path(__file__).with_name("released_cluster.tar.gz")
 
 
