@@ -317,6 +317,8 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
     if (failover_ && is_failure) {
       failover_->save_stream(get_resume_point(), stream_.get_send_buffer());
       if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
+      // The resolver has its answer already, but the next attempt needs the log's current members.
+      if (failover_->is_resuming()) failover_->get_former_owner()->query_group(context_, QueryKind::kProbe);
     }
     if (owner_)
       resolver_->add_owner(*owner_,

@@ -126,6 +126,34 @@ TEST(FailoverTest, ResumeFailsPromptlyIfItsMemberHasForgottenTheHandshake) {
   EXPECT_TRUE(testbed.take_event<Closed>(testbed.client, resumed_handle));
 }
 
+TEST(FailoverTest, LateResumeFollowsTheLogToItsNewMembers) {
+  for (const std::size_t killed_slot : {1, 2}) {
+    TestbedConfig config = make_replicated_config();
+    config.server_count = 16;
+    ScriptedTestbed testbed(config);
+    Endpoint& client = testbed.client.get_endpoint();
+    const ConnectionHandle handle =
+        client.connect(testbed.source.get_target().public_address, {}, {kFailoverTimeout});
+    testbed.run_for(1s);
+    const auto members = testbed.source.get_process().get_log().replicated->get_status().members;
+    testbed.source.kill_process();
+    write_text(testbed.client, handle, "order");
+    testbed.run_for(6s);
+    (*std::ranges::find(testbed.get_servers(), members.at(killed_slot).name, &Host::get_name))
+        ->kill_process();
+
+    const auto is_offered = [&] {
+      if (const auto resolved = testbed.take_event<FinalOffsetResolved>(testbed.client))
+        client.resume(*resolved->resume_state);
+      return std::ranges::any_of(testbed.get_servers(), [&](const Host* server) {
+        return server->is_running() && testbed.take_event<HandoffOffered>(*server);
+      });
+    };
+    bool has_offer = false;
+    EXPECT_TRUE(testbed.run_until([&] { return has_offer |= is_offered(); }, 10s)) << killed_slot;
+  }
+}
+
 TEST(FailoverTest, RepeatedFalseSuspicionsCostOneHandshake) {
   Testbed testbed(make_replicated_config());
   const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
