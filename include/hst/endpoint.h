@@ -188,6 +188,8 @@ class Endpoint {
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
   // Without `sends_keepalives` it sends nothing between handoffs, like a link that a handoff has opened.
   void open_peer_link(const HandoffTarget& target, bool sends_keepalives = true);
+  // Sends a message on that link, if it exists, so that get_peer_silence() shows whether `target` still runs.
+  void probe_peer_link(const HandoffTarget& target);
   PeerLinkState get_peer_link_state(const HandoffTarget& target) const;
   // How long the peer link to `target` has been overdue for an answer; zero if it is not. It tells a dead
   // target from a silent client.

@@ -198,6 +198,10 @@ void Endpoint::open_peer_link(const HandoffTarget& target, bool sends_keepalives
   implementation_->get_peer_router().open_target_link(target, sends_keepalives);
 }
 
+void Endpoint::probe_peer_link(const HandoffTarget& target) {
+  implementation_->get_peer_router().probe_target_link(target);
+}
+
 PeerLinkState Endpoint::get_peer_link_state(const HandoffTarget& target) const {
   return implementation_->get_peer_router().get_link_state(target);
 }

@@ -115,6 +115,12 @@ void PeerRouter::open_target_link(const HandoffTarget& target, bool sends_keepal
   if (sends_keepalives) peer.keep_alive();
 }
 
+// The target acknowledges a message that belongs to no attempt, and ignores it.
+void PeerRouter::probe_target_link(const HandoffTarget& target) {
+  const auto entry = target_peers_.find({target.peer_address, target.name});
+  if (entry != target_peers_.end()) entry->second->control_link->send_message({.body = ForgottenMessage{}});
+}
+
 PeerLinkState PeerRouter::get_link_state(const HandoffTarget& target) const {
   const auto entry = target_peers_.find({target.peer_address, target.name});
   if (entry == target_peers_.end()) return PeerLinkState::kClosed;

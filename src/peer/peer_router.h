@@ -21,6 +21,7 @@ class PeerRouter final : public PeerNetwork {
 
   // See Endpoint.
   void open_target_link(const HandoffTarget& target, bool sends_keepalives);
+  void probe_target_link(const HandoffTarget& target);
   PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();

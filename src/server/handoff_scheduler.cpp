@@ -73,6 +73,15 @@ void HandoffScheduler::start_attempts() {
   }
 }
 
+bool HandoffScheduler::probe_gateway(const ClusterNode& gateway) {
+  const HandoffTarget target = gateway.to_handoff_target();
+  // With a full window of handshakes, the first attempt opens the link.
+  if (!links_.try_open_link(target)) return true;
+  if (context_.endpoint.get_peer_link_state(target) != PeerLinkState::kOpen) return false;
+  context_.endpoint.probe_peer_link(target);
+  return true;
+}
+
 bool HandoffScheduler::can_start_attempt() const {
   return !queue_.empty() || (!handshake_queue_.empty() && links_.can_start_handshake());
 }
@@ -249,6 +258,9 @@ void HandoffScheduler::check_attempt(SessionHost& host, Request& request) {
         "{}: {}", request.target.name,
         is_target_silent ? "the node does not answer" : "the handoff did not finish within the timeout");
     run_callbacks(request.callbacks, host, MoveFailed{reason});
+  } else if (is_target_silent && !request.plan->allows_retries()) {
+    request.is_cancelled = true;
+    context_.endpoint.cancel_handoff(host.handle);
   } else if (is_target_silent && targets_.find_available(host.state.account, *request.plan) != nullptr) {
     context_.endpoint.cancel_handoff(host.handle);
   }

@@ -48,6 +48,9 @@ class HandoffScheduler {
   // Whether an attempt is waiting for a target that is not silent, or for confirmations.
   bool has_attempts() const;
   bool can_start_attempt() const;
+  // Makes `gateway` show that it runs, or become silent. Returns false while it has yet to complete a
+  // handshake.
+  bool probe_gateway(const ClusterNode& gateway);
 
   // Call it once in each loop iteration.
   void start_attempts();

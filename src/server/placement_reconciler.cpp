@@ -23,12 +23,20 @@ void PlacementReconciler::check_placement(SessionHost& host) {
   }
 }
 
+// An idle link does not show that its target has died or restarted.
+bool PlacementReconciler::probe_gateway(const ClusterNode& gateway) {
+  const auto [entry, is_new] = probe_results_.try_emplace(gateway.name);
+  if (is_new) entry->second = scheduler_.probe_gateway(gateway);
+  return entry->second;
+}
+
 void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
   Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
   if (context_.endpoint.get_queue_delay() > Duration{}) overload_end_time_ = now + delay;
   if (now < overload_end_time_) delay *= kOverloadDelayFactor;
+  probe_results_.clear();
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
     std::vector<SessionHost*> hosts = context_.sessions.find_hosts(entry->first);
@@ -43,8 +51,10 @@ void PlacementReconciler::move_due_sessions() {
       return !host->scheduled_operations.empty() || scheduler_.has_request(*host);
     });
     auto& [account, start_time] = *entry++;
-    if (hosts.empty() || (is_gateway() && drainer_.is_draining()) ||
-        targets_.find_available(account, plan) == nullptr) {
+    const bool may_move = !hosts.empty() && !(is_gateway() && drainer_.is_draining());
+    const ClusterNode* gateway = may_move ? targets_.find_available(account, plan) : nullptr;
+    const bool is_due_soon = is_gateway() && now - start_time >= delay - context_.settings.convergence_delay;
+    if (gateway == nullptr || (is_due_soon && !probe_gateway(*gateway))) {
       start_time = now;
     } else if (now - start_time >= delay) {
       start_time = now;

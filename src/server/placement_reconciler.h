@@ -10,8 +10,8 @@ namespace hst::server {
 // On an admission node, it moves resumed sessions to any gateway at once.
 class PlacementReconciler {
  public:
-  PlacementReconciler(const Context& context, const TargetSelector& targets,
-                      const HandoffScheduler& scheduler, const Drainer& drainer, MoveOperations& operations)
+  PlacementReconciler(const Context& context, const TargetSelector& targets, HandoffScheduler& scheduler,
+                      const Drainer& drainer, MoveOperations& operations)
       : context_(context),
         targets_(targets),
         scheduler_(scheduler),
@@ -23,16 +23,18 @@ class PlacementReconciler {
 
  private:
   bool is_gateway() const { return context_.self.role == NodeRole::kGateway; }
+  bool probe_gateway(const ClusterNode& gateway);
   void move_due_sessions();
 
   const Context& context_;
   const TargetSelector& targets_;
-  const HandoffScheduler& scheduler_;
+  HandoffScheduler& scheduler_;
   const Drainer& drainer_;
   MoveOperations& operations_;
   // The accounts that belong elsewhere, and since when their sessions could have moved.
   absl::btree_map<std::string, TimePoint> misplaced_accounts_;
   TimePoint overload_end_time_ = TimePoint::min();
+  absl::btree_map<std::string, bool> probe_results_;  // Of the current check, by gateway name.
   Timer timer_{context_.timers, [this] { move_due_sessions(); }};
 };
 

@@ -124,5 +124,19 @@ TEST_F(DrainTest, ResultCountsTheMovesOfARecentDrainMarkOnly) {
   }
 }
 
+TEST_F(DrainTest, NoSessionIsOfferedToADeadOrJustRestartedPlacement) {
+  start_cluster(2);
+  log_on("alice");
+  get_gateway(1).server.reset();
+  directory_.overrides["alice"] = "gateway-1";
+  publish_directory();
+  run_for(70s);
+  start_node(get_gateway(1));
+  run_for(settings_.convergence_delay / 2);
+  EXPECT_THAT(get_gateway(0).probe.attempt_times, testing::IsEmpty());
+  run_for(settings_.convergence_delay + 2s);
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 1);
+}
+
 }  // namespace
 }  // namespace hst::server
