@@ -260,9 +260,10 @@ const std::string& CtlSession::get_account() const {
 void CtlSession::show_progress(const OperationResult& result) {
   if (loop_.get_time() < next_progress_time_) return;
   const MoveProgress total = result.sum_progress();
-  if (total.selected_count == 0) return;
+  if (total.selected_count == 0 && !total.is_copying_logs) return;
   next_progress_time_ = loop_.get_time() + kProgressLineInterval;
-  fmt::print(stderr, "moving connections: {} of {}\n", total.moved_count, total.selected_count);
+  fmt::print(stderr, "moving connections: {} of {}{}\n", total.moved_count, total.selected_count,
+             total.is_copying_logs ? "; copying logs to other nodes" : "");
 }
 
 int CtlSession::finish_moves(const OperationResult& result, const NodeNames& required_nodes,

@@ -19,9 +19,13 @@ class DirectoryStore;
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds{2};
 
 struct OperationResult {
-  std::map<std::string, ControlReply::Body> replies;  // The latest of each node that has not failed.
-  std::map<std::string, std::string> failures;        // The reason of each unreachable or refusing node.
-  Duration duration{};                                // Until the last reply.
+  std::map<std::string, ControlReply::Body>
+      replies;  // The latest of each node that has not failed, or only while it copied logs.
+  std::map<std::string, std::string> failures;  // The reason of each unreachable or refusing node.
+  Duration duration{};                          // Until the last reply.
+
+  // For a drain, until the last connection had left. The rest of `duration` was spent on copying logs.
+  Duration move_duration{};
 
   // The sum of the MoveProgress replies.
   MoveProgress sum_progress() const;

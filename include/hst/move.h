@@ -34,6 +34,7 @@ struct MoveProgress {
   bool is_finished = false;
   std::uint64_t selected_count = 0;
   std::uint64_t moved_count = 0;
+  bool is_copying_logs = false;  // A drain has no connection left, and waits until other nodes hold the logs.
   // The rest is set when finished. Each list has the first kMaxListSize connections.
   std::uint64_t unmoved_count = 0;  // Still on the node.
   std::vector<UnmovedConnection> unmoved;

@@ -48,7 +48,8 @@ static void from_json(const nlohmann::json& row, ConnectionCountSample& sample) 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffTotals, committed, aborted, refused, unresolved, overlapped,
                                    duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassHandoffs, admission, gateway)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainResult, connection_count, duration_s, is_complete)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainResult, connection_count, duration_s, is_complete,
+                                   log_copy_duration_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineResult, scenario_name, seed, machine_index, machine_count,
                                    is_log_enabled, node_names, errors, crashed_nodes, handoffs, drains,
                                    trace_counts, connection_counts, setup_duration_s, server_cpu_s,

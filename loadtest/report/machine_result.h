@@ -34,6 +34,7 @@ struct DrainResult {
   std::uint64_t connection_count = 0;
   double duration_s = 0;
   bool is_complete = true;
+  double log_copy_duration_s = 0;  // It follows `duration_s`.
 };
 
 struct ConnectionCountSample {

@@ -102,11 +102,14 @@ ReportFields describe_drains(const std::vector<DrainResult>& drains) {
   for (const DrainResult& drain : drains) {
     total.connection_count += drain.connection_count;
     total.duration_s = std::max(total.duration_s, drain.duration_s);
+    total.log_copy_duration_s = std::max(total.log_copy_duration_s, drain.log_copy_duration_s);
     total.is_complete &= drain.is_complete;
   }
   const bool has_duration = !drains.empty() && total.is_complete;
-  return {{"connection_count", total.connection_count},
-          {"max_duration_s", has_duration ? ReportFields(total.duration_s) : ReportFields()}};
+  return {
+      {"connection_count", total.connection_count},
+      {"max_duration_s", has_duration ? ReportFields(total.duration_s) : ReportFields()},
+      {"max_log_copy_duration_s", has_duration ? ReportFields(total.log_copy_duration_s) : ReportFields()}};
 }
 
 ReportFields::json_pointer to_pointer(const std::string& field) {

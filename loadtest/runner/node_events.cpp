@@ -144,8 +144,9 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
     if (result.replies.empty() && result.failures.empty()) return;
     const MoveProgress progress = result.sum_progress();
     drain_results_.push_back({.connection_count = progress.moved_count,
-                              .duration_s = to_seconds(result.duration),
-                              .is_complete = result.failures.empty() && progress.unmoved_count == 0});
+                              .duration_s = to_seconds(result.move_duration),
+                              .is_complete = result.failures.empty() && progress.unmoved_count == 0,
+                              .log_copy_duration_s = to_seconds(result.duration - result.move_duration)});
     for (const NodeIndex node : select_local_nodes(drain.nodes)) {
       if (is_restart_pending(event_index, node))
         restart_drained_node(event_index, node, *drain.restart_after);

@@ -32,12 +32,27 @@ std::uint64_t get_connection_count(const ControlReply::Body& reply) {
   return status != nullptr ? status->connection_count : std::get<MoveProgress>(reply).selected_count;
 }
 
+void add_reply(OperationResult& result, const std::string& name, const ControlReply::Body& reply,
+               Duration elapsed_time) {
+  const auto* previous = std::get_if<MoveProgress>(&result.replies[name]);
+  const bool was_copying_logs = previous != nullptr && previous->is_copying_logs;
+  result.duration = elapsed_time;
+  if (!was_copying_logs) result.move_duration = elapsed_time;
+  if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
+    result.failures[name] = failure->reason;
+    if (!was_copying_logs) result.replies.erase(name);
+  } else {
+    result.replies[name] = reply;
+  }
+}
+
 // Returns `callback`, with the failures and the duration of an earlier step added to its result.
 ClusterController::Callback include_step(const OperationResult& step,
                                          const ClusterController::Callback& callback) {
   return [failures = step.failures, duration = step.duration, callback](OperationResult result) {
     result.failures.insert(failures.begin(), failures.end());
     result.duration += duration;
+    result.move_duration += duration;
     callback(result);
   };
 }
@@ -52,6 +67,7 @@ MoveProgress OperationResult::sum_progress() const {
     total.is_finished &= progress->is_finished;
     total.selected_count += progress->selected_count;
     total.moved_count += progress->moved_count;
+    total.is_copying_logs |= progress->is_copying_logs;
     total.unmoved_count += progress->unmoved_count;
     total.lost_count += progress->lost_count;
     total.lost.insert(total.lost.end(), progress->lost.begin(), progress->lost.end());
@@ -119,16 +135,11 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
         *directory_.find_node(name), request,
         [this, operation, name, is_running = !paused_nodes_.contains(name)](const ControlReply::Body& reply) {
           OperationResult& result = operation->result;
-          const bool is_first_reply = result.replies.insert_or_assign(name, reply).second;
-          if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
-            result.replies.erase(name);
-            result.failures[name] = failure->reason;
-          } else if (is_last_reply(reply) && !std::holds_alternative<Acknowledged>(reply) &&
-                     directory_.is_key_revoked(client_->get_key_fingerprint(name))) {
-            result.replies.erase(name);
-            result.failures[name] = "the node's certificate is revoked";
-          }
-          result.duration = read_clock() - operation->start_time;
+          const bool is_first_reply = !result.replies.contains(name);
+          const bool is_untrusted = is_last_reply(reply) && !std::holds_alternative<Acknowledged>(reply) &&
+                                    directory_.is_key_revoked(client_->get_key_fingerprint(name));
+          add_reply(result, name, is_untrusted ? RequestFailed{"the node's certificate is revoked"} : reply,
+                    read_clock() - operation->start_time);
           if (is_first_reply && is_running && --operation->unstarted_count == 0 && operation->start_callback)
             operation->start_callback();
           if (!is_last_reply(reply)) {

@@ -196,6 +196,10 @@ bool ReplicatedLog::is_drained() const {
          (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
 }
 
+std::uint64_t ReplicatedLog::count_remote_copies() const {
+  return implementation_->repairer->count_remote_copies();
+}
+
 void ReplicatedLog::start_close() {
   if (implementation_->close_time) return;
   set_node_state(LogNodeState::kStopping);

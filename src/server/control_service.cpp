@@ -93,8 +93,24 @@ void ControlService::run_due_work() {
   report_drain_result();
 }
 
+void ControlService::report_drain_progress() {
+  for (const auto& [requester, ended] : drain_requesters_) {
+    MoveProgress progress = make_drain_counts(*ended, context_.sessions);
+    progress.is_copying_logs = copy_monitor_.has_value();
+    send_reply(requester, progress);
+  }
+}
+
+void ControlService::update_copy_monitor() {
+  if (!context_.sessions.is_empty()) return copy_monitor_.reset();
+  if (copy_monitor_ || context_.is_log_drained()) return;
+  copy_monitor_.emplace(*context_.replicated_log, context_.get_time());
+  report_drain_progress();
+}
+
 void ControlService::report_drain_result() {
-  if (drain_requesters_.empty()) return;
+  if (drain_requesters_.empty()) return copy_monitor_.reset();
+  if (drainer_.is_draining()) update_copy_monitor();
   const std::optional<ControlReply::Body> result = poll_drain_result();
   if (!result) return;
   const auto* remaining = std::get_if<MoveProgress>(&*result);
@@ -145,8 +161,7 @@ void ControlService::report_progress() {
   for (const auto& [requester, operation] : moves_) {
     if (!operation->is_finished()) send_reply(requester, operation->get_progress());
   }
-  for (const auto& [requester, ended] : drain_requesters_)
-    send_reply(requester, make_drain_counts(*ended, context_.sessions));
+  report_drain_progress();
   if (!moves_.empty() || !drain_requesters_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
 }
 
@@ -186,8 +201,11 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
     return progress;
   }
   if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
-  if (context_.sessions.is_empty() && !context_.is_log_drained())
-    return RequestFailed{"the timeout expired while the node's logs were still being copied to other nodes"};
+  if (copy_monitor_) {
+    if (!copy_monitor_->poll_stall(context_.get_time(), drainer_.get_policy().timeout)) return std::nullopt;
+    return RequestFailed{
+        "all connections have left, but the copying of the node's logs made no progress within the timeout"};
+  }
   return RequestFailed{
       "the timeout expired while connections were still logging on, closing or confirming their handoff"};
 }

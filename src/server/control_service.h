@@ -4,6 +4,7 @@
 
 #include "hst/control.h"
 #include "hst/feed_service.h"
+#include "server/copy_monitor.h"
 #include "server/disconnector.h"
 #include "server/drainer.h"
 #include "server/line_channel.h"
@@ -51,7 +52,9 @@ class ControlService {
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
+  void report_drain_progress();
   void report_drain_result();
+  void update_copy_monitor();
   // The result may be called at any time, also after this object's destruction. Only its first call counts.
   ReplySender make_reply_sender(const Requester& requester);
   ControlReply::Body start_operation(const Requester& requester, const std::vector<SessionHost*>& hosts,
@@ -85,6 +88,7 @@ class ControlService {
   std::map<ConnectionHandle, PeerIdentity> operators_;
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
   std::vector<std::pair<Requester, std::shared_ptr<const MoveProgress>>> drain_requesters_;
+  std::optional<CopyMonitor> copy_monitor_;  // Set while those wait only for the logs.
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
   Timer progress_timer_{context_.timers, [this] { report_progress(); }};
 };

@@ -97,6 +97,21 @@ std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
   return logs;
 }
 
+std::uint64_t RangeRepairer::count_remote_copies() const {
+  std::uint64_t copy_count = 0;
+  for (const auto& [name, peer] : peers_) {
+    for (const auto& [log, description] : peer.logs) {
+      const auto state = log_states_.find(log);
+      if (state == log_states_.end()) continue;
+      for (const IndexRange& range : description.closed_ranges) {
+        state->second.examined_indexes.visit_intersection(
+            {range.begin, range.end}, [&](const auto& common) { copy_count += common.end - common.begin; });
+      }
+    }
+  }
+  return copy_count;
+}
+
 // A generation normally closes on all its members. One that closes after a change probably lacks one of them.
 bool RangeRepairer::has_cluster_changed_recently() const {
   return round_start_ - cluster_change_time_ < kIdleRoundInterval;

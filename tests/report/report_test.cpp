@@ -44,7 +44,7 @@ struct RunFiles {
                 .machine_index = index,
                 .machine_count = 2,
                 .node_names = {fmt::format("gateway-{}", index)},
-                .drains = {{10, 1.0 + index}},
+                .drains = {{10, 1.0 + index, true, 5.0 + index}},
                 .server_cpu_s = 1.5,
                 .peak_rss_bytes = 1000 * (index + 1),
                 .wire_datagrams = 100};
@@ -97,7 +97,9 @@ TEST(ReportTest, MergesMachines) {
   EXPECT_EQ(fields["classes"]["algorithmic"]["handoffs"]["committed"], 0);
   EXPECT_NEAR(fields["background_latency_ms"]["p50"], 1, 0.01);
   EXPECT_EQ(fields["background_latency_ms"]["max"], 9);
-  EXPECT_EQ(fields["drains"], (nlohmann::json{{"connection_count", 20}, {"max_duration_s", 2}}));
+  EXPECT_EQ(
+      fields["drains"],
+      (nlohmann::json{{"connection_count", 20}, {"max_duration_s", 2}, {"max_log_copy_duration_s", 6}}));
   EXPECT_EQ(fields["servers"]["cpu_s"], 3);
   EXPECT_EQ(fields["servers"]["peak_rss_bytes"], 2000);
   EXPECT_EQ(fields["wire"]["datagrams"], 220);

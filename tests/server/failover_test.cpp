@@ -153,5 +153,38 @@ TEST_F(FailoverTest, ResumeNamesTheLostOwnerAndIsNotOfferedToIt) {
   }
 }
 
+class LogCopyTest : public ServerFixture {
+ protected:
+  static constexpr Duration kTimeout = 200ms;
+
+  LogCopyTest() {
+    is_replicated_ = true;
+    start_cluster(3);
+    run_for(1s);
+    TestTerminal& terminal = log_on("alice");
+    for (int count = 0; count < 48; ++count) {
+      terminal.write_text(std::string(1'000'000, 'x') + "\nget\n");
+      expect_output(terminal, "\n");
+    }
+    directory_.drain_marks = {"gateway-0"};
+    publish_directory();
+  }
+};
+
+TEST_F(LogCopyTest, DrainOutlastsItsTimeoutWhileTheCopyMakesProgress) {
+  const TimePoint start_time = now_;
+  EXPECT_EQ(run_control_request(get_gateway(0), DrainRequest{{.timeout = kTimeout}}).moved_count, 1);
+  EXPECT_GT(now_ - start_time, 2 * kTimeout);
+  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
+}
+
+TEST_F(LogCopyTest, DrainFailsIfTheCopyStalls) {
+  run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
+  run_for(20ms);
+  for (TestNode& node : nodes_) node.is_cut_off = &node != &get_gateway(0);
+  const auto reply = send_request(get_gateway(0), DrainRequest{{.timeout = kTimeout}});
+  EXPECT_THAT(std::get<RequestFailed>(reply).reason, HasSubstr("made no progress"));
+}
+
 }  // namespace
 }  // namespace hst::server
