@@ -18,3 +18,8 @@ Comparing contents fixes that example, but a new override for another account wo
 its file, and drops each one when the file changes that same mark or override. The risk is the opposite error: with a shared file, a node that missed both
 writes of a quick drain and undrain would keep the mark. So it reads the file again before it acknowledges a change, and keeps nothing that the file already has.
 Three tests had required the old rule and were rewritten.
+
+## Dead placements
+
+In a run on 26 machines, 3,804 convergence moves were offered to dead or just restarted gateways: an idle link is never silent, and a closed one looks available.
+The reconciler now opens the link and sends one message on it in each check, so `convergence_delay` counts only while the gateway answers.

@@ -31,11 +31,11 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 7 | A log exceeds its retention size by up to two segments | Accepted: an open generation holds one back |
 | 8 | SIGTERM of a member sealed a paused owner's log and ended its connections | Fixed |
 | 9 | `hst ctl recover` did nothing for a live log without a quorum, whose owner still took resumes | Fixed |
-| 10 | `hst log --name` calls an intact log damaged after retention | **Open** on 88a23c8 (seed 406) |
+| 10 | `hst log --name` calls an intact log damaged after retention | Two causes fixed, found by reading: several segments expired after the last checkpoint, or one expired during the read. Seed 406 was not repeated |
 | 11 | After retention, the feed blocked while the only node that knew of the expiry was down | Fixed; one repetition of seed 405 passed |
 | 12 | A move to a gateway that had just restarted took 5 s | Not seen since peer links open on demand |
 | 13 | With the owner destroyed and a corrupt batch on the only other holder, `hst ctl recover` gives a final offset that is too low | **Open**; beyond P6, but detectable |
-| 14 | A logon fails at once, instead of being retried, while no admission node can commit. Seed 406 had a similar failure with one of them draining | **Open** on 88a23c8 (seed 601) |
+| 14 | A logon fails at once, instead of being retried, while no admission node can commit. Seed 406 had a similar failure with one of them draining | Fixed: the refusal has a retry delay |
 
 ## Final runs
 
@@ -63,7 +63,9 @@ The partial soak also shows the cost of reverting b777e35: `check_survival` repo
 then committed an order from the start of the cut. Its final offset was exact. The check stays strict, so such a report needs a diagnosis.
 
 In the `echo` soak, the long-lived admission node's median memory rose from 36 to 55 MiB and the gateway's from 27 to 35 MiB. That is within
-the limit, but does not exclude a leak.
+the limit, but did not exclude a leak. Three `Server`s then ran for 70 virtual minutes at the soak's 28 logons/s, and a forked copy measured what each object freed.
+The admission node's `Server` stayed at 0.41 MiB through 117,740 logons. Its `ReplicatedLog` grew to 26 MiB in 30 minutes, while three open generations
+filled, and then stayed between 23 and 28 MiB. The soak had ended just as the first generation closed. This run did not cover `src/runtime`.
 
 On 9f50ace the scripted cases gave the same result. A 60 s run of seed 701 had one `check_survival` report that was not diagnosed: a client
 gave up on a stall of one liveness timeout about 0.1 s after its owner had resumed committing. Its final offset was exact.

@@ -9,8 +9,13 @@
 | Who is an operator | A list of names in the cluster file | Any client certificate, because terminals may have one. An organizational unit, which an external authority may not grant |
 | Which algorithm verifies a token | The type of the configured key | The token's header |
 
-Of cpp-jwt 1.4, only the signature check is used. By its source, `decode()` rejects an `aud` list and the type `at+jwt`, accepts a token without `exp`, and parses before it verifies.
-The check parses the PEM key for each token. That cost is not measured.
+cpp-jwt 1.4 checked the signatures at first. By its source, `decode()` rejects an `aud` list and the type `at+jwt`, accepts a token without `exp`, and parses before it verifies.
+Its signature check takes only PEM text. With keys that OpenSSL parses once, the CPU time per token fell from 491 to 26 us for RS256, and from 571 to 109 us for ES256.
+
+Terminals have no directory, so their list is in `authority.pem`, in OpenSSL's format for rejected certificates. Every language already loads that file.
+A list that the servers send would be withheld by the very node that it names.
+
+A trial from the documents found that a node which started while etcd was down had no revocations, and that `hst ctl` believed a revoked node. So did the feed.
 
 The work exposed a fault: `Session::close()` on a frozen session was lost if the handoff committed, because the state had left without the reason.
 

@@ -54,3 +54,14 @@ No seed gave a wrong byte or offset. About one in 100,000 ended a connection tha
 | After a rebinding and a 14 s pause, burst loss defeated path validation for 15 s | Two responses to each challenge |
 | A client closed during a cut, stopped repeating CLOSE after 3 s, and its NAT blocked the server's pings | CLOSE repeats while the record lingers |
 | A target handed the connection on and crashed before its confirmation reached the source | The checker was wrong: "unconfirmed" is the true outcome |
+
+## Failures in 50,000 seeds of the server and calls suites
+
+| Seed | Cause | Fixed in |
+|---|---|---|
+| 1015574 | A drain's result omitted a connection that the node's shutdown had closed | The server |
+| 1016828 | A drain's result counted the moves of a drain mark that was 34 s old | The server: each request counts for itself |
+| 1001360 | `logon_timeout` ran while the node's own log was stalled | The server |
+| 1008527 | A frozen source's `finish()` arrived after the target had handed the connection on | The transport passes it on, for as long as the record lingers |
+| 1041250 | The result was right. The checker looked for the ID of the terminal's later logon | The checker, which now has each session's ID |
+| 1040437 | A random `poll_transmit()` followed `close()` without `advance_time()` after a pause | The random caller, which had done that only for its own `close()` |
