@@ -92,3 +92,4 @@ At 1 order/s both send only copies. The p99 excess latency is then 62 ms at 1% a
   five times as many packets, so such a run reaches its p99.
 - **A full queue.** The orders fill 88% of that link, and each handoff resends a round trip of them. A trace shows that the redundancy ends and the backlog stays: below 19 kB in
   flight, full packets leave without pacing, and 40% of them overflow. Not carrying the loss rate across a handoff while redundancy is suspended only lowered the median from 13.7 to 10.6 s.
+  Later changes to the congestion controller, which include pacing those packets, lowered it to 0.29 s, with a p99 of 0.77 s.

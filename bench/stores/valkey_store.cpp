@@ -13,6 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// With 1,000 waiting clients, a write costs Valkey twice as much CPU time.
+constexpr std::uint32_t kMaxValkeyClientCount = 200;
+
 class ValkeyStore final : public ExternalStore {
  public:
   explicit ValkeyStore(Duration failure_timeout) {
@@ -45,9 +48,9 @@ class ValkeyStore final : public ExternalStore {
     const double initial_count = count_writes();
     const Duration initial_cpu_time = read_member_cpu_time();
     run_command(
-        fmt::format("valkey-benchmark -p {} -c {} --duration {} --threads 4 -d 161 -q -- "
+        fmt::format("valkey-benchmark -p {} -c {} --duration {} -d 161 -q -- "
                     "set key __data__ ; waitaof 1 1 0",
-                    server_ports_[0], client_count, whole_duration.count()));
+                    server_ports_[0], std::min(client_count, kMaxValkeyClientCount), whole_duration.count()));
     const Duration cpu_time = read_member_cpu_time() - initial_cpu_time;
     const double count = count_writes() - initial_count;
     if (count == 0)
