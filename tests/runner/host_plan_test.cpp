@@ -42,7 +42,6 @@ terminals = [{ name = "a", count = 400000, order_rate = 2000000, link = { loss =
     EXPECT_TRUE(plan.cluster_nodes == first_plan.cluster_nodes);
     EXPECT_EQ(plan.terminal_shard_count, shard_counts.size());
     EXPECT_EQ(plan.local_nodes.size(), index < 40 ? 6 : index < 120 ? 5 : 0);
-    EXPECT_EQ(plan.has_core_per_shard, core_count == 8);
     EXPECT_EQ(plan.terminal_shards.size(), index < 120 ? 0 : 4);
     for (const NodeSet& proxy_shard : plan.proxy_shards) {
       for (const NodeIndex node : proxy_shard) ++node_counts.at(node);
@@ -71,6 +70,7 @@ terminals = [{ name = "a", count = 40000, link = { loss = 0.3 } }])");
     EXPECT_EQ(plan.proxy_shards.size(), core_count == 8 ? 4 : 9);
     EXPECT_EQ(plan.terminal_shard_count, core_count / 2);
     EXPECT_EQ(plan.node_nice_increment, core_count == 8 ? 5 : 0);
+    EXPECT_EQ(plan.has_core_per_shard, core_count == 8);
   }
 }
 
