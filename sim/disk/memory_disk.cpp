@@ -27,6 +27,7 @@ struct MemoryDisk::Inode {
   FileImage durable;
   std::set<std::size_t> dirty_sectors;
   std::weak_ptr<const std::uint64_t> locked_offset;
+  std::optional<std::uint64_t> unreadable_offset;
 
   void store_sector(std::size_t index) {
     const ByteView sector = get_sector(cached.bytes, index);
@@ -47,6 +48,8 @@ class MemoryDisk::File final : public LogFile {
     const Bytes& bytes = inode_->cached.bytes;
     if (offset >= bytes.size()) return 0;
     const std::size_t size = std::min(buffer.size(), bytes.size() - offset);
+    if (inode_->unreadable_offset >= offset && inode_->unreadable_offset < offset + size)
+      throw_disk_error("input/output error");
     std::copy_n(&bytes[offset], size, buffer.data());
     return size;
   }
@@ -109,6 +112,10 @@ MemoryDisk::MemoryDisk(std::uint64_t seed, std::function<TimePoint()> clock)
 void MemoryDisk::clear_faults() {
   operations_until_crash_.reset();
   has_crashed_ = is_sync_failing_ = is_full_ = false;
+}
+
+void MemoryDisk::fail_reads_at(const std::string& name, std::uint64_t offset) {
+  entries_.at(name)->unreadable_offset = offset;
 }
 
 void MemoryDisk::lose_power() {

@@ -50,6 +50,8 @@ class MemoryDisk final : public LogFileSystem {
   void set_full(bool is_full) { is_full_ = is_full; }
   // Cancels the three faults above.
   void clear_faults();
+  // Every later read that includes the byte at `offset` of the file `name` throws, as at a bad sector.
+  void fail_reads_at(const std::string& name, std::uint64_t offset);
 
   // A log's workers run inside the call that wakes them, and syncs take no time, until this is called. Then
   // they run only in run_due_workers() and in blocking calls. A batch is written when its worker is free, and

@@ -9,12 +9,34 @@
 namespace hst::storage {
 namespace {
 
+// A bad sector makes every read of its page in the kernel's cache fail.
+constexpr std::size_t kCachePageSize = 4096;
+
+// LogFile::read_at(), with zeros for each page that fails twice. They are neither a batch nor filler, so a
+// bad sector has the effect of a corrupt one.
+std::size_t read_pages(const LogFile& file, std::uint64_t offset, MutableByteView buffer) try {
+  return file.read_at(offset, buffer);
+} catch (const Error&) {
+  for (std::size_t index = 0; index < buffer.size();) {
+    const MutableByteView page = buffer.subspan(
+        index, std::min(kCachePageSize - (offset + index) % kCachePageSize, buffer.size() - index));
+    try {
+      if (const std::size_t size = file.read_at(offset + index, page); size < page.size())
+        return index + size;
+    } catch (const Error&) {
+      std::ranges::fill(page, 0);
+    }
+    index += page.size();
+  }
+  return buffer.size();
+}
+
 std::optional<SegmentHeader> find_header_copy(const LogFile& file) {
   const std::uint64_t file_size = file.get_status().size;
   std::array<std::uint8_t, kSectorSize> sector;
   if (file_size < kSectorSize) return {};
   for (const std::uint64_t offset : {std::uint64_t{0}, file_size - kSectorSize}) {
-    if (file.read_at(offset, sector) != kSectorSize) break;
+    if (read_pages(file, offset, sector) != kSectorSize) break;
     if (const auto header = decode_segment_header(sector)) return header;
   }
   return {};
@@ -85,7 +107,7 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
   if (!header) return {};
 
   buffer.resize(std::min({status.size, header->size - kSectorSize, committed_size.value_or(UINT64_MAX)}));
-  const std::size_t read_size = file.read_at(0, buffer);
+  const std::size_t read_size = read_pages(file, 0, buffer);
   const SectorView sectors{ByteView(buffer).first(read_size - read_size % kSectorSize), header->salt};
 
   Segment segment{.header = *header, .status = status};
@@ -123,7 +145,7 @@ bool BatchReader::fill_window(std::uint64_t size) {
   if (window_.size() >= size) return true;
   if (offset_ > header_.size || size > header_.size - offset_) return false;
   buffer_.resize(std::max(size, std::clamp(2 * buffer_.size(), kMinReadSize, kMaxReadSize)));
-  window_ = ByteView(buffer_).first(file_.read_at(offset_, buffer_));
+  window_ = ByteView(buffer_).first(read_pages(file_, offset_, buffer_));
   return window_.size() >= size;
 }
 

@@ -47,6 +47,35 @@ TEST(TornWriteTest, EverySubsetOfSectorsResolves) {
   }
 }
 
+TEST(CorruptionTest, ReadErrorDamagesOnlyItsPage) {
+  struct TestCase {
+    const char* name;
+    std::size_t sector_index;
+    const char* expected_text;
+    DeliveryAnswer expected_answer;
+  };
+  // A page has eight sectors. The batches of "a" to "p" are in sectors 2 to 17.
+  const TestCase test_cases[] = {
+      {"first header copy", 0, "ghijklmnop", kUnknownAnswer},
+      {"middle batch", 9, "abcdefop", kUnknownAnswer},
+      {"last batch", 17, "abcdefghijklmn", kUnknownAnswer},
+      {"filler", 40, "abcdefghijklmnop", make_delivered_answer(16)},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    LogHarness harness;
+    harness.config.segment_size = 64 << 10;
+    const Incarnation incarnation = harness.restart_log();
+    harness.commit_each_byte(1, "abcdefghijklmnop");
+    harness.disk.fail_reads_at(get_segment_name(1), test_case.sector_index * kSectorSize);
+    harness.restart_log();
+    EXPECT_EQ(harness.find_delivery(1, incarnation), test_case.expected_answer);
+    const ReplayedText replayed = replay_text(harness.disk);
+    EXPECT_EQ(replayed.text, test_case.expected_text);
+    EXPECT_EQ(replayed.damage.empty(), test_case.expected_answer != kUnknownAnswer);
+  }
+}
+
 TEST(CorruptionTest, DamageToAcknowledgedBatchesIsUnknown) {
   struct TestCase {
     const char* name;

@@ -120,6 +120,15 @@ TEST_F(GroupStorageTest, UnreadableClosedRangeLeavesTheCatalog) {
   EXPECT_THAT(get_source().list_logs().at(0).ranges, ElementsAre(IndexRange{1, 9}));
 }
 
+TEST_F(GroupStorageTest, ClosedRangeWithAReadErrorLeavesTheCatalog) {
+  restart_storage();
+  write_closed_generation(kFirst, 0, "a");
+  ASSERT_EQ(read_text(kLog), "a");
+  disk.fail_reads_at(storage::get_segment_name(1), 2 * storage::kSectorSize);
+  EXPECT_EQ(read_text(kLog), "");
+  EXPECT_THAT(get_source().list_logs().at(0).ranges, IsEmpty());
+}
+
 TEST_F(GroupStorageTest, OpenGenerationBlocksRetentionUntilRewritten) {
   config.retention_size = 4 * config.segment_size;
   open_first_generation();
