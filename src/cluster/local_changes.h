@@ -7,15 +7,17 @@ namespace hst {
 // The changes that an operator has sent to a node, and that the node's directory store lacks, usually because
 // `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
 // mark or override, so rewriting the store, or changing something else in it, never undoes a command.
+// It also keeps the directory file's revocations, so that a start with an invalid file does not undo them.
 class LocalChanges {
  public:
   // An absent file has no changes. A file of version 0.1 is a whole view, which applies if it is newer than
   // `directory_file`. Both throw Error.
   static LocalChanges load_file(const std::filesystem::path& path,
                                 const std::filesystem::path& directory_file, const DirectoryState& stored);
+  // Does nothing if `path` is empty.
   void save_file(const std::filesystem::path& path) const;
 
-  const DirectoryChange& get_change() const { return change_; }
+  DirectoryChange get_change() const;
   void add_change(const DirectoryChange& change);
   // `stored` must have been read after the last add_change().
   void remove_superseded(const DirectoryState& stored);
@@ -25,6 +27,7 @@ class LocalChanges {
  private:
   DirectoryChange change_;
   std::map<std::string, std::string> replaced_overrides_;  // The store's values when the changes were made.
+  std::set<std::string, std::less<>> stored_revocations_;
 };
 
 }  // namespace hst

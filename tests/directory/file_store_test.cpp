@@ -91,6 +91,21 @@ TEST_F(FileStoreTest, RestoredViewAppliesUntilAnInvalidDirectoryFileIsRepaired) 
   EXPECT_TRUE(run_until(loop, [&] { return !restored.get_directory().has_drain_mark("gateway-1"); }));
 }
 
+TEST_F(FileStoreTest, StartWithAnInvalidDirectoryFileKeepsItsLastRevocations) {
+  for (const bool is_revoked : {true, false}) {
+    SCOPED_TRACE(is_revoked);
+    const DirectoryChange change{.revocations = {{make_account_revocation("mallory"), is_revoked}}};
+    remove(cluster.directory_file);
+    store->save_change(change);
+    bool is_saved = false;
+    view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+    ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
+    directory.write_file("directory.toml", "draind = []");
+    const DirectoryWatcher restarted{loop, cluster, view_file, {}};
+    EXPECT_EQ(restarted.get_directory().is_account_revoked("mallory"), is_revoked);
+  }
+}
+
 TEST_F(FileStoreTest, LocalOverrideLastsUntilTheStoreChangesTheSameAccount) {
   const auto get_overrides = [&] { return view.get_directory().get_state().overrides; };
   view.apply_change({.overrides = {{"alice", "gateway-1"}}});
