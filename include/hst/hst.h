@@ -344,8 +344,8 @@ typedef struct hst_log_record {
   size_t payload_size;
 } hst_log_record;
 
-// Calls `callback` for every retained record, in append order. If the log is damaged, returns
-// HST_ERROR_STORAGE after all intact records.
+// Calls `callback` for every retained record, in append order. If the log is damaged, or was copied or
+// restored while it was open, returns HST_ERROR_STORAGE after all intact records.
 hst_status hst_replay_log(const char* log_directory,
                           void (*callback)(const hst_log_record* record, void* context), void* context);
 

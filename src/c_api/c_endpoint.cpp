@@ -20,6 +20,12 @@ hst_endpoint::hst_endpoint(const hst_config& config)
   loop_.set_batch_callback([this] { throw_if_failed(); });
 }
 
+// Only the end marker shows that a later copy of the log directory is complete.
+hst_endpoint::~hst_endpoint() {
+  if (log_ && failure_ == HST_OK && !log_->has_uncommitted_records())
+    translate_errors([&] { log_->close(); });
+}
+
 EndpointConfig hst_endpoint::create_endpoint_config(const hst_config& config) {
   EndpointConfig result = to_endpoint_config(config);
   result.credentials = load_tls_credentials(credential_files_);

@@ -12,6 +12,7 @@
 struct hst_endpoint {
  public:
   explicit hst_endpoint(const hst_config& config);
+  ~hst_endpoint();
 
   hst_status run_once(std::int64_t timeout_ns) noexcept;
   // Deletes this object now, or at the end of the run_once() in progress.

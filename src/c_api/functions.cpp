@@ -225,5 +225,6 @@ hst_status hst_replay_log(const char* log_directory, void (*callback)(const hst_
                                                         callback(&c_record, context);
                                                       });
     if (!summary.damage.empty()) throw Error(ErrorKind::kStorage, summary.damage.front());
+    if (!summary.uncertain_ends.empty()) throw Error(ErrorKind::kStorage, summary.uncertain_ends.front());
   });
 }

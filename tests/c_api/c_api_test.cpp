@@ -286,6 +286,18 @@ TEST_F(CApiTest, TheFinalOffsetIsUnknownAfterTheLossOfTheLog) {
   EXPECT_THAT(restart_source(), testing::Pair(0, HST_UNKNOWN_OFFSET));
 }
 
+TEST_F(CApiTest, ReplayFailsOnlyForACopyThatWasMadeWhileTheLogWasOpen) {
+  const auto replay_copy = [&](const char* suffix) {
+    const std::string copy = source.log_directory + suffix;
+    std::filesystem::copy(source.log_directory, copy);
+    return hst_replay_log(copy.c_str(), [](const hst_log_record*, void*) {}, nullptr);
+  };
+  EXPECT_EQ(replay_copy("-open"), HST_ERROR_STORAGE);
+  EXPECT_THAT(hst_get_error_message(), HasSubstr("may lack later commits"));
+  source.stop_endpoint();
+  EXPECT_EQ(replay_copy("-closed"), HST_OK);
+}
+
 TEST_F(CApiTest, NothingIsAcknowledgedAfterAStorageFailure) {
   EXPECT_EQ(source.consume_bytes(3), HST_OK);
   std::signal(SIGXFSZ, SIG_IGN);
