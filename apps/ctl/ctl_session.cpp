@@ -175,9 +175,17 @@ int CtlSession::set_revocation(bool is_revoked) {
   // Unlike other changes, it has failed unless every node confirms it.
   const OperationResult result = query_nodes(controller_.get_node_names(), UpdateDirectoryRequest{change});
   print_count(format_, "revocation_count", controller_.get_directory().get_state().revocations.size());
-  if (result.failures.empty()) return finish_command();
-  return finish_command(fmt::format("{} applies the change only when it reads it from the directory: {}",
-                                    result.failures.begin()->first, result.failures.begin()->second));
+  if (!result.failures.empty()) {
+    return finish_command(fmt::format("{} applies the change only when it reads it from the directory: {}",
+                                      result.failures.begin()->first, result.failures.begin()->second));
+  }
+  if (is_revoked && options_.account.empty() &&
+      is_authority_certificate(read_file(options_.certificate_path))) {
+    return finish_command(
+        "--certificate is an authority, and the certificates that it issues stay valid until authority.pem "
+        "rejects it; see docs/access.md");
+  }
+  return finish_command();
 }
 
 int CtlSession::publish_members() {

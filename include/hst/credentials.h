@@ -57,6 +57,8 @@ std::shared_ptr<const Credentials> create_tls_credentials(const TlsConfig& confi
 
 // The identity in the first certificate, which is not verified. Throws Error.
 PeerIdentity read_certificate_identity(std::string_view certificate_pem);
+// Whether the first certificate may issue others. Throws Error.
+bool is_authority_certificate(std::string_view certificate_pem);
 
 struct CertifiedKey {
   std::string certificate_pem;

@@ -168,6 +168,10 @@ PeerIdentity read_certificate_identity(std::string_view certificate_pem) {
   return require_identity(*sk_X509_value(certificates.get(), 0));
 }
 
+bool is_authority_certificate(std::string_view certificate_pem) {
+  return X509_check_ca(sk_X509_value(parse_certificates(certificate_pem, "certificate_pem").get(), 0)) != 0;
+}
+
 PeerIdentity require_identity(X509& certificate) {
   if (auto identity = read_identity(certificate)) return *std::move(identity);
   throw Error(ErrorKind::kCredentials,
