@@ -12,6 +12,13 @@ namespace {
 
 constexpr int kMinRsaBitCount = 2048;
 
+// Other curves have the same sizes.
+bool has_supported_curve(const EVP_PKEY& key) {
+  char name[64] = "";
+  EVP_PKEY_get_group_name(&key, name, sizeof name, nullptr);
+  return std::string_view{name} == SN_X9_62_prime256v1 || std::string_view{name} == SN_secp384r1;
+}
+
 // A token has the two integers of an ECDSA signature side by side, and OpenSSL takes them in DER.
 Bytes encode_ecdsa_signature(ByteView signature) {
   const int size = static_cast<int>(signature.size() / 2);
@@ -33,7 +40,7 @@ JwtKey::JwtKey(const std::string& pem) {
   key_.reset(PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
   const int type = key_ ? EVP_PKEY_get_id(key_.get()) : EVP_PKEY_NONE;
   const int bit_count = key_ ? EVP_PKEY_get_bits(key_.get()) : 0;
-  if (type == EVP_PKEY_EC && (bit_count == 256 || bit_count == 384)) {
+  if (type == EVP_PKEY_EC && has_supported_curve(*key_)) {
     coordinate_size_ = bit_count / 8;
   } else if (type != EVP_PKEY_RSA || bit_count < kMinRsaBitCount) {
     throw_invalid_input(

@@ -84,6 +84,12 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
         (self.credentials / "token").write_text(token)
         return self.run_command("connect --token-file token", "order", expected_status)
 
+    async def test_a_token_key_on_an_unsupported_curve_prevents_the_start(self) -> None:
+        key = self.run_openssl("genpkey -algorithm ec -pkeyopt ec_paramgen_curve:secp256k1")
+        (self.credentials / "jwt-keys.pem").write_bytes(self.run_openssl("pkey -pubout", key))
+        self.add_node_settings('jwt = { issuer = "provider", audience = "venue" }')
+        self.assertIn("P-256, P-384", self.run_command("node --name admission-0", expected_status=2))
+
     async def test_tokens_of_an_identity_provider(self) -> None:
         public_keys = b""
         for name, algorithm in (("other", "rsa"), ("next", P256), ("provider", "rsa")):
