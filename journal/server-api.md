@@ -21,4 +21,4 @@ stalled the whole drain again and again. `kInvalidState` therefore delays only i
 - Three saw `draining` where they expected `drained`. One of them exposed a real race: `hst ctl drain` saved the mark after its request, so a node could
   report that it was drained before it knew that it had to give up its logs. The request now sets the mark.
 - Three paused, restarted or never started a majority of a cluster of two or three nodes, and one expected a node to exit when its disk fails.
-- Related to those, `ready` cannot wait for a log group, because scripts start nodes in turn and wait for each. A node waits 100 ms, `/readyz` reports the quorum, and `hst up` waits for all groups.
+- Related to those, `ready` cannot wait for a log group, because scripts start nodes in turn and wait for each. `/readyz` reports the quorum, and `hst up` waits for all groups.

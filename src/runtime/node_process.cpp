@@ -17,8 +17,6 @@
 namespace hst::runtime {
 namespace {
 
-// Running nodes form a log group with one handshake and a few syncs, each of some milliseconds.
-constexpr Duration kLogGroupTimeout = std::chrono::milliseconds{100};
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 // Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
 constexpr double kHeapTrimCpuShare = 0.0002;
@@ -65,12 +63,6 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
   bind_sockets();
   loop_.add_batch_callback([this] { server_->run_due_work(); });
   log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});
-}
-
-void NodeProcess::wait_until_ready() {
-  const TimePoint deadline = read_clock() + kLogGroupTimeout;
-  while (!server_->can_commit() && read_clock() < deadline)
-    loop_.run_once(std::min(deadline, server_->get_next_deadline()));
 }
 
 bool NodeProcess::run_until_stopped() try {

@@ -16,8 +16,6 @@ class NodeProcess final : private Runtime {
   // Recovers the log and binds the sockets. Throws Error.
   NodeProcess(const NodeOptions& options, const ApplicationFactory& factory);
 
-  // Serves until the log can commit, or briefly, because the other nodes may start only after this one.
-  void wait_until_ready();
   // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
   // leaves a connection. Returns false if the node needs a new incarnation, which is a new NodeProcess.
   [[nodiscard]] bool run_until_stopped();
