@@ -161,11 +161,15 @@ ReplaySummary replay_cluster_logs(const std::vector<std::string>& directories,
                                   const ReplayCallback& callback) {
   std::vector<std::unique_ptr<LogFileSystem>> owners;
   std::vector<LogFileSystem*> file_systems;
+  std::vector<std::string> lagging_directories;
   for (const std::string& directory : directories) {
     file_systems.push_back(owners.emplace_back(make_posix_file_system(directory)).get());
-    storage::wait_for_recorded_commits(*file_systems.back());
+    if (!storage::wait_for_recorded_commits(*file_systems.back())) lagging_directories.push_back(directory);
   }
-  return replay_cluster_logs(file_systems, callback);
+  ReplaySummary summary = replay_cluster_logs(file_systems, callback);
+  for (const std::string& directory : lagging_directories)
+    summary.warnings.push_back(fmt::format("the disk of {} is behind its log", directory));
+  return summary;
 }
 
 }  // namespace hst

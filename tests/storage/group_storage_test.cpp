@@ -245,6 +245,20 @@ TEST_F(GroupStorageTest, ReaderOfRunningNodeWaitsForCommitMarkAndNoticesFailedDi
   group.reset();
 }
 
+TEST_F(GroupStorageTest, ClusterReplayWarnsIfARunningNodeRecordsNoCommit) {
+  const TemporaryDirectory directory;
+  const auto file_system = make_posix_file_system(directory.get_path());
+  group.emplace(*file_system, config, name, *this);
+  const GenerationId id{group->get_incarnation(), 1};
+  group->open_generation(id, 0, {name});
+  append_each_byte(id, 0, "a");
+  group->flush_changes();
+  const std::vector<std::string> directories{directory.get_path()};
+  EXPECT_THAT(replay_cluster_logs(directories, [](const ReplayedRecord&) {}).warnings,
+              ElementsAre(HasSubstr("behind its log")));
+  group.reset();
+}
+
 TEST_F(GroupStorageTest, OpensFormatVersion1) {
   const TemporaryDirectory directory;
   std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_1", directory.get_path());
