@@ -147,8 +147,9 @@ class Endpoint {
   bool is_peer_finished(ConnectionHandle handle) const;
   // The next three calls also apply to a frozen connection, at whichever server owns it after the vote.
   // They travel on the peer link, so they are lost if it fails, or delays them until 3 s after a further
-  // handoff. Ends the outgoing direction (half-close). Idempotent. When both have ended, Closed reports
-  // kCompleted.
+  // handoff.
+
+  // Ends the outgoing direction (half-close). Idempotent. When both have ended, Closed reports kCompleted.
   Status finish(ConnectionHandle handle);
   // Stops delivery, waits at most the liveness timeout until the written bytes are saved, and then aborts.
   Status close(ConnectionHandle handle, const Reason& reason = {});

@@ -93,7 +93,7 @@ struct EndpointConfig {
   // the client's address family. By default it is unchanged.
   std::function<SocketAddress(const SocketAddress& public_address, const SocketAddress& client_address)>
       public_address_selector;
-  // Whether the server with this PeerIdentity::key_fingerprint may have one. By default all may.
+  // Whether the server with this PeerIdentity::key_fingerprint may have a peer link. By default all may.
   std::function<bool(const std::string& key_fingerprint)> peer_key_filter;
   // Whether a new client's connection uses `delivery_store`. By default all do. One that does not, such as
   // an operator's, never waits for the store, cannot be handed off, and has no final offset after a crash.

@@ -5,7 +5,7 @@
 
 namespace hst {
 
-// The keys are "members", "drained/NODE" and "overrides/ACCOUNT".
+// The keys are "members", "drained/NODE", "overrides/ACCOUNT" and "revoked/ENTRY".
 class EtcdStore final : public DirectoryStore {
  public:
   // `default_members` apply while etcd has no membership.

@@ -4,11 +4,11 @@
 
 namespace hst {
 
-// The drain marks and overrides of a directory file. An absent file has none. Both throw Error.
+// The marks, overrides and revocations of a directory file. An absent file has none. Both throw Error.
 DirectoryState load_directory_file(const std::filesystem::path& path);
 void write_directory_file(const std::filesystem::path& path, const DirectoryState& state);
 
-// Membership from the cluster file; drain marks and overrides from the directory file, which may be absent.
+// Membership from the cluster file; everything else from the directory file, which may be absent.
 class FileStore final : public DirectoryStore {
  public:
   FileStore(std::filesystem::path cluster_file, std::filesystem::path directory_file)

@@ -56,7 +56,7 @@ class ClusterView {
   bool has_expired_entries() const { return has_expired_entries_; }
 
   // Whether every node has sent an inventory or is unreachable.
-  bool is_settled() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
+  bool has_initial_inventories() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
   std::vector<std::string> list_unreachable_nodes() const;
   // Whether the reachable nodes know of every committed entry of `log`.
   bool covers_log(Incarnation log) const;

@@ -129,11 +129,12 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
 void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log) {
   const LogView& view = cluster_.get_log(id);
   FeedCursor::Position& position = cursor_.positions.at(id);
-  if (view.holders.empty() && skips_missing_records_ && !is_abandoned(id) && cluster_.is_settled())
+  if (view.holders.empty() && skips_missing_records_ && !is_abandoned(id) &&
+      cluster_.has_initial_inventories())
     return abandon_log(id);
   std::uint64_t end_index = view.find_gap_end(position.entry_index);
   if (end_index == position.entry_index || !may_skip(position.entry_index < view.get_expired_index()) ||
-      !cluster_.is_settled())
+      !cluster_.has_initial_inventories())
     return;
   if (!skips_missing_records_) end_index = std::min(end_index, view.get_expired_index());
   position = {end_index, 0, position.committed_position};
@@ -209,7 +210,7 @@ const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) c
 // A skipped range can hold the link between two ownerships of a stream. Only their times order them then.
 bool FeedReader::may_follow_unlinked_entry(const FetchedEntry& entry) const {
   if (status_.is_caught_up) return false;
-  if (!cluster_.is_settled()) return may_skip(/*is_expired=*/true);
+  if (!cluster_.has_initial_inventories()) return may_skip(/*is_expired=*/true);
   if (!may_skip(cluster_.has_expired_entries())) return false;
   return std::ranges::any_of(logs_, [&](const auto& other) {
     const auto& [id, log] = other;
@@ -247,7 +248,7 @@ bool FeedReader::may_skip(bool is_expired) const {
 }
 
 void FeedReader::update_catch_up() {
-  if (!cluster_.is_settled() || !cluster_.knows_all_logs(replica_count_)) return;
+  if (!cluster_.has_initial_inventories() || !cluster_.knows_all_logs(replica_count_)) return;
   status_.is_caught_up = true;
   for (auto& [id, log] : logs_) {
     const LogView& view = cluster_.get_log(id);
@@ -275,7 +276,7 @@ void FeedReader::update_catch_up() {
 FeedStatus FeedReader::get_status() const {
   FeedStatus status = status_;
   status.unreachable_nodes = cluster_.list_unreachable_nodes();
-  if (!cluster_.is_settled()) return status;
+  if (!cluster_.has_initial_inventories()) return status;
   if (!cluster_.knows_all_logs(replica_count_)) {
     status.blockers.push_back(fmt::format("records may exist only on the unreachable nodes {}",
                                           fmt::join(status.unreachable_nodes, ", ")));

@@ -98,13 +98,13 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
  private:
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
-    constexpr Duration kProbationPeriod = 1min;
+    constexpr Duration kSlowDiskHoldDownTime = 1min;
     const TimePoint now = context.schedule.get_time();
     const bool is_sync_hanging =
         context.storage.get_statistics().current_sync_duration >= context.config.member_timeout;
-    if (is_sync_hanging) probation_end_time_ = now + kProbationPeriod;
+    if (is_sync_hanging) hold_down_end_time_ = now + kSlowDiskHoldDownTime;
     context.peers.set_local_health(
-        {now < probation_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
+        {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
          is_sync_hanging || context.storage.get_failure().has_value()});
   }
 
@@ -161,7 +161,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
   }
 
-  TimePoint probation_end_time_ = TimePoint::min();
+  TimePoint hold_down_end_time_ = TimePoint::min();
 };
 
 std::string_view to_string(LogMemberState state) {

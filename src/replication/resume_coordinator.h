@@ -9,7 +9,7 @@
 namespace hst::replication {
 
 // Each request takes the next step that the committed table allows. While the result is pending, notices make
-// the Endpoint repeat the request, so an attempt ends when the Endpoint loses interest.
+// the Endpoint repeat the request, so an attempt ends when the requests stop.
 class ResumeCoordinator {
  public:
   ResumeCoordinator(Context& context, LogRegistry& registry, const LogOwner& owner)

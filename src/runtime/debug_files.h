@@ -7,8 +7,8 @@
 
 namespace hst::runtime {
 
-// Each callback appends one line to `path` with one system call, so several nodes can share a file and a
-// crash loses no line. Both throw Error if `path` cannot be opened.
+// Each callback queues one line for `path`. A thread appends whole lines, so several nodes can share a file,
+// and a crash loses the queued ones. Both throw Error if `path` cannot be opened.
 std::function<void(const TraceRecord&)> open_trace_file(const std::filesystem::path& path,
                                                         const std::string& node_name);
 std::function<void(const KeyLogRecord&)> open_key_log_file(const std::filesystem::path& path);

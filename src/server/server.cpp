@@ -25,7 +25,7 @@ ClusterNode check_config(const ServerConfig& config, const Directory& directory)
   return *node;
 }
 
-std::uint64_t draw_seed(const EndpointConfig& config) {
+std::uint64_t generate_seed(const EndpointConfig& config) {
   std::array<std::uint8_t, sizeof(std::uint64_t)> bytes{};
   config.random_source(bytes);
   return std::bit_cast<std::uint64_t>(bytes);
@@ -83,7 +83,7 @@ class Server::Implementation {
   const ClusterNode self = check_config(config, directory);
   server::TimerQueue timers{config.clock};
   Endpoint endpoint{make_endpoint_config(), timers.get_time()};
-  std::mt19937_64 random_generator{draw_seed(config.endpoint)};
+  std::mt19937_64 random_generator{generate_seed(config.endpoint)};
   server::ServerMetrics metrics;
   server::SessionTable sessions;
   server::AttemptHistory attempts;
@@ -236,7 +236,7 @@ void Server::set_disk_space_low(bool is_low) { implementation_->drainer.set_disk
 
 void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
 
-void Server::close_connections() { implementation_->shutdown.stop_promptly(); }
+void Server::close_connections() { implementation_->shutdown.start_immediate_stop(); }
 
 std::optional<std::size_t> Server::get_shutdown_result() const {
   return implementation_->shutdown.get_result();

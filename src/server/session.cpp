@@ -12,7 +12,7 @@ namespace {
 
 using server::SessionHost;
 
-bool has_room_for(const SessionHost& host, std::size_t size) {
+bool has_output_capacity(const SessionHost& host, std::size_t size) {
   const server::Context& context = host.runner->get_context();
   const std::size_t queued_size = host.state.output.get_size() + size;
   const std::size_t max_size = context.settings.max_queued_output_size;
@@ -33,7 +33,7 @@ void Session::handle_undelivered_output(ByteView output) {
 
 WriteStatus Session::write(ByteView data) {
   SessionHost& host = get_host();
-  if (!host.state.is_finished && !has_room_for(host, data.size()))
+  if (!host.state.is_finished && !has_output_capacity(host, data.size()))
     close({ReasonCode::kBufferLimit, "the unsent output exceeds max_queued_output_size"});
   if (!host.is_owned() || host.state.is_finished || host.state.close_reason) {
     host.runner->return_output(host, data);

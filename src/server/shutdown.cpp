@@ -14,14 +14,14 @@ constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 
 void Shutdown::start_drain() {
   if (phase_ != Phase::kRunning) return;
-  log_info("shutdown started", {{"connections", is_prompt_ ? "close" : "move"}});
-  drainer_.start_shutdown(/*moves_connections=*/!is_prompt_);
+  log_info("shutdown started", {{"connections", is_immediate_ ? "close" : "move"}});
+  drainer_.start_shutdown(/*moves_connections=*/!is_immediate_);
   enter_phase(Phase::kDraining, MovePolicy{}.timeout);
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
 }
 
-void Shutdown::stop_promptly() {
-  is_prompt_ = true;
+void Shutdown::start_immediate_stop() {
+  is_immediate_ = true;
   start_drain();
   if (phase_ == Phase::kDraining) close_connections();
   if (phase_ == Phase::kClosingLog) enter_phase(Phase::kClosingLog, {});
@@ -49,7 +49,7 @@ void Shutdown::advance_phase() {
     // The log may wait for the seal of a failed owner, which has no quorum after this node's exit.
     const Duration seal_timeout =
         context_.endpoint_config.liveness_timeout + 2 * ReplicatedLogConfig{}.member_timeout;
-    enter_phase(Phase::kClosingLog, is_prompt_ ? kCloseTimeout : seal_timeout);
+    enter_phase(Phase::kClosingLog, is_immediate_ ? kCloseTimeout : seal_timeout);
   }
   if (phase_ == Phase::kClosingLog && (is_expired() || log == nullptr || log->is_closed())) {
     phase_ = Phase::kFinished;

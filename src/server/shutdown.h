@@ -19,7 +19,7 @@ class Shutdown {
 
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
-  void stop_promptly();
+  void start_immediate_stop();
   // Call it once in each iteration.
   void advance_phase();
   std::optional<std::size_t> get_result() const {
@@ -41,7 +41,7 @@ class Shutdown {
   ControlService& control_;
   SessionRunner& runner_;
   Phase phase_ = Phase::kRunning;
-  bool is_prompt_ = false;
+  bool is_immediate_ = false;
   TimePoint phase_start_time_;
   TimePoint phase_deadline_ = kNever;
   std::size_t closed_count_ = 0;
