@@ -110,3 +110,56 @@ kills. It passed in both builds. The builds and tests were started separately, n
 - While the memory budget is full, a client that stops inside a large order keeps the one exemption, and other orders above 64 KiB wait for it. [Now limited by a timeout](node-limits.md#a-stalled-client-at-max_buffered_bytes).
 - A node saves its directory view after it has answered `hst ctl`, so a crash in between loses that change. [Fixed since](directory.md).
 - A client whose address changed with every packet would get a new challenge for each of its two responses, without end.
+
+## Third review
+
+A model that had not written the code read it after replication, failover, the feed and the server library were added to 9cff477.
+[The structure review](structure-review.md#third-review) lists what it read. It checked what the code assumes about the kernel and libraries,
+not the safety of the replication protocol.
+
+**Sources.** fcntl(2) and socket(7). Excerpts of the kernel's `reuseport_add_sock`, `xp_assign_dev` and `filemap_read_folio`. The header of
+ISA-L 2.30, and its x86 dispatch tables from 2.30.0 to 2.32.1. The calls of OpenSSL, libxdp, cpp-httplib and etcd were read, but not compared
+with their sources again.
+
+### Defects
+
+Each test marked * was also run without its fix, and failed.
+
+| Assumption | Fact | Fix | Test |
+|---|---|---|---|
+| A damaged disk returns wrong bytes, and a read error is temporary | A bad sector is `EIO` for its whole page. One kept the node from starting and ended a replay. A running node kept counting the range as a copy, so repair never replaced it | A page that fails twice is read as zeros, which the checksums reject | `CorruptionTest`*, `GroupStorageTest`* |
+| A node can start from an empty directory state if the file is invalid | That file now holds the revocations. A typing error and a restart admitted every revoked account and key | The view file keeps the last valid list | `FileStoreTest`* |
+| `damage` is the only failure of a replay | `hst_replay_log()` returned `HST_OK` for a restored copy that lacks saved orders | It also fails for `uncertain_ends`. `hst_destroy_endpoint()` closes the log, or every copy of a C server's directory would fail | `CApiTest`* |
+| A revoked key is a peer's own | An intermediate authority with an extended key usage looks like a peer. `hst ctl revoke` reported success, and its certificates stayed valid | The command fails and names `authority.pem`, whose check covers the chain | `test_revocation.py`* |
+| A 256-bit curve is P-256 | `jwt-keys.pem` also accepted secp256k1 | Compare the curve's name | `test_external_credentials.py`* |
+| A running node's disk catches up within the wait | `replay_cluster_logs()` ignored the timeout, and omitted records without the documented warning | It warns | `GroupStorageTest` |
+
+**Options rejected, by reasoning.** Refusing to start with an invalid directory file is simpler, but a typing error would then keep every
+crashed node down. Comparing a peer's whole chain with the directory would enlarge each `Event`, and one command could then lock every
+operator out. The cost of the first fix is that a read error which lasts for both attempts counts as damage even if it is temporary: an answer
+becomes unknown, or a range is copied again. The read error was injected in the simulated disk, not in a device.
+
+### Confirmed
+
+| Area | Checked |
+|---|---|
+| ISA-L | `gf_vect_mad` needs 64 bytes, which is one symbol. The table format changes with GFNI, but `gf_vect_mul_init` and `gf_vect_mad` changed together, in 2.32. **`ec_init_tables`, which the header names for this purpose, changed in 2.31 already, so it must not replace `gf_vect_mul_init`** |
+| A second send buffer | A socket that sets `SO_REUSEPORT` after its bind still becomes number 0 of the group, and closing a later socket does not move it |
+| AF_XDP | The send ring asks for a wake-up from the start, also with a driver that never sets the flag |
+| Locks | `F_OFD_GETLK` reports the conflicting lock's range and takes no lock |
+| Tokens, by reading | The key decides the algorithm, the signature precedes the parse, and `exp`, `iss` and `aud` are required |
+| Handshake threads, by reading | A worker uses only copies and its own exchange, and the listener does not advance that exchange meanwhile |
+
+### Remaining weaknesses
+
+All were found by reading, and none was reproduced.
+
+- The feed and `hst ctl` keep no copy of the directory. If they start while etcd is unavailable, they accept a revoked node's replies. So does
+  the feed if the directory file is invalid. An entry in `authority.pem` prevents that.
+- An absent directory file is an empty one, so a missing mount removes the revocations.
+- A token's header is never read, so a `crit` parameter is ignored.
+- The audit line has the first 512 bytes of a request, whose type comes last. It is dropped while stderr is a full pipe, and a crash loses
+  the lines that are queued for a file.
+- A SIGTERM is lost if it arrives while a node shuts down a sealed log in order to start a new one.
+- Worker threads start at their first task, so a process limit ends a running node instead of preventing its start.
+- AF_XDP learns a host's next hop from frames that are not authenticated yet. A machine on the same Ethernet segment can divert replies, as with ARP.

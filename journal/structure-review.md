@@ -114,3 +114,33 @@ power loss.
 |---|---|
 | `109706c`, `check_survival` | Stricter for outages of up to two thirds of the liveness timeout. But it accepted an owner that logs queued input after a 40 s pause, which the earlier check rejected. `e55e48d` rejects that case again. |
 | `ab3dce4`, the directory's retry test | As strict as before: it fails when the retry is removed. |
+
+## Third review
+
+A model that had not written the code reviewed it after replication, failover, the feed and the server library were added to 9cff477.
+It read `src/{c_api, client, cluster, connection, crypto, feed, io, replication, runtime, storage, xdp}`, nearly all of `src/server`, and the
+source files of `src/{endpoint, peer}` and `apps`. It read parts of `src/{base, recovery, stream, support}` and few public headers.
+`src/{handoff, wire}` were only scanned by scripts.
+
+A scan for six or more repeated lines found 55 pairs in the repository, 53 of them alike only in shape. A scan for identifiers that the product
+never uses found one dead function, and no unused setting. The largest source file has 446 lines.
+
+| Finding | Change |
+|---|---|
+| Nothing called `NodeProcess::wait_until_ready`, although the journal described its wait | Removed |
+| `is_settled`, `has_room_for`, `draw_seed`, `stop_promptly`, `kProbationPeriod` | `has_initial_inventories`, `has_output_capacity`, `generate_seed`, `start_immediate_stop`, `kSlowDiskHoldDownTime` |
+| A comment promised that a crash loses no trace line, but a thread writes them now. The comments of both directory stores omitted the revocations | Corrected |
+
+### Left alone
+
+- `Connection` asks eight times whether it belongs to the peer links, and `ClientHandshake` uses the wire flag `handshake_link_flag` for the same
+  purpose. Nearly all of these feed or read `LinkLoad`. One object that only links have would replace them. This is the largest departure from the
+  rule that a profile, and not a branch, expresses a role.
+- `DirectoryWatcher` keeps its state across restarts in two ways: local changes for a file, and a whole copy for etcd.
+- `intercept_syncs()` is public and documented, but only tests and the load test call it.
+- `src/support` holds `ChildProcess`, `PortReservation` and `LatencyHistogram`, which no node uses.
+- `live_writer.cpp` sleeps and reads the clock in `src/storage`. Only the replay functions that take a path reach it.
+- Starting a thread with all signals blocked, prefetching an object, `TimerQueue` and the descriptor class each exist once in both libraries.
+  Sharing them would enlarge the public API.
+- `storage::BatchQueue` and `replication::BatchQueue` are unrelated classes, as are the two `InventoryRequest` messages of repair and the feed.
+  The log's recovery still calls its record of the previous incarnation a verdict.
