@@ -171,6 +171,11 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
     end_connection(CloseCause::kTimedOut,
                    {ReasonCode::kStorageUnavailable, "the server committed nothing within liveness_timeout"});
   }
+  // A client that awaits no packet would not learn that a short stall has ended.
+  if (failover_ && stall_start_time_ > context_.now - failover_->get_timeout() &&
+      stream_.get_send_buffer().get_unsaved_range().get_size() == 0) {
+    stall_start_time_ = kNever;
+  }
 }
 
 void ClientConnection::handle_non_owner_packet(Epoch epoch, const Packet& packet) {

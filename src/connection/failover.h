@@ -31,6 +31,7 @@ class Failover {
   Failover(EndpointContext& context, Duration timeout);
   Failover(EndpointContext& context, Route client_route, const ResumeState& state);
 
+  Duration get_timeout() const { return timeout_; }
   ClientParameters make_parameters() const;
 
   // --- While the owner has not shown that its activation is committed ---

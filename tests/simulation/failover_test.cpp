@@ -284,6 +284,20 @@ TEST(FailoverTest, ConnectionSurvivesWithoutAResumeUnlessItsOwnerIsSilent) {
   }
 }
 
+TEST(FailoverTest, IdleClientDoesNotSuspectAnOwnerWithSlowCommits) {
+  TestbedConfig config = make_replicated_config(500ms);
+  config.server.min_sync_delay = 30ms;
+  Testbed testbed(config);
+  testbed.establish_connection(make_order_workload(2000, 2ms));
+  testbed.establish_connection(make_order_workload(4, 1s));
+  testbed.start_capture();
+  testbed.run_for(3s);
+  for (const Datagram& datagram : testbed.captured_datagrams) {
+    if (datagram.sender != testbed.client.get_index()) continue;
+    ASSERT_EQ(datagram.receiver, testbed.source.get_index());
+  }
+}
+
 TEST(FailoverTest, PausedOwnerKeepsTheConnectionWhoseClientDidNotFenceIt) {
   Testbed testbed(make_replicated_config());
   const ConnectionHistory& waiting =
