@@ -23,8 +23,6 @@ to a sender with a large backlog, because the jitter of a busy host makes random
 | A model of CUBIC without a timeout as the competitor | It stalled after losing a whole window, and HST seemed to take 1,094 times its share. With a timeout: 0.97, 0.60 and 1.00 times, in queues of 5, 30 and 120 ms |
 | Alone in a 240 ms queue at 10% loss | An older fault: the window jumped to the best round's size, which included the queue, and so each jump was higher, up to ten times the path's capacity. Growth of at most 4/3 per round ended the 527 overflows and raised the delivery from 0.80 to 0.85 |
 
-The kernel's BBR ignores moderate loss, so a sender that backs off like CUBIC loses a shallow queue to it. The old controller was not measured against BBR, and probably did better there.
-In the 10 ms queue at 10 Mbit/s, HST still takes 2.0 to 2.5 times CUBIC's share. The cause is not known.
 [performance.md](../docs/performance.md#sharing-a-queue-with-tcp) has the final figures.
 
 ## Redundancy
@@ -34,3 +32,28 @@ overflowed at 5,000 orders/s and 158,580 at 2,000. `OverflowDetector` suspends t
 
 Its first version required a steady RTT. At 500 orders/s on a 960 kbit/s link, the packets' own sizes vary the RTT, so it missed the overflow of 17,482 packets. Counting samples
 without an empty queue left 294. That link's queue is smaller than one full packet, and the case is not in the test.
+
+## BBR, and CUBIC with a small window
+
+With only the rules above, BBR took 14 times HST's share of a 5 ms queue, and HST took four times BBR's share of a 120 ms queue.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| 2.3 times CUBIC's share at 10 Mbit/s | TCP does not grow during recovery and rounds its window down, which costs it 40% of its growth at 17 segments | The cap does the same: 1.4 times |
+| Four times BBR's share of a deep queue | HST filled the queue like CUBIC, and BBR keeps only two round trips in flight | Hold half of the peak rate against delay, and follow CUBIC only after an overflow: 0.9 times |
+| 1/14 of BBR's share of a shallow queue | BBR overflows the queue every eight rounds, and HST backed off each time | Ignore overflow while the others do: 0.48 times |
+| The same, remaining | Bursts of two packets met a queue with room for one | Pace each packet in that state: from 0.17 to 1.08 times in the simulator |
+
+The frequency of losses cannot identify BBR: two CUBIC flows of 17 segments also overflow every ten rounds. Several CUBIC flows look like one BBR flow in every
+signal that we considered, so the sender runs a trial, and undoes it if it gains too much. Against four CUBIC flows it takes up to 2.1 times one flow's share.
+
+| Failed attempt, in the simulator | Result |
+|---|---|
+| Raise the peak rate at each overflow, instead of a state that ignores delay | The estimate reached twice the capacity, and HST took 72 times CUBIC's share |
+| Trials in a queue of any depth | 3.4 times the share of each of four CUBIC flows, which need many seconds to recover |
+| Start the mean rate at the first round's rate | A sender alone ran a trial, and delivered 0.67 of the link rate |
+| Measure the path's RTT only after a lasting delay | A sender that joined BBR's queue took that delay for the path's, and 8.5 times BBR's share |
+| Return from that measurement with an unpaced burst | It overflowed a short queue: 0.57 of the link rate |
+
+**Remaining.** The simulator's CUBIC has no HyStart. If it starts a few round trips before HST in a 120 ms queue, HST has 0.45 of its share over the next 50 s.
+Alone in the 5 ms queue, HST now delivers 42 instead of 45 Mbit/s. Only version 1 of BBR was modelled, and several BBR flows were not tested.

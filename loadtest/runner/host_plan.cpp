@@ -15,7 +15,7 @@ using scenario::Scenario;
 // One socket for each terminal stays within a limit of 20,000 descriptors.
 constexpr double kMaxTerminalsPerProcess = 16'000;
 
-// With hundreds of runnable threads of different priorities, Linux puts up to half of them on one core.
+// Among hundreds of runnable nodes, Linux may put most proxies and terminals on one core.
 constexpr std::size_t kMaxUnpinnedNodesPerCore = 16;
 
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
@@ -64,7 +64,7 @@ bool is_saturated(const Scenario& scenario, const Host& host, const HostPlan& pl
 // On a saturated host, proxies and terminals together have one process per core, so they rarely wait for
 // each other.
 std::size_t get_max_shard_count(const Scenario& scenario, const Host& host, const HostPlan& plan) {
-  if (plan.pins_processes) return host.core_count;  // Every core gets the same load.
+  if (plan.pins_shards) return host.core_count;  // Every core gets the same load.
   return is_saturated(scenario, host, plan) ? (host.core_count + 1) / 2 : host.core_count;
 }
 
@@ -119,7 +119,7 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   assign_nodes(scenario, hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
-  plan.pins_processes = plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * hosts[host_index].core_count;
+  plan.pins_shards = plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * hosts[host_index].core_count;
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
   if (!is_saturated(scenario, hosts[host_index], plan)) return plan;

@@ -19,7 +19,7 @@ struct HostPlan {
   std::vector<ClusterNode> cluster_nodes;  // Of all hosts, indexed by NodeIndex.
   NodeSet local_nodes;
   int node_nice_increment = 0;
-  bool pins_processes = false;        // Each to one core, in turn.
+  bool pins_shards = false;           // Each proxy and terminal process to one core, in turn.
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.
   std::vector<std::size_t> terminal_shards;
   std::size_t terminal_shard_count = 0;  // Of all hosts.

@@ -53,8 +53,6 @@ void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
     options.arguments.insert(options.arguments.end(),
                              {"--trace-file", context_.data.get_trace_file(node.name)});
   node.process = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
-  if (context_.config.plan.pins_processes)
-    node.process->pin_to_core(std::distance(nodes_.begin(), nodes_.find(index)));
 }
 
 void NodeGroup::start_clone(NodeIndex index) {

@@ -34,7 +34,7 @@ void ShardGroup::start_shard(std::size_t shard_index, const std::vector<std::str
   shard.process.emplace(context_.loop,
                         SupervisedProcess::Options{name, arguments, context_.data.get_process_log(name),
                                                    handle_line, handle_exit});
-  if (context_.config.plan.pins_processes) shard.process->pin_to_core(shard_index);
+  if (context_.config.plan.pins_shards) shard.process->pin_to_core(shard_index);
   if (!start_line_.empty()) shard.process->send_line(start_line_);
 }
 
