@@ -12,6 +12,7 @@ constexpr int kMaxStartsPerIteration = 256;
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
 // A node with a core of its own opens its links to 600 gateways in this time.
 constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
+constexpr Duration kMaxDistantLinkWait = std::chrono::seconds{3};  // The same at a server RTT of 60 ms.
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
 
@@ -146,8 +147,8 @@ bool HandoffScheduler::is_expired(const Request& request) const {
   return request.is_cancelled || context_.get_time() >= request.plan->deadline;
 }
 
-bool HandoffScheduler::has_waited_for_link(const Request& request) const {
-  return context_.get_time() - request.scheduled_time >= kMaxLinkWait;
+Duration HandoffScheduler::get_age(const Request& request) const {
+  return context_.get_time() - request.scheduled_time;
 }
 
 void HandoffScheduler::queue_request(ConnectionHandle handle, Request& request) {
@@ -185,12 +186,11 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
 // share their packets and commits. The PlacementReconciler completes the move when the overload has ended.
 const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
                                                          const Request& request) const {
-  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate() ||
-      request.is_target_avoided || !has_waited_for_link(request) ||
-      (context_.endpoint.get_queue_delay() == Duration{} &&
-       (links_.can_start_handshake() || !links_.is_throttled()))) {
+  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate() || request.is_target_avoided)
     return nullptr;
-  }
+  // Otherwise the targets may be the overloaded ones, or only distant.
+  const bool is_overloaded = context_.endpoint.get_queue_delay() > Duration{};
+  if (get_age(request) < (is_overloaded ? kMaxLinkWait : kMaxDistantLinkWait)) return nullptr;
   return targets_.find_linked(host.state.account, *request.plan);
 }
 
@@ -225,7 +225,8 @@ void HandoffScheduler::check_requests() {
   for (; !handshake_queue_.empty(); handshake_queue_.pop_front()) {
     const auto entry = requests_.find(handshake_queue_.front());
     if (entry == requests_.end()) continue;
-    has_waiting_logons = entry->second.cause == MoveCause::kAdmission && has_waited_for_link(entry->second);
+    has_waiting_logons =
+        entry->second.cause == MoveCause::kAdmission && get_age(entry->second) >= kMaxLinkWait;
     if (find_interim_target(*context_.sessions.find_host(entry->first), entry->second) == nullptr) break;
     queue_.push_back(entry->first);
   }

@@ -83,7 +83,7 @@ class HandoffScheduler {
   };
 
   bool is_expired(const Request& request) const;
-  bool has_waited_for_link(const Request& request) const;
+  Duration get_age(const Request& request) const;
   void queue_request(ConnectionHandle handle, Request& request);
   // Starts an attempt for a queued request, makes the request wait, or finishes it.
   void process_request(SessionHost& host, Request& request);
