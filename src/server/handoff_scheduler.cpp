@@ -186,12 +186,12 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
 // share their packets and commits. The PlacementReconciler completes the move when the overload has ended.
 const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
                                                          const Request& request) const {
-  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate() || request.is_target_avoided)
-    return nullptr;
+  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate()) return nullptr;
   // Otherwise the targets may be the overloaded ones, or only distant.
   const bool is_overloaded = context_.endpoint.get_queue_delay() > Duration{};
   if (get_age(request) < (is_overloaded ? kMaxLinkWait : kMaxDistantLinkWait)) return nullptr;
-  return targets_.find_linked(host.state.account, *request.plan);
+  return targets_.find_linked(host.state.account, *request.plan,
+                              request.is_target_avoided ? request.target.name : request.plan->avoided_target);
 }
 
 const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, const Request& request) const {

@@ -21,9 +21,11 @@ const ClusterNode* TargetSelector::find_available(std::string_view account, cons
   return find_target(account, plan, std::bind_front(&TargetSelector::is_available, this));
 }
 
-const ClusterNode* TargetSelector::find_linked(std::string_view account, const MovePlan& plan) const {
-  return find_target(account, plan, [this](const ClusterNode& gateway) {
-    return context_.endpoint.get_peer_link_state(gateway.to_handoff_target()) == PeerLinkState::kOpen &&
+const ClusterNode* TargetSelector::find_linked(std::string_view account, const MovePlan& plan,
+                                               std::string_view excluded_name) const {
+  return find_target(account, plan, [&](const ClusterNode& gateway) {
+    return gateway.name != excluded_name &&
+           context_.endpoint.get_peer_link_state(gateway.to_handoff_target()) == PeerLinkState::kOpen &&
            is_available(gateway);
   });
 }

@@ -40,7 +40,8 @@ class TargetSelector {
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
   // Like find_available, among the gateways to which a link is open.
-  const ClusterNode* find_linked(std::string_view account, const MovePlan& plan) const;
+  const ClusterNode* find_linked(std::string_view account, const MovePlan& plan,
+                                 std::string_view excluded_name) const;
   // Whether every eligible gateway's last refusal is kShuttingDown and arrived after `start_time`.
   bool are_all_shutting_down(TimePoint start_time) const;
   bool is_silent(const HandoffTarget& target) const;
