@@ -224,12 +224,22 @@ std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   store_poller_.submit_due_batch();
   dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
-    const auto transmit = context_.cleartext_datagrams.empty() ? poll_first_connection(buffer)
-                                                               : poll_cleartext_datagram(buffer);
+    const auto transmit =
+        take_cleartext_turn() ? poll_cleartext_datagram(buffer) : poll_first_connection(buffer);
     // A target has no destination until it has validated the client's address. Its packets count as lost.
     if (transmit && transmit->destination.port != 0) return count_transmit(transmit);
   }
   return std::nullopt;
+}
+
+// The answers to a flood of queries or logons must not use up the time in which the peer links would send.
+bool Dispatcher::take_cleartext_turn() {
+  constexpr unsigned kTurnLength = 16;  // One batch of the driver has two turns of each kind.
+  if (context_.cleartext_datagrams.empty()) {
+    contested_poll_count_ = 0;
+    return false;
+  }
+  return !context_.scheduler.has_ready() || contested_poll_count_++ / kTurnLength % 2 == 0;
 }
 
 std::optional<Transmit> Dispatcher::count_transmit(const std::optional<Transmit>& transmit) {

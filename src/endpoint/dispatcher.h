@@ -54,6 +54,7 @@ class Dispatcher {
   void handle_cleartext_datagram(const SocketAddress& source, ByteView datagram);
   // Runs the work that an input has left for the peer links and the store, until none remains.
   void dispatch_pending();
+  bool take_cleartext_turn();
   std::optional<Transmit> poll_cleartext_datagram(MutableByteView buffer);
   std::optional<Transmit> poll_first_connection(MutableByteView buffer);
   std::optional<Transmit> count_transmit(const std::optional<Transmit>& transmit);
@@ -65,6 +66,7 @@ class Dispatcher {
   StatusResponder status_responder_{context_, table_};
   StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
   IngressQueue ingress_queue_;
+  unsigned contested_poll_count_ = 0;  // Since both cleartext datagrams and connections have been waiting.
   bool is_busy_ = false;
   SchedulingDelay scheduling_delay_;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
