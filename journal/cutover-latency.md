@@ -37,3 +37,36 @@ answer does not arrive during one. And forwarded bytes leave before the sync, as
 
 Timestamps in the nodes showed no gain from waiting: the median hop took 0.3 ms either way, of which 0.15 ms is the link, though most samples were
 logons. The wait probably loses because it delays the orders of the other connections that are moving.
+
+## The vote during the last commit
+
+With asynchronous commits, a stalled order waited for the source's last commit, for 1.5 server RTTs and for the target's first commit. The limit is 0.5 server RTTs between the commits.
+
+| Option | Result |
+|---|---|
+| The target delivers after its own vote, and an abort voids its records | Rejected by reasoning: two servers would run handlers for the same bytes, and a log with one copy cannot void a record |
+| The source votes first, with STATE | Rejected by reasoning: it could not abort through the client when the target is dead |
+| The target votes during the source's commit, and tells only the source (kept) | Reaches the limit if a commit takes at least one server RTT, as it always does with three copies |
+
+The model has 5.2 million states with it, against 1.9 million, and no violation. A target that tells the client such a vote fails in the model, in three scripted tests and in 13 of 2,000 simulator seeds.
+
+A sample of `handoff_delay` is the worst order in about 220 ms, so the runs below also measured its parts. The figures are medians over the handoffs of single runs, in ms, on a noisy 8-vCPU VM.
+Compare within a row.
+
+| Design | Median order | Worst in the 75 ms before the cutover | First reply after it | `handoff_delay` |
+|---|---|---|---|---|
+| Three copies, commit and then vote | 2.6, 2.5, 2.6 | 4.3, 4.1, 4.3 | 4.9, 4.9, 5.1 | 5.4, 5.2, 5.3 |
+| Three copies, both together | 2.3, 2.2, 2.2 | 4.1, 3.7, 3.8 | 4.0, 3.7, 3.7 | 4.7, 4.3, 4.4 |
+| One copy, commit and then vote | 1.1, 1.2 | 2.4, 2.8 | 2.8, 3.2 | 3.3, 4.6 |
+| One copy, both together | 0.8, 0.9 | 1.8, 1.8 | 2.0, 1.9 | 2.3, 2.3 |
+| `tcp_pipelined`, alternating with the previous row | 0.8, 1.0 | 1.4, 1.8 | | 1.8, 2.2 |
+
+The later rows also have the storage changes of [commit-batching.md](commit-batching.md), so this change's own gain is the difference between the third and fourth columns: about 0.8 ms with three copies and 0.3 ms with one.
+The p99 with three copies was 8.1, 36 and 6.5 ms, against 7.6, 12 and 8.5 ms before all these changes; with 112 handoffs in a run, one stall of the machine sets it.
+
+**The limit.** A cutover now delays an order about as much as the worst ordinary commit nearby. HST stays 0.1 to 0.5 ms above `tcp_pipelined`, which uses the same log: with one copy a commit is shorter than a server RTT
+through the proxies, so the vote's three hops remain against that peer's one. With three copies, ordinary commits set the figure.
+
+**Wrong guess.** At first one uncommitted order made a connection busy. The load generator sends a probe order at PREPARE, so with 100 ms between servers four fifths of
+the idle connections qualified, and one event of `crash_matrix` met no source in `awaiting_vote`. The rule now looks at traffic. A version that also overlapped slow commits needed other move times in
+`paused_source_replicated`, and passed with them. It was dropped, so that the scenarios stay unchanged and no target is bound for long. Servers that are 20 ms apart therefore gain nothing with three copies.

@@ -1,6 +1,6 @@
 # Inline or pipelined sync, prewritten segments, and when to commit
 
-The inline sync chosen here was later replaced: see [sync-worker.md](sync-worker.md).
+The inline sync chosen here was later replaced: see [sync-worker.md](sync-worker.md). Direct writes and the default interval changed with three copies: see [commit-batching.md](commit-batching.md).
 
 **Problem.** At 3,333 orders/s a sync covers only 1.3 orders. A gateway spends 95-110 us per order, the same as `raw_udp` with the same log. In
 its profile, `fdatasync` is 47%, `sendmmsg` with the wake-up of the local client 27%, `pwrite` 5% and `epoll_pwait2` 5%. The sync's time is

@@ -28,13 +28,13 @@ so part of its gain may come from the statistic.
 | The same in 1 s trials | 62,900, 48,800, 61,000 | 61,000, 54,900, 48,800 | |
 
 The host disturbed the second run of each and the old library's third. Each commit now wakes the sync thread and then the loop, and both share the one
-measured core. In the profile, the kernel has four fifths of the node's time. Nothing was tried against that.
+measured core. In the profile, the kernel has four fifths of the node's time. [commit-batching.md](commit-batching.md) compares the alternatives.
 
 ## CPU with three copies
 
 At 3,333 orders/s nearly every order has its own three syncs and two exchanges between servers: 447-481 us. `log_commit_interval = "2ms"` gives
 226-248 us, and 56-60 us with one copy, for 1 to 1.5 ms more at p99. It batches only the syncs. Reaching 150 us needs the owner to batch its APPEND
-messages too, which was not tried.
+messages too: see [commit-batching.md](commit-batching.md).
 
 ## Failover
 
