@@ -1,5 +1,7 @@
 #include "cluster/directory_watcher.h"
 
+#include <algorithm>
+
 #include "cluster/etcd_cache.h"
 #include "cluster/file_store.h"
 #include "support/logging.h"
