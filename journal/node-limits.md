@@ -78,6 +78,7 @@ admission node from 9,652 to 2,720 KiB and the gateway from 6,496 to 5,996 KiB; 
 
 With one minute, the third audit saw resident memory alternate by 1.5 MiB on a gateway and by 8 MiB on an admission node. The interval is now 5,000 times the CPU time of the
 previous call, between 2 s and one minute: a small heap is trimmed often, and a large one about as seldom as before.
+It later became the cheaper of the last two calls ([idle-memory.md](idle-memory.md)).
 
 ## Whether the tests can fail
 

@@ -33,3 +33,26 @@ whole batch would hide that miss, but needs a batch call in the public API.
 
 **Result.** One side-by-side run afterwards, on a machine that ran a second benchmark, gave 64,000 orders/s: 1.5 times the baseline, 1.9 times
 `tcp_tls`, 2.0 times `enet` and 70% of `raw_udp`. That misses the targets for `tcp_tls` and `raw_udp`.
+
+## Whole batches
+
+**Problem.** The rate was 1.29 times that of `tcp_exported_keys`. On the [machine of the AF_XDP runs](af-xdp.md), one stall could also end a trial at half of the saturated rate: terminals
+repeat an order after 12 ms, the repeats enter the ingress queue, and CPU per order rose from 16 to 28-36 us. In that state `malloc` and `free` took 17% of the core, the queue's lists and table 6%, and
+the first miss on each connection, in `classify_datagram`, 6%.
+
+That machine's speed varies too much for CPU per order to show a gain of 10%. The kernel's work for each order is constant, so the table has the samples outside the kernel divided by those inside it,
+in a saturated AF_XDP gateway. Each figure is one run, and each row adds one change.
+
+| Change | User time / kernel time |
+|---|---|
+| The ingress queue's memory is a pool | 1.14 |
+| Prefetch payloads, connections, scheduler entries and send blocks, each for 32 datagrams | 0.76, 0.88 |
+| Prefetch the sessions of the next events | 0.64, 0.71, 0.79 |
+| Huge pages for malloc (not kept) | 0.72 |
+
+The pool was not timed by itself; its purpose is also [memory](idle-memory.md). Prefetching the next level of the timer heap, which took 2.4%, was added between these runs and not measured by itself either.
+The first sample of session prefetching showed no gain, and we nearly removed it.
+
+**Waking a terminal.** The generator's threads now poll in the rate cases. That removes the interrupt, but not the kernel's delivery to the terminal's socket, which is now the largest item in the profile.
+
+**What remains** in user space is flat: the cipher 5.6% of the core, the two prefetch passes 5.5%, and no other function above 2.5%.

@@ -18,8 +18,8 @@ delivery, which io_uring also runs for each datagram.
 
 **AF_XDP** would save 3.5 us of an order's 12 us at saturation, and of its 95 us at an ordinary gateway's load, which is what a venue pays for.
 It needs privileges, an XDP program and receive queue for each endpoint, and routing and neighbor resolution in user space. The gap to `raw_udp`
-turned out to be cache misses in user space ([order-path.md](order-path.md)), so the sockets stay. An application that needs AF_XDP can drive the
-sans-I/O `Endpoint` from it.
+turned out to be cache misses in user space ([order-path.md](order-path.md)), so the sockets stayed. They are still the default, and a node can now
+[select AF_XDP](af-xdp.md).
 
 The AF_XDP server at first worked only without optimization, and the compiler was suspected. The cause was the experiment's: libxdp expects the
 ring structures to be zeroed.
