@@ -50,6 +50,7 @@ class IngressQueue {
   [[nodiscard]] bool push(const ReceivedDatagram& received, TimePoint arrival_time,
                           const Classification& classification);
   void observe_socket(TimePoint now, bool is_backlogged);
+  void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
   // Returns a datagram that has waited too long.
   std::optional<Datagram> pop_expired(TimePoint now);
   // Returns nothing once the slice is used up.
@@ -81,8 +82,8 @@ class IngressQueue {
     Duration query_work{};
     std::optional<Route> last_route;
     bool is_measured = false;
-    // Each lower class gets one datagram per slice, so that a drain or a resume cannot starve.
-    bool has_served_in_progress = false;
+    // Each lower class gets a part of every slice, so that a drain or a resume cannot starve.
+    Duration in_progress_work{};
     bool has_served_handshake = false;
   };
 
@@ -111,6 +112,7 @@ class IngressQueue {
   std::optional<TimePoint> last_slice_time_;  // Empty if the queue has been empty since.
   TimePoint backlog_start_time_ = kNever;
   TimePoint query_hold_time_ = kImmediately;  // No query is handled up to this time.
+  Duration scheduling_delay_{};
   Duration peak_delay_{};
   TimePoint peak_time_;
 };
