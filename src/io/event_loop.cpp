@@ -31,7 +31,8 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   const TimePoint now = read_clock();
   const TimePoint wait_end = std::min(deadline, get_next_deadline());
   poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time);
-  timers.run_due_timers(wakeup_time);
+  // A long iteration makes more timers due in the next, so they must not outnumber the descriptors.
+  timers.run_due_timers(wakeup_time, poller.has_backlog() ? io::Poller::kMaxReadyCount : SIZE_MAX);
   tasks.dispatch_events();
   if (batch_callback) batch_callback();
   for (const std::function<void()>& callback : added_batch_callbacks) callback();

@@ -6,9 +6,6 @@
 namespace hst::io {
 namespace {
 
-// epoll rotates through the ready descriptors, so those beyond the limit are first in the next call.
-constexpr int kMaxReadyCount = 256;
-
 // The kernel's default slack of 50 us would delay pacing and retransmission on sub-millisecond paths.
 void minimize_timer_slack() {
   thread_local bool is_minimized = false;

@@ -8,6 +8,9 @@ namespace hst::io {
 // Level-triggered epoll. A callback may watch or unwatch any descriptor, including its own.
 class Poller {
  public:
+  // epoll rotates through the ready descriptors, so those beyond the limit are first in the next call.
+  static constexpr int kMaxReadyCount = 256;
+
   using Callback = std::function<void(Readiness)>;
 
   Poller();

@@ -16,10 +16,10 @@ std::function<void()> TimerQueue::remove_timer(TimerId timer) {
   return std::move(node.mapped().callback);
 }
 
-void TimerQueue::run_due_timers(TimePoint now) {
+void TimerQueue::run_due_timers(TimePoint now, std::size_t max_count) {
   due_timers_.clear();
   for (const auto& [deadline, timer] : order_) {
-    if (deadline > now) break;
+    if (deadline > now || due_timers_.size() == max_count) break;
     due_timers_.push_back(timer);
   }
   for (const TimerId timer : due_timers_) {

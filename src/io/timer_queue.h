@@ -15,7 +15,7 @@ class TimerQueue {
   std::function<void()> remove_timer(TimerId timer);
   TimePoint get_next_deadline() const { return order_.empty() ? kNever : order_.begin()->first; }
   // A timer that a callback adds runs in a later call, even if it is due, so this call always returns.
-  void run_due_timers(TimePoint now);
+  void run_due_timers(TimePoint now, std::size_t max_count);
 
  private:
   struct Timer {
