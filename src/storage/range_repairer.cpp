@@ -15,8 +15,12 @@ constexpr Duration kRepairRoundInterval = 1s;
 constexpr Duration kMinRoundInterval = 50ms;
 // The rounds keep the links busy for at most a tenth of the time.
 constexpr int kReplyTimesPerRound = 10;
+// A drain waits for about five rounds in sequence.
+constexpr int kLeavingReplyTimesPerRound = 3;
 // A link's handshake and a round trip, at 30% loss.
 constexpr Duration kInventoryTimeout = 2s;
+// The same in reply times. Under overload, each round would otherwise start another candidate's handshake.
+constexpr int kReplyTimesPerTimeout = 20;
 // At about 100 bytes each, far below the size of a message.
 constexpr std::size_t kMaxLogsPerRequest = 256;
 
@@ -136,8 +140,11 @@ void RangeRepairer::handle_reply(const std::string& node_name, const InventoryRe
   // If even the first reply is slow, the cluster is overloaded.
   if (std::exchange(answered_round_, round_) != round_) {
     min_round_interval_ =
-        std::clamp(kReplyTimesPerRound * (now - round_start_), kMinRoundInterval, kInventoryTimeout);
+        std::clamp((is_leaving() ? kLeavingReplyTimesPerRound : kReplyTimesPerRound) * (now - round_start_),
+                   kMinRoundInterval, kInventoryTimeout);
   }
+  deadline_ = round_start_ + std::clamp(kReplyTimesPerTimeout * (now - round_start_),
+                                        deadline_ - round_start_, 3 * kInventoryTimeout);
   Peer& peer = entry->second;
   for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
   --pending_reply_count_;
