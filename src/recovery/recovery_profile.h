@@ -23,6 +23,8 @@ struct RecoveryProfile {
   // Whether copies follow their original without an interval. They then share its segmentation-offload send
   // and the peer's wake-up, but also its burst of losses.
   bool sends_copies_at_once = false;
+  // With heavy random loss, any delay looks like a full queue. The window then stays at least this large.
+  std::size_t min_lossy_window = 0;
 };
 
 // A server has thousands of clients, whose early probes would overload it.
@@ -32,7 +34,8 @@ inline constexpr RecoveryProfile kServerRecovery{10ms, 2, 1, /*allows_late_acks=
                                                  /*competes_with_tcp=*/true};
 // Many handoffs and commits wait for one peer link, which must outlast a loss burst within vote_timeout.
 // Its delay is mostly the peer's CPU queue, which a smaller window does not shorten. The minimum rate carries
-// the log of 10,000 orders/s with the redundancy for 30% loss.
+// the log of 10,000 orders/s with the redundancy for 30% loss. At that loss and 20 ms RTT, the minimum window
+// carries a generation in half a second.
 inline constexpr RecoveryProfile kPeerLinkRecovery{1ms,
                                                    16,
                                                    INT32_MAX,
@@ -40,6 +43,7 @@ inline constexpr RecoveryProfile kPeerLinkRecovery{1ms,
                                                    /*competes_with_tcp=*/false,
                                                    /*measures_queue_delay=*/true,
                                                    /*min_send_rate=*/8'000'000,
-                                                   /*sends_copies_at_once=*/true};
+                                                   /*sends_copies_at_once=*/true,
+                                                   /*min_lossy_window=*/512 << 10};
 
 }  // namespace hst::core

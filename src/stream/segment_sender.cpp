@@ -30,6 +30,8 @@ constexpr double kMinCodedLossRate = 0.0003;
 constexpr double kMaxCodedLossRate = 0.3;
 
 constexpr double kHeavyLossRate = 0.1;
+// A higher rate is more likely queue overflow.
+constexpr double kOverflowLossRate = 0.5;
 
 // Enough copies to bring the chance of losing all transmissions to about 1%.
 int get_copy_count(double loss_rate) {
@@ -128,7 +130,8 @@ void SegmentSender::postpone_probe(TimePoint now, int factor, Duration max_timeo
 
 TimePoint SegmentSender::get_send_time(const SendBuffer& buffer) const {
   if (is_probe_due_) return kImmediately;
-  const TimePoint window_time = is_below_min_send_rate() ? kImmediately : recovery_.get_send_time();
+  const TimePoint window_time =
+      is_below_min_send_rate() || is_below_min_lossy_window() ? kImmediately : recovery_.get_send_time();
   const OffsetRange unsent = buffer.get_unsent_range();
   if (!buffer.get_lost_ranges().empty() || unsent.get_size() >= mtu_.get_datagram_size()) return window_time;
   if (!unsent.is_empty()) return std::max(window_time, batch_time_);
@@ -240,13 +243,12 @@ OffsetRange SegmentSender::add_copies(TimePoint now, OffsetRange required, std::
 
 // Loss with delay, or above 50%, is more likely queue overflow, which copies would worsen.
 bool SegmentSender::should_send_copies() const {
-  constexpr double kMaxRandomLossRate = 0.5;
   if (probe_count_ > profile_->max_copied_probe_count) return false;
   // Below that rate, the delay is not this sender's queue.
   if (is_below_min_send_rate())
-    return std::min(recovery_.get_loss_rate(), recovery_.get_long_term_loss_rate()) <= kMaxRandomLossRate;
+    return std::min(recovery_.get_loss_rate(), recovery_.get_long_term_loss_rate()) <= kOverflowLossRate;
   const RttEstimator& rtt = recovery_.get_rtt();
-  return recovery_.get_loss_rate() <= kMaxRandomLossRate && rtt.get_latest() <= rtt.get_queue_threshold() &&
+  return recovery_.get_loss_rate() <= kOverflowLossRate && rtt.get_latest() <= rtt.get_queue_threshold() &&
          peer_queue_delay_ == 0s && !recovery_.is_redundancy_suspended();
 }
 
@@ -279,6 +281,12 @@ bool SegmentSender::is_below_min_send_rate() const {
   const Duration rtt =
       std::min(recovery_.get_rtt().get_current() + kAckDelay + get_measured_queue_delay(), kMinSendRateRtt);
   return recovery_.get_bytes_in_flight() < profile_->min_send_rate * rtt / 1s;
+}
+
+bool SegmentSender::is_below_min_lossy_window() const {
+  return recovery_.get_bytes_in_flight() < profile_->min_lossy_window &&
+         recovery_.get_long_term_loss_rate() > kHeavyLossRate &&
+         recovery_.get_long_term_loss_rate() <= kOverflowLossRate;
 }
 
 bool SegmentSender::is_path_lossy() const { return recovery_.get_loss_rate() > 0.01; }

@@ -49,6 +49,7 @@ class SegmentSender {
   void repeat_reply(SendBuffer& buffer);
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
   bool is_below_min_send_rate() const;
+  bool is_below_min_lossy_window() const;
   bool is_path_lossy() const;
   bool should_send_copies() const;
   bool should_send_repair_symbols(const SendBuffer& buffer) const;
