@@ -97,7 +97,7 @@ Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
 
 void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   context_.scheduling_delay = scheduling_delay_.get_delay();
-  ingress_queue_.set_scheduling_delay(context_.scheduling_delay);
+  if (context_.has_served_failover_client) ingress_queue_.require_short_iterations();
   ingress_queue_.observe_socket(context_.now, is_socket_backlogged);
   if (ingress_queue_.has_recent_socket_backlog(context_.now) ||
       ingress_queue_.get_delay(context_.now) >= PeerRouter::kMinReportedOverload)

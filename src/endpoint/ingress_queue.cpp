@@ -125,7 +125,7 @@ std::optional<IngressQueue::Datagram> IngressQueue::pop_next(TimePoint now) {
     datagram = pop_front(queries_);
   } else if (has_time() && !turns_.empty()) {
     datagram = pop_established(now);
-  } else if (!in_progress_.empty() && (slice_.in_progress_work < max_slice_work_ / 8 || has_time())) {
+  } else if (!in_progress_.empty() && (slice_.in_progress_work < get_slice_work() / 8 || has_time())) {
     datagram = pop_front(in_progress_);
   } else if (!handshakes_.empty() && (!std::exchange(slice_.has_served_handshake, true) || has_time())) {
     datagram = pop_front(handshakes_);
@@ -147,10 +147,8 @@ void IngressQueue::adapt_slice_size(TimePoint now) {
   const std::optional<TimePoint> last_time = std::exchange(last_slice_time_, now);
   if (!last_time) return;
   const bool is_too_slow = now - *last_time > kMaxIterationTime;
-  // Smaller slices do not shorten a wait for a core. At this size, an iteration adds a tenth to it.
-  const Duration min_work = std::clamp(scheduling_delay_ / 30, kMinSliceWork, kSliceWork);
   max_slice_work_ =
-      std::clamp(is_too_slow ? max_slice_work_ / 2 : max_slice_work_ * 9 / 8, min_work, kSliceWork);
+      std::clamp(is_too_slow ? max_slice_work_ / 2 : max_slice_work_ * 9 / 8, kMinSliceWork, kSliceWork);
 }
 
 IngressQueue::Datagram IngressQueue::pop_established(TimePoint now) {

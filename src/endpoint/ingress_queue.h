@@ -50,7 +50,8 @@ class IngressQueue {
   [[nodiscard]] bool push(const ReceivedDatagram& received, TimePoint arrival_time,
                           const Classification& classification);
   void observe_socket(TimePoint now, bool is_backlogged);
-  void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
+  // Small slices prevent needless failovers, but on a shared core their fixed costs prolong the overload.
+  void require_short_iterations() { needs_short_iterations_ = true; }
   // Returns a datagram that has waited too long.
   std::optional<Datagram> pop_expired(TimePoint now);
   // Returns nothing once the slice is used up.
@@ -87,7 +88,8 @@ class IngressQueue {
     bool has_served_handshake = false;
   };
 
-  bool has_time() const { return slice_.work < max_slice_work_; }
+  Duration get_slice_work() const { return needs_short_iterations_ ? max_slice_work_ : kSliceWork; }
+  bool has_time() const { return slice_.work < get_slice_work(); }
   bool has_time_for_queries() const;
   // Call it when a slice has left datagrams waiting.
   void adapt_slice_size(TimePoint now);
@@ -112,7 +114,7 @@ class IngressQueue {
   std::optional<TimePoint> last_slice_time_;  // Empty if the queue has been empty since.
   TimePoint backlog_start_time_ = kNever;
   TimePoint query_hold_time_ = kImmediately;  // No query is handled up to this time.
-  Duration scheduling_delay_{};
+  bool needs_short_iterations_ = false;
   Duration peak_delay_{};
   TimePoint peak_time_;
 };

@@ -10,6 +10,8 @@ constexpr std::size_t kReceiveLimit = 2048;
 constexpr std::size_t kSendLimit = 1024;
 // On a slow or shared CPU, those counts would leave the log's members without an answer for too long.
 constexpr Duration kMaxIoTime = std::chrono::milliseconds{3};
+// Fewer datagrams cannot use up that time, but a wait for a core can. Peer links would then take every turn.
+constexpr std::size_t kMinTimedCount = 256;
 
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
@@ -96,7 +98,7 @@ class UdpDriver::Implementation final : public io::Task {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       const TimePoint now = read_clock();
       deadline = std::min(deadline, now + kMaxIoTime);
-      if (now >= deadline) break;
+      if (now >= deadline && count >= kMinTimedCount) break;
       endpoint_.advance_time(now);
       const std::size_t batch_size = send_batch();
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
@@ -164,7 +166,7 @@ class UdpDriver::Implementation final : public io::Task {
       endpoint_.queue_datagrams(datagrams, now);
       count += datagrams.size();
       is_socket_backlogged_ = may_have_more;
-    } while (is_socket_backlogged_ && count < kReceiveLimit && now < deadline);
+    } while (is_socket_backlogged_ && count < kReceiveLimit && (now < deadline || count < kMinTimedCount));
     endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 
