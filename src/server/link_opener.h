@@ -17,12 +17,8 @@ class LinkOpener {
   bool can_start_handshake() const;
   // Call it once in each loop iteration.
   void collect_finished_handshakes();
-  // Whether late handshakes have kept the window from growing.
-  bool is_throttled() const { return window_ <= kInitialWindow; }
 
  private:
-  static constexpr std::size_t kInitialWindow = 2;
-
   struct PendingHandshake {
     HandoffTarget target;
     TimePoint start_time;
@@ -36,7 +32,7 @@ class LinkOpener {
   const Context& context_;
   const TargetSelector& targets_;
   std::vector<PendingHandshake> handshakes_;
-  std::size_t window_ = kInitialWindow;  // One dead gateway does not fill it.
+  std::size_t window_ = 2;  // One dead gateway does not fill it.
   std::optional<Duration> min_handshake_duration_;
   TimePoint last_prompt_start_time_;  // Of the handshakes that have finished promptly.
   Timer start_timer_{context_.timers, [this] { open_initial_links(); }};
