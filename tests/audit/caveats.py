@@ -1,12 +1,14 @@
 """Scripted attempts to turn each documented limit of replication into a wrong final offset or feed."""
 
 import asyncio
+import re
 import resource
 import signal
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
+from . import cutover_cases, silent_owner_cases
 from .disk_faults import back_up_log, erase_log, find_active_segment, restore_as_new_files
 from .lagging_group import BLOCK_SIZE, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import send_signal, stop_process
@@ -22,6 +24,8 @@ class Case:
     is_within_budget: bool = True  # Of P6. Beyond it, a final offset may be unknown but never too low.
     node_count: int = 3
     is_slow: bool = False  # It runs only if it is named.
+    starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
+    is_in_ci: bool = True  # False if reaching the intended state depends on timing.
 
 
 async def restart_with_bad_disk(group: LaggingGroup, role: str, variant: str, is_power_loss: bool) -> None:
@@ -115,14 +119,53 @@ async def recover_after_refill(group: LaggingGroup) -> None:
     await recover_after_loss(group, destroyed="", holder="keep")
 
 
-async def recover_with_corrupt_holder(group: LaggingGroup) -> None:
-    """One byte of the commit's only remaining copy changes, which the holder's checksums reveal."""
-    await group.kill_nodes({group.owner: "empty", group.holder: "keep"})
-    segment = find_active_segment(group.injectors[group.holder].disk)
+def corrupt_commit(group: LaggingGroup, node: str) -> None:
+    """Changes one byte of the second block, which the node's checksums reveal."""
+    segment = find_active_segment(group.injectors[node].disk)
     offset = segment.content.index(INPUT[BLOCK_SIZE:COMMITTED_SIZE])
     segment.overwrite(offset, bytes([segment.content[offset] ^ 1]))
+
+
+async def recover_with_corrupt_holder(group: LaggingGroup, **restarted: str) -> None:
+    await group.kill_nodes({group.owner: "empty", group.holder: "keep"})
+    corrupt_commit(group, group.holder)
     await group.start_nodes(group.holder)
-    await recover_after_loss(group, destroyed="")
+    await recover_after_loss(group, destroyed="", **restarted)
+
+
+async def restart_with_two_corrupt_disks(group: LaggingGroup) -> None:
+    await group.kill_nodes({group.owner: "keep", group.holder: "keep"})
+    for node in (group.owner, group.holder):
+        corrupt_commit(group, node)
+    await group.start_nodes(group.owner, group.holder)
+
+
+async def restart_leader_before_seal(group: LaggingGroup) -> None:
+    """After two empty disks, the first leader distributes the laggard's copy and crashes before its seal."""
+    pattern = re.compile(rf"leads term .* of the log of {group.owner}")
+
+    def count_elections(node: str) -> int:
+        return len(pattern.findall((group.cluster.directory / f"{node}.stderr").read_text()))
+
+    # The laggard gets an entry without its commit, as under load. A leader commits that before it appends.
+    group.relay.cut_links |= {(group.holder, group.owner), (group.laggard, group.owner)}
+    group.write_input(BLOCK_SIZE + 1)
+    await asyncio.sleep(0.1)
+    group.relay.cut_peers(group.laggard)
+    group.relay.cut_links.remove((group.holder, group.owner))
+    await group.commit_without_laggard()
+
+    counts = {node: count_elections(node) for node in group.cluster.nodes}
+    group.relay.delay_s = 0.1
+    restart = asyncio.create_task(restart_with_two_empty_disks(group))
+    while not (leaders := [node for node, count in counts.items() if count_elections(node) > count]):
+        await asyncio.sleep(0.005)
+    await asyncio.sleep(group.relay.delay_s / 2)
+    group.relay.cut_peers(leaders[0])
+    await asyncio.gather(restart, asyncio.sleep(2 * group.relay.delay_s))
+    group.relay.delay_s = 0
+    await group.kill_nodes({leaders[0]: "keep"})
+    await group.start_nodes(leaders[0])
 
 
 async def recover_before_owner_returns(group: LaggingGroup) -> None:
@@ -220,9 +263,19 @@ CASES = {
         partial(recover_after_loss, destroyed="holder", owner="empty"), is_within_budget=False
     ),
     "recover_with_corrupt_holder": Case(recover_with_corrupt_holder, is_within_budget=False),
+    "recover_with_corrupt_holder_after_restart": Case(
+        partial(recover_with_corrupt_holder, holder="keep"), is_within_budget=False
+    ),
+    "recover_with_truncated_holder": Case(
+        partial(recover_after_loss, destroyed="owner", holder="truncated"), is_within_budget=False
+    ),
     "recover_after_refill": Case(recover_after_refill, is_within_budget=False),
     "recover_before_owner_returns": Case(recover_before_owner_returns),
     "two_empty_disks": Case(restart_with_two_empty_disks, is_within_budget=False),
+    "two_corrupt_disks": Case(restart_with_two_corrupt_disks, is_within_budget=False),
+    "two_empty_disks_and_second_election": Case(
+        restart_leader_before_seal, is_within_budget=False, starts_with_laggard=False
+    ),
     "feed_from_laggard": Case(partial(read_feed_without_members, includes_laggard=False), node_count=6),
     "feed_without_members": Case(partial(read_feed_without_members, includes_laggard=True), node_count=6),
     "feed_from_empty_owner": Case(read_feed_from_empty_owner, node_count=6),
@@ -232,6 +285,38 @@ CASES = {
     "replace_each_disk_among_six": Case(
         partial(replace_group_during_suspension, delay_s=0, returns_empty=True), node_count=6
     ),
+    **{
+        f"silent_owner_{name}": Case(apply_faults, node_count=6, is_in_ci=False)
+        for name, apply_faults in silent_owner_cases.FAULTS.items()
+    },
+    "returned_owner_one_empty_disk": Case(
+        partial(silent_owner_cases.revive_generation, empty_count=1),
+        node_count=4,
+        starts_with_laggard=False,
+        is_in_ci=False,
+    ),
+    "returned_owner_two_empty_disks": Case(
+        partial(silent_owner_cases.revive_generation, empty_count=2),
+        is_within_budget=False,
+        node_count=4,
+        starts_with_laggard=False,
+    ),
+    **{
+        f"recover_{'sealed' if is_sealed else 'replaced'}_owner": Case(
+            partial(silent_owner_cases.recover_replaced_owner, is_sealed=is_sealed),
+            node_count=6,
+            starts_with_laggard=False,
+            is_in_ci=False,
+        )
+        for is_sealed in (False, True)
+    },
+    **{
+        name: Case(apply_faults, node_count=6, starts_with_laggard=False, is_in_ci=False)
+        for name, apply_faults in cutover_cases.PROVISIONAL_FAULTS.items()
+    },
+    **{
+        name: Case(apply_faults, is_in_ci=False) for name, apply_faults in cutover_cases.RESUME_FAULTS.items()
+    },
     "query_after_answer_retention": Case(
         partial(replace_group_during_suspension, delay_s=ANSWER_RETENTION_S + 30, returns_empty=True),
         is_within_budget=False,

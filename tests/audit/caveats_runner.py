@@ -20,14 +20,17 @@ LIVENESS_TIMEOUT_S = 15
 
 async def run_case(cluster: Cluster, case: Case) -> list[str]:
     """Returns each client's outcome. Violations are incidents of the record."""
+    cluster.is_traced = not case.starts_with_laggard
     await cluster.create_files()
     group = LaggingGroup(cluster)
     try:
         async with asyncio.timeout(COMMAND_TIMEOUT_S + case.is_slow * 2 * ANSWER_RETENTION_S):
-            await group.commit_without_laggard()
+            await group.commit_first_block()
+            if case.starts_with_laggard:
+                await group.commit_without_laggard()
             await case.apply_faults(group)
             checks = (group.check_client(account, case.is_within_budget) for account in group.clients)
-            return await asyncio.gather(*checks)
+            return [*await asyncio.gather(*checks), *group.coverage_notes]
     except Exception:  # The other cases continue.
         cluster.report_incident(traceback.format_exc())
         return []
@@ -65,7 +68,8 @@ async def run_cases(arguments: argparse.Namespace, directory: Path) -> int:
         return len(violations)
 
     names = arguments.case or [name for name, case in CASES.items() if not case.is_slow]
-    names = [name for name in names if CASES[name].is_within_budget or not arguments.within_budget]
+    if arguments.within_budget:
+        names = [name for name in names if CASES[name].is_within_budget and CASES[name].is_in_ci]
     return sum(await asyncio.gather(*(report_case(index, name) for index, name in enumerate(names))))
 
 
@@ -78,7 +82,11 @@ def main() -> int:
         "--block-devices", action="store_true", help="put each log on a loop device (needs root)"
     )
     parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="run only these cases")
-    parser.add_argument("--within-budget", action="store_true", help="omit the cases with two bad disks")
+    parser.add_argument(
+        "--within-budget",
+        action="store_true",
+        help="omit the cases that have two bad disks or depend on timing",
+    )
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="hst-audit-"))
     violation_count = asyncio.run(run_cases(arguments, directory))

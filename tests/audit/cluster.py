@@ -36,6 +36,7 @@ class Cluster:
         self.host = "127." + ".".join(map(str, os.getpid().to_bytes(3, "big")))
         self.released_cluster_file = self.directory / "released.toml"  # Without the newer settings.
         self.has_unrepaired_disk = False
+        self.is_traced = False
         self.admission_drain_lock = asyncio.Lock()
 
     def get_log_directory(self, node: str) -> Path:
@@ -98,7 +99,8 @@ class Cluster:
         return process
 
     async def start_node(self, node: str) -> None:
-        await self.start_server(node, "node", "--name", node)
+        options = [f"--trace-file={self.directory / node}.trace"] if self.is_traced else []
+        await self.start_server(node, "node", "--name", node, *options)
 
     async def stop_server(self, name: str, number: signal.Signals = signal.SIGKILL) -> int:
         process = self.processes.pop(name)

@@ -35,9 +35,12 @@ class LaggingGroup:
         self.replaced_processes: list[Process] = []
         self.owner = "gateway-0"
         self.holder = self.laggard = ""
+        self.coverage_notes: list[str] = []  # Whether a case has reached its intended state.
+        self.written_size = 0
+        self.committed_size = 0  # A lower bound for each client's final offset.
 
-    async def get_members(self) -> list[str]:
-        groups = json.loads((await self.cluster.run_control("status")).stdout)["log_groups"]
+    async def get_members(self, list_name: str = "log_groups") -> list[str]:
+        groups = json.loads((await self.cluster.run_control("status")).stdout)[list_name]
         return [each["name"] for group in groups if group["owner"] == self.owner for each in group["members"]]
 
     async def read_feed(self, account: str, *options: str) -> Result:
@@ -45,10 +48,11 @@ class LaggingGroup:
             "log", self.cluster.option, "--account", account, "--raw", *options
         )
 
-    def write_block(self, index: int) -> None:
+    def write_input(self, end_offset: int) -> None:
         for client in self.clients.values():
             assert client.stdin
-            client.stdin.write(INPUT[index * BLOCK_SIZE :][:BLOCK_SIZE])
+            client.stdin.write(INPUT[self.written_size : end_offset])
+        self.written_size = end_offset
 
     async def start_clients(self) -> None:
         for account, options in CLIENT_OPTIONS.items():
@@ -56,25 +60,32 @@ class LaggingGroup:
             self.clients[account] = await self.cluster.program.start(
                 "connect", self.cluster.option, "--account", account, "--final-offset-timeout=20s", *options
             )
-        self.write_block(0)
+        self.write_input(BLOCK_SIZE)
         for client in self.clients.values():
             assert client.stdout and await client.stdout.readexactly(BLOCK_SIZE) == INPUT[:BLOCK_SIZE]
         for account in self.clients:  # A logon can fall back to another gateway.
             await self.cluster.run_control("move", account, self.owner)
 
-    async def commit_without_laggard(self) -> None:
+    async def commit_first_block(self) -> None:
         await self.start_nodes(*self.cluster.nodes)
         await self.cluster.expect_repair()
         await self.start_clients()
         _, self.holder, self.laggard = await self.get_members()
+        self.committed_size = BLOCK_SIZE
+
+    async def commit_without_laggard(self) -> None:
         await asyncio.gather(*(self.injectors[node].back_up_disk() for node in (self.owner, self.holder)))
         self.relay.cut_peers(self.laggard)
         self.relay.cut_links |= {(node, CLIENTS) for node in self.cluster.nodes}
-        self.write_block(1)
+        self.write_input(COMMITTED_SIZE)
+        await self.wait_for_second_commit()
+
+    async def wait_for_second_commit(self) -> None:
         block = INPUT[BLOCK_SIZE:COMMITTED_SIZE]
         for account in self.clients:
             while block not in (await self.read_feed(account, "--name", self.owner)).stdout:
                 await asyncio.sleep(0.01)
+        self.committed_size = COMMITTED_SIZE
 
     async def kill_nodes(self, variants: dict[str, str]) -> None:
         """`variants` has each node's disk fault. Afterwards all links work."""
@@ -110,10 +121,14 @@ class LaggingGroup:
     async def check_feed(self, account: str, *options: str) -> Result:
         """Exit status 0 promises every record that was saved before the start."""
         feed = await self.read_feed(account, *options)
-        if not INPUT.startswith(feed.stdout) or feed.exit_status == 0 and len(feed.stdout) < COMMITTED_SIZE:
+        if (
+            not INPUT.startswith(feed.stdout)
+            or feed.exit_status == 0
+            and len(feed.stdout) < self.committed_size
+        ):
             self.cluster.report_incident(
                 f"{account}: the feed exited with status {feed.exit_status} after {len(feed.stdout)} of "
-                f"{COMMITTED_SIZE} committed bytes: {feed.stderr!r}"
+                f"{self.committed_size} committed bytes: {feed.stderr!r}"
             )
         return feed
 
@@ -124,7 +139,7 @@ class LaggingGroup:
         offsets = parse_offsets(stderr.decode())
         final_offset = len(INPUT) if client.returncode == 0 else offsets.final if offsets else -1
         reported_offsets = [*parse_resume_offsets(stderr.decode()), final_offset]
-        is_correct = all(offset is None or offset >= COMMITTED_SIZE for offset in reported_offsets)
+        is_correct = all(offset is None or offset >= self.committed_size for offset in reported_offsets)
         is_correct &= stdout == INPUT[BLOCK_SIZE:][: len(stdout) if client.returncode else None]
         if is_within_budget:
             feed = await self.check_feed(account, "--timeout=30s")
@@ -132,7 +147,7 @@ class LaggingGroup:
             is_correct &= account == "plain" or client.returncode == 0
             stderr += f"feed: size={len(feed.stdout)} status={feed.exit_status} {feed.stderr}".encode()
         if not is_correct:
-            self.cluster.report_incident(f"{account}: {COMMITTED_SIZE} bytes were committed: {stderr!r}")
+            self.cluster.report_incident(f"{account}: {self.committed_size} bytes were committed: {stderr!r}")
         return f"{account}={reported_offsets}"
 
     async def stop_processes(self) -> None:

@@ -9,6 +9,7 @@ from functools import partial
 from .cluster import Cluster
 
 Address = tuple[str, int]
+Link = tuple[str, str]  # (sender, receiver), each a node or CLIENTS.
 CLIENTS = "clients"
 
 
@@ -17,7 +18,9 @@ class Relay:
         self.host = cluster.host
         self.listen_addresses = {node: cluster.get_address(node, "address") for node in cluster.nodes}
         self.senders = {address: node for node, address in self.listen_addresses.items()}
-        self.cut_links: set[tuple[str, str]] = set()  # (sender, receiver), each a node or CLIENTS.
+        self.cut_links: set[Link] = set()
+        self.held_links: dict[Link, list[Callable[[], None]]] = {}  # The sends that await release_link().
+        self.delay_s = 0.0  # In each direction of every link.
         self.sockets: list[socket.socket] = []
         self.aliases: dict[tuple[socket.socket, Address], socket.socket] = {}
         for node in cluster.nodes:
@@ -43,13 +46,33 @@ class Relay:
         sender = self.senders.get(source, CLIENTS)
 
         def forward_reply(_alias: socket.socket, reply: bytes, _node_address: Address) -> None:
-            if (node, sender) not in self.cut_links:
-                listener.sendto(reply, source)
+            self.forward_datagram((node, sender), listener, reply, source)
 
         if (listener, source) not in self.aliases:
             self.aliases[listener, source] = self.open_socket((self.host, 0), forward_reply)
-        if (sender, node) not in self.cut_links:
-            self.aliases[listener, source].sendto(datagram, self.listen_addresses[node])
+        self.forward_datagram(
+            (sender, node), self.aliases[listener, source], datagram, self.listen_addresses[node]
+        )
+
+    def forward_datagram(
+        self, link: Link, udp_socket: socket.socket, datagram: bytes, address: Address
+    ) -> None:
+        def send_datagram() -> None:
+            if udp_socket in self.sockets:
+                udp_socket.sendto(datagram, address)
+
+        if link in self.cut_links:
+            return
+        if link in self.held_links:
+            self.held_links[link].append(send_datagram)
+        elif self.delay_s:
+            asyncio.get_running_loop().call_later(self.delay_s, send_datagram)
+        else:
+            send_datagram()
+
+    def release_link(self, link: Link) -> None:
+        for send_datagram in self.held_links.pop(link):
+            send_datagram()
 
     def redirect_node(self, node: str, address: Address) -> None:
         self.listen_addresses[node] = address
@@ -63,3 +86,4 @@ class Relay:
         for udp_socket in self.sockets:
             asyncio.get_running_loop().remove_reader(udp_socket)
             udp_socket.close()
+        self.sockets.clear()

@@ -1,0 +1,89 @@
+"""Scripted cases with a fault inside a change of owner: after a provisional STATE, or during a resume."""
+
+import asyncio
+import signal
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from .lagging_group import COMMITTED_SIZE, ELECTION_DELAY_S, LaggingGroup
+from .program import pause_process
+from .relay import CLIENTS
+
+PREPARE_DELAY_S = 0.2  # For the second client to probe the target too.
+CLIENT_DELAY_S = 0.05
+VOTE_DELAY_S = 0.3  # It includes the delay of the trace file.
+
+
+def count_transitions(group: LaggingGroup, node: str, state: str) -> int:
+    return (group.cluster.directory / f"{node}.trace").read_text().count(f'"to":"{state}"')
+
+
+async def interrupt_provisional_state(group: LaggingGroup, fault: str, is_batch_replicated: bool) -> None:
+    """The target has voted, and the source has no acknowledgement of the batch with the second block."""
+    relay, source = group.relay, group.owner
+    members = (group.holder, group.laggard)
+    target = next(node for node in reversed(group.cluster.nodes) if node not in (source, *members))
+
+    def count_unseconded_votes() -> int:
+        return count_transitions(group, target, "voted_commit") - count_transitions(
+            group, source, "awaiting_vote"
+        )
+
+    relay.held_links[target, CLIENTS] = []
+    moves = asyncio.gather(*(group.cluster.run_control("move", account, target) for account in group.clients))
+    while not relay.held_links[target, CLIENTS]:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(PREPARE_DELAY_S)
+    initial_count = count_unseconded_votes()
+    relay.cut_links |= {
+        (source, group.laggard),
+        (group.holder, source) if is_batch_replicated else (source, group.holder),
+    }
+    # The block and READY arrive together, so the connection is busy at the freeze.
+    relay.held_links[CLIENTS, source] = []
+    group.write_input(COMMITTED_SIZE)
+    await asyncio.sleep(CLIENT_DELAY_S)
+    relay.release_link((target, CLIENTS))
+    await asyncio.sleep(CLIENT_DELAY_S)
+    relay.release_link((CLIENTS, source))
+    await asyncio.sleep(VOTE_DELAY_S)
+    group.coverage_notes.append(f"provisional_count={count_unseconded_votes() - initial_count}")
+    if fault == "source_destroyed":
+        await group.kill_nodes({source: "empty"})
+    elif fault == "source_paused":
+        await pause_process(group.cluster.processes[source], ELECTION_DELAY_S)
+    elif fault == "source_cut":
+        await asyncio.sleep(ELECTION_DELAY_S)
+    else:
+        variants = {target: "empty"} | ({source: "keep"} if fault == "both_restarted" else {})
+        await group.kill_nodes(variants)
+        await group.start_nodes(*variants)
+    relay.cut_links.clear()
+    await moves
+
+
+async def interrupt_resume(group: LaggingGroup, fault: str) -> None:
+    """A second event occurs during the probes, the fence or the resume that follow the owner's pause."""
+    generator = group.cluster.record.settings.create_generator(fault)
+    group.relay.delay_s = 0.05
+    group.signal_node(group.owner, signal.SIGSTOP)
+    group.relay.cut_links.clear()
+    await asyncio.sleep(generator.uniform(0.5, 2))
+    if fault != "owner_returns":
+        node = getattr(group, fault.removesuffix("_restarts"))
+        await group.kill_nodes({node: "empty"})
+        await group.start_nodes(node)
+    group.signal_node(group.owner, signal.SIGCONT)
+
+
+PROVISIONAL_FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
+    f"provisional_{'replicated' if is_batch_replicated else 'local'}_{fault}": partial(
+        interrupt_provisional_state, fault=fault, is_batch_replicated=is_batch_replicated
+    )
+    for is_batch_replicated in (False, True)
+    for fault in ("source_destroyed", "source_paused", "source_cut", "target_restarted", "both_restarted")
+}
+RESUME_FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
+    f"resume_while_{fault}": partial(interrupt_resume, fault=fault)
+    for fault in ("owner_returns", "holder_restarts", "laggard_restarts")
+}
