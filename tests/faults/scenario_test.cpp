@@ -19,8 +19,7 @@ class FaultScenarioTest : public runner::RunFixture {
   }
 
   // A fifth of the terminals. Those that do not resume notice a dead owner only after `liveness_timeout`.
-  void expect_failover_pass(const std::string& name, const std::string& liveness_timeout) {
-    timeout_ = 3 * kTestTimeout;  // The run takes a minute, and another if a final offset is unknown.
+  void expect_failover_pass(const std::string& name, const std::string& liveness_timeout) const {
     expect_reduced_pass(
         name, {{"count = 1000, order_rate = 6000", "count = 200, order_rate = 400"},
                {"count = 500, order_rate = 2000", "count = 100, order_rate = 200"},

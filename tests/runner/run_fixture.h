@@ -20,14 +20,13 @@ class RunFixture : public testing::Test {
 
   // The scenario's [expect] table holds the assertions.
   ProgramResult expect_pass(const std::string& scenario) const {
-    ProgramResult result = RunningProgram(make_arguments(scenario)).wait_for_result(timeout_);
+    ProgramResult result = RunningProgram(make_arguments(scenario)).wait_for_result();
     EXPECT_EQ(result.exit_status, 0) << result.errors;
     std::cout << result.output;  // After a pass, it shows the margin of each expectation.
     return result;
   }
 
   TemporaryDirectory directory_;
-  Duration timeout_ = kTestTimeout;
 };
 
 }  // namespace hst::runner
