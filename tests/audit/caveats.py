@@ -228,6 +228,19 @@ async def destroy_drained_members(group: LaggingGroup) -> None:
     await group.start_nodes(*members)
 
 
+async def log_on_without_quorum(group: LaggingGroup) -> None:
+    """The only admission node cannot commit at first, so the client must repeat its logon."""
+    group.relay.cut_links.clear()
+    group.relay.cut_peers("admission-0")
+    await asyncio.sleep(1.5 * ELECTION_DELAY_S)
+    client = await group.cluster.program.start("connect", group.cluster.option, "--account", "late")
+    await asyncio.sleep(ELECTION_DELAY_S)
+    group.relay.cut_links.clear()
+    stdout, stderr = await client.communicate(INPUT)
+    if (client.returncode, stdout) != (0, INPUT):
+        group.cluster.report_incident(f"the logon failed with status {client.returncode}: {stderr!r}")
+
+
 CASES = {
     **{
         f"{'power_loss' if is_power_loss else 'restart'}_{role}_{variant}": Case(
@@ -248,6 +261,7 @@ CASES = {
         f"running_holder_{fault}": Case(partial(damage_running_holder, fault=fault))
         for fault in ("write_error", "deleted", "replaced")
     },
+    "logon_without_quorum": Case(log_on_without_quorum, is_in_ci=False),
     "destroy_owner": Case(destroy_owner),
     "destroy_drained_members": Case(destroy_drained_members, node_count=6),
     "recover_without_owner": Case(partial(recover_after_loss, destroyed="owner", holder="keep")),

@@ -71,6 +71,24 @@ async def destroy_drained_voters(group: LaggingGroup) -> None:
         await group.start_nodes(*voters)  # The feed does not end while three nodes are unreachable.
 
 
+async def read_log_after_skipped_generations(group: LaggingGroup) -> None:
+    """Each restart ends a generation that the paused owner misses. Its disk is nevertheless undamaged."""
+    group.signal_node(group.owner, signal.SIGSTOP)
+    group.relay.cut_links.clear()
+    await asyncio.sleep(REPLACEMENT_DELAY_S)
+    for _ in range(2):
+        voter = (await group.get_members("orphaned_logs"))[-1]
+        await group.kill_nodes({voter: "keep"})
+        await group.start_nodes(voter)
+    group.signal_node(group.owner, signal.SIGCONT)
+    await group.cluster.expect_repair()
+    result = await group.read_feed("plain", "--name", group.owner)
+    if result.exit_status != 0:
+        group.cluster.report_incident(
+            f"hst log of {group.owner}: status {result.exit_status}: {result.stderr}"
+        )
+
+
 async def recover_replaced_owner(group: LaggingGroup, is_sealed: bool) -> None:
     """While the owner is cut off, its members stop in turn. The operator then forces its quorum."""
     group.relay.cut_peers(group.owner)
@@ -88,6 +106,7 @@ async def recover_replaced_owner(group: LaggingGroup, is_sealed: bool) -> None:
 
 
 FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
+    "skips_generations": read_log_after_skipped_generations,
     "drained_voters": destroy_drained_voters,
     **{
         f"destroyed_{role}_restart": partial(
