@@ -38,15 +38,28 @@ highest priority. The members fell behind, commits stalled, and they then took t
 | Send for at most 3 ms, peer links first; hold queries after a backlog too | No measurable change in these cases. Kept, because they bound the owner's silence |
 | Members tolerate twice the owner's recent longest silence | No gain, and seed 58 of the replication tests failed. Not committed |
 
-**Not solved:** with all three nodes on a tenth of a core and 1,000 connections at four times the capacity, a failover still occurs. The trace shows the owner's
-link to a member sending nothing for 126 ms, after its window had fallen to three packets. Peer links share the socket with clients, so a backlog there delays their
-acknowledgements. A receive queue of their own is the next thing to try. A process that does not run at all for a third of the timeout cannot be told from a paused one.
+With all three nodes on a tenth of a core, a failover still occurred. The owner's answers to its members' pings waited in its socket, behind its congestion window, or in a batch.
+
+| Attempt | Result |
+|---|---|
+| An owner with a backlog sends unreliable overload reports, which need neither input nor window | No failover on a tenth or a twentieth of a core, or with a quota of 10 ms in each 100 ms |
+| Read for 12 ms instead of 3 | 9,200 instead of 13,793 orders/s. Not committed |
+| Report slow commits too | It seemed to end a failover that had returned 7.6 s after the surge, but that came back after unrelated changes |
+| Cleartext packets and connections take turns in the output | 16 seeds of 16 pass. By our reading, a member's answers to 62 queries had used all of its 3 ms for sending, so its own pings never left |
+
+With the last change, the tenth of a core with 1,000 connections no longer needs the reports. The quota and the sockets that overflow still do.
+
+**Not solved:** a node that cannot read its socket also loses its members' acknowledgements, and then serves a tenth to a third of its capacity. A receive queue for peer links would prevent that.
+A process that stops without warning for a third of the `failover_timeout` cannot be told from a paused one.
 
 ## On real sockets
 
 The benchmark's logon goodput at four times the capacity was 74% of the peak while all surges shared one cluster, and 83% with a new cluster for each, in a profiled run. The three published runs had 95% to 100% at that load, and one had 88% at twice the capacity. The simulator keeps 97%. One probable
 cause of the losses is the cost of BUSY: on loopback the sender also pays for waking the client, and the kernel takes 44% of the admission node's core. That was not tested, and no fix was tried.
 The closed-loop order capacity with three copies rose from 23,000 to 34,000 orders/s between two builds, of which the second had a warm-up. The commit latency may limit it as much as the CPU does.
+
+With a logon capacity of 2,400/s, two later runs kept 93% and 88%. A profile confirmed the cost of BUSY: sending takes 11% of the admission node's core at its capacity, and 19% at four times it.
+We then limited a shedding node to one commit in 4 ms. Three runs kept 86%, 76% and 53% while the measured capacity varied from 2,300 to 3,200/s, which shows no gain, so the change was not committed.
 
 ## One token
 

@@ -31,6 +31,8 @@ The profile is flat. With 640 processes every wake-up finds cold caches, and a n
 second. The eight proxies compete with all those processes and get one core in total, so the queue forms in the emulated network, where no node can prioritize it. In the last run, links sent 25,000 datagrams
 per second, and admission nodes 11,000 to waiting clients. Heartbeats therefore slow down with the common RTT, and repetitions above 400 ms RTT.
 
+[A later entry](wide-cluster.md) has the causes of this collapse and their fixes.
+
 **Wrong guess.** We expected the drain's handshakes to be the problem. Replication's start came first: a member that starts 2 s late made each owner contact up to 16 others.
 
 **Tried and removed.** Adding the link's queue delay to `vote_timeout`. A step in the link's RTT looks like a queue, and would have delayed an abort vote by 5 s.

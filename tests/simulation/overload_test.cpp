@@ -267,6 +267,7 @@ TEST(OverloadTest, NodesThatWaitForACoreNeitherRepeatNorAbortTheirWork) {
   const double datagrams_per_order = (venue.count_datagrams() - earlier_count) / (10.0 * kOrderRate);
   EXPECT_EQ(venue.count_group_changes(), 0U);
   EXPECT_EQ(venue.drain_half_of_gateways(10s), 0U);
+  EXPECT_NE(venue.end_overload(0s), "") << "the drain has opened a link to every placement";
   EXPECT_EQ(venue.end_overload(10s), "");
   fmt::print("{:.1f} datagrams per order, {} in all, {} aborts\n", datagrams_per_order,
              venue.count_datagrams(), venue.get_abort_count());
