@@ -63,5 +63,6 @@ No seed gave a wrong byte or offset. About one in 100,000 ended a connection tha
 | 1016828 | A drain's result counted the moves of a drain mark that was 34 s old | The server: each request counts for itself |
 | 1001360 | `logon_timeout` ran while the node's own log was stalled | The server |
 | 1008527 | A frozen source's `finish()` arrived after the target had handed the connection on | The transport passes it on, for as long as the record lingers |
+| 1004282, later | A drain that could never finish counted each new copy of a short generation as progress | The server: the missing copies must become fewer |
 | 1041250 | The result was right. The checker looked for the ID of the terminal's later logon | The checker, which now has each session's ID |
 | 1040437 | A random `poll_transmit()` followed `close()` without `advance_time()` after a pause | The random caller, which had done that only for its own `close()` |

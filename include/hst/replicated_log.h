@@ -103,8 +103,8 @@ class ReplicatedLog final : public ReplicatedStore {
   void set_node_state(LogNodeState state);
   // Whether this node has given up every membership and closed generation that another node can take.
   bool is_drained() const;
-  // The known copies, on other nodes, of the closed entries that this node holds. A drain raises it.
-  std::uint64_t count_remote_copies() const;
+  // How many copies of this node's closed entries other nodes still need. A drain lowers it.
+  std::uint64_t count_missing_copies() const;
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
   // driving the Endpoint until is_closed(), and then call flush_changes().
   void start_close();

@@ -196,8 +196,8 @@ bool ReplicatedLog::is_drained() const {
          (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
 }
 
-std::uint64_t ReplicatedLog::count_remote_copies() const {
-  return implementation_->repairer->count_remote_copies();
+std::uint64_t ReplicatedLog::count_missing_copies() const {
+  return implementation_->repairer->count_missing_copies();
 }
 
 void ReplicatedLog::start_close() {

@@ -104,7 +104,7 @@ void ControlService::report_drain_progress() {
 void ControlService::update_copy_monitor() {
   if (!context_.sessions.is_empty()) return copy_monitor_.reset();
   if (copy_monitor_ || context_.is_log_drained()) return;
-  copy_monitor_.emplace(*context_.replicated_log, context_.get_time());
+  copy_monitor_.emplace(*context_.replicated_log);
   report_drain_progress();
 }
 

@@ -9,21 +9,20 @@ namespace hst::server {
 // Tells a drain whether the copying of its node's logs has stalled. Large logs can take hours.
 class CopyMonitor {
  public:
-  CopyMonitor(const ReplicatedLog& log, TimePoint now)
-      : log_(log), copy_count_(log.count_remote_copies()), sample_time_(now) {}
+  explicit CopyMonitor(const ReplicatedLog& log) : log_(log) {}
 
-  // Whether no entry has gained a copy during at least `timeout`.
+  // Whether the remaining work has not shrunk during at least `timeout`. The first call starts that time.
   bool poll_stall(TimePoint now, Duration timeout) {
-    if (now - sample_time_ < timeout) return false;
-    const std::uint64_t previous_count = std::exchange(copy_count_, log_.count_remote_copies());
-    sample_time_ = now;
-    return copy_count_ <= previous_count;
+    if (now < next_sample_time_) return false;
+    const std::uint64_t previous_count = std::exchange(missing_count_, log_.count_missing_copies());
+    next_sample_time_ = now + timeout;
+    return missing_count_ >= previous_count;
   }
 
  private:
   const ReplicatedLog& log_;
-  std::uint64_t copy_count_;
-  TimePoint sample_time_;
+  std::uint64_t missing_count_ = UINT64_MAX;
+  TimePoint next_sample_time_ = TimePoint::min();
 };
 
 }  // namespace hst::server

@@ -101,19 +101,24 @@ std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
   return logs;
 }
 
-std::uint64_t RangeRepairer::count_remote_copies() const {
-  std::uint64_t copy_count = 0;
-  for (const auto& [name, peer] : peers_) {
-    for (const auto& [log, description] : peer.logs) {
-      const auto state = log_states_.find(log);
-      if (state == log_states_.end()) continue;
-      for (const IndexRange& range : description.closed_ranges) {
-        state->second.examined_indexes.visit_intersection(
-            {range.begin, range.end}, [&](const auto& common) { copy_count += common.end - common.begin; });
-      }
+std::uint64_t RangeRepairer::count_missing_copies() const {
+  std::uint64_t total_count = 0;
+  for (const auto& [log, state] : log_states_) {
+    std::uint64_t count = 0;
+    for (const auto& range : state.examined_indexes)
+      count += config_.replica_count * (range.end - range.begin);
+    const auto subtract_copies = [&](const auto& range) {
+      count -= std::min(count, range.end - range.begin);
+    };
+    for (const auto& [name, peer] : peers_) {
+      const auto held = peer.logs.find(log);
+      if (held == peer.logs.end()) continue;
+      for (const IndexRange& range : held->second.closed_ranges)
+        state.examined_indexes.visit_intersection({range.begin, range.end}, subtract_copies);
     }
+    total_count += count;
   }
-  return copy_count;
+  return total_count;
 }
 
 // A generation normally closes on all its members. One that closes after a change probably lacks one of them.

@@ -24,9 +24,8 @@ class RangeRepairer {
   // The logs of which this node holds a closed range with fewer reachable, serving holders than the cluster
   // allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
-  // How many copies of this node's closed entries the other holders have reported. It grows while repair
-  // works.
-  std::uint64_t count_remote_copies() const;
+  // How many copies the other holders lack to have `replica_count` of each closed entry of this node.
+  std::uint64_t count_missing_copies() const;
 
  private:
   struct Peer {
