@@ -65,8 +65,10 @@ check_mutation "acknowledging before the application does" connection/connection
 check_mutation "acknowledging before the commit" connection/server_connection.cpp \
   'void ServerConnection::hold_output() {' \
   'void ServerConnection::hold_output() { acknowledgement_gate_.handle_commit(get_info().consumed_offset);'
-check_mutation "sending STATE before the commit" connection/server_connection.cpp \
-  'if (!context_.recorder.is_committed(last_batch_))' 'if (false)'
+check_mutation "handing off before the last commit" connection/server_connection.cpp \
+  'context_.recorder.is_committed(last_batch_)}' 'true}'
+check_mutation "telling the client the vote on a provisional STATE" handoff/target.cpp \
+  'if (!is_state_provisional_) await_source_vote();' 'await_source_vote();'
 check_mutation "delivering after the freeze request" connection/server_connection.cpp \
   '? Access::kSendOnly' '? Access::kFull'
 check_mutation "resuming on a timeout" handoff/source.cpp \
@@ -142,7 +144,7 @@ suite=server
 check_mutation "continuing a drain after the undrain" server/drainer.cpp \
   $'LogNodeState::kServing);\n  scheduler_.cancel_requests(MoveCause::kDrain);' 'LogNodeState::kServing);'
 check_mutation "omitting lost connections from a command's result" server/move_operation.cpp \
-  'is_failure(cause)' 'false'
+  '!is_closed_by_node && !is_failure(end.cause)' 'true'
 check_mutation "leaving an account on another gateway" server/event_router.cpp \
   'reconciler.check_placement(host);' ''
 check_mutation "feeding a record before those of the previous owner" feed/feed_session.cpp \
