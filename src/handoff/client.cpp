@@ -56,7 +56,8 @@ void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
   // The probe has measured any current queue, which an idle stream has not.
   schedule.rtt = std::max(schedule.rtt, consent_.target_rtt);
   // The answer follows a commit and the vote, which meet the same queues.
-  schedule.min_interval += host_.get_stream().get_handoff_queue_delay();
+  if (!host_.get_stream().has_recent_loss())
+    schedule.min_interval += host_.get_stream().get_handoff_queue_delay();
   if (ready_timer_.poll_due(now, schedule)) frames.write_tagged(consent_);
 }
 

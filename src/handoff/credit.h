@@ -16,9 +16,9 @@ class HandoffCredit {
  public:
   // Half of a core, at the 100 us that a handoff costs its target.
   static constexpr double kInitialLimit = 5000;
-  // Handoffs that meet a queue take ten times their nominal duration. This limit then moves 3,000 connections
+  // Handoffs that meet a queue take ten times their nominal duration. This limit then moves 7,500 connections
   // within the default timeout of a drain.
-  static constexpr double kMinLimit = 1000;
+  static constexpr double kMinLimit = 2500;
 
   bool is_available() const { return held_credit_ < limit_; }
   // What queues have recently added to the RTT of arriving clients. Zero if it is negligible.

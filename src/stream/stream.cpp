@@ -52,9 +52,11 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
   const Duration answer_time = round_trip_count * get_rtt();
   const Duration delay = std::max(round_trip_count * handoff_queue_delay_, get_peer_queue_delay());
   if (has_recent_loss()) {
-    // Random loss rarely explains two unanswered transmissions with copies.
+    // Random loss rarely explains two unanswered transmissions with copies. A longer interval than the
+    // doubled one would leave too few of them within P5.
     return {.rtt = get_current_rtt(),
-            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) + delay,
+            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) +
+                            std::min(delay, kMaxCopiedAnswerTimeout),
             .max_doubled_interval = 2 * kMaxCopiedAnswerTimeout,
             .copy_count = kHandoffCopyCount};
   }

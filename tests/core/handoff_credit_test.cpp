@@ -82,7 +82,7 @@ TEST_F(HandoffCreditTest, LimitFollowsTheQueueDelay) {
   // The average needs six samples to exceed its threshold.
   EXPECT_NEAR(run_round(250ms), 0.75 * kInitialCount + 6, 2);
   for (int round = 0; round < 10; ++round) run_round(250ms);
-  EXPECT_EQ(run_round(250ms), 50);
+  EXPECT_EQ(run_round(250ms), 125);
   EXPECT_GT(credit_.get_queue_delay(), 225ms);
   for (int round = 0; round < 10; ++round) run_round(0ms);
   EXPECT_GT(run_round(0ms), kInitialCount);
