@@ -50,14 +50,19 @@ bool EntryReplayer::replay_prefix(const LogDescription& log) {
   }
 }
 
-bool EntryReplayer::replay_remainder(const LogDescription& log) {
+bool EntryReplayer::replay_remainder(const LogDescription& log, bool is_intact) {
   while (!replay_prefix(log)) {
     std::uint64_t& index = next_indexes_[log.log];
     std::uint64_t next_index = find_next_index(log, index);
     if (next_index == index) next_index = log.end_index;
     if (next_index <= index) return false;
-    summary_.damage.push_back(fmt::format("log {:016x}: entries [{}, {}) are corrupt or missing",
-                                          log.log.get_value(), index, next_index));
+    const bool is_damaged = !is_intact || std::ranges::any_of(holders_, [&](const Holder& holder) {
+      return holder.catalog.find_extent(log.log, index).has_value();
+    });
+    (is_damaged ? summary_.damage : summary_.uncertain_ends)
+        .push_back(
+            fmt::format("log {:016x}: entries [{}, {}) are {}", log.log.get_value(), index, next_index,
+                        is_damaged ? "corrupt or missing" : "not on this disk until repair copies them"));
     index = next_index;
   }
   return true;

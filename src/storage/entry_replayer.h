@@ -21,7 +21,8 @@ class EntryReplayer {
   // Continues until the first entry that is not held. Returns whether that is the log's end.
   bool replay_prefix(const LogDescription& log);
   // Continues across gaps, and reports them. Returns whether it has reached the log's end.
-  bool replay_remainder(const LogDescription& log);
+  // With `is_intact`, entries that no directory has ever held are no damage.
+  bool replay_remainder(const LogDescription& log, bool is_intact = false);
   // Whether a delivery record follows the replayed entries, and is not known to be committed.
   bool has_undecided_records(const LogDescription& log);
 

@@ -280,7 +280,8 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
   const auto make_holder = [&](const std::string& name, const LogDescription& description) {
     const bool is_serving = host_.get_membership(name) == Membership::kServing;
     return Holder{name, is_serving ? Holder::State::kServing : Holder::State::kLeaving,
-                  make_index_set(description.ranges), make_index_set(description.closed_ranges)};
+                  make_index_set(description.ranges), make_index_set(description.closed_ranges),
+                  log.is_replicated() && name == log.holder_names.front()};
   };
   std::vector<Holder> holders{make_holder(storage_.get_node_name(), log)};
   for (const std::string& name : list_peer_names(log)) {

@@ -1,5 +1,6 @@
 #include "storage/repair_planner.h"
 
+#include <algorithm>
 #include <set>
 
 namespace hst::storage {
@@ -25,6 +26,11 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
     plan.shortages.push_back(
         {serving_names, counted_names.size() >= replica_count && serving_names.size() + 1 == replica_count});
   if (!is_sender) return;
+  const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
+  if (owner != holders.end() && std::erase(target_names, owner->name) > 0) {
+    plan.copies.emplace_back(owner->name, range);
+    counted_names.push_back(owner->name);
+  }
   for (const std::string& name : target_names) {
     if (counted_names.size() >= replica_count) break;
     plan.copies.emplace_back(name, range);

@@ -16,6 +16,7 @@ struct Holder {
   State state = State::kServing;
   IndexSet indexes;
   IndexSet closed_indexes;
+  bool is_owner = false;  // It gets every entry of its log, also those that have enough copies.
 };
 
 struct RepairPlan {

@@ -108,8 +108,9 @@ class Replay {
   }
 
   ReplaySummary finish_logs() {
+    const bool is_intact = is_limited_to_own_logs_ && summary_.damage.empty();
     for (const LogDescription& log : list_logs()) {
-      if (replayer_.replay_remainder(log)) {
+      if (replayer_.replay_remainder(log, is_intact)) {
         stale_ends_.erase(log.log);
       } else if (log.is_replicated() && !live_logs_.contains(log.log)) {
         report_open_end(log);

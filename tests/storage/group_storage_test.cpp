@@ -183,6 +183,15 @@ TEST_F(GroupStorageTest, RetentionThatOvertakesAReaderIsNoDamage) {
   EXPECT_THAT(summary.uncertain_ends, testing::Contains(HasSubstr("during the read")));
 }
 
+TEST_F(GroupStorageTest, SkippedGenerationIsNoDamage) {
+  restart_storage();
+  write_closed_generation(kFirst, 0, "ab");
+  write_closed_generation({kLog, 3}, 4, "ef");
+  const ReplayedText replayed = replay_text(disk);
+  EXPECT_THAT(replayed.damage, IsEmpty());
+  EXPECT_THAT(replayed.uncertain_ends, ElementsAre(HasSubstr("entries [2, 4)")));
+}
+
 TEST_F(GroupStorageTest, DirectoryChangesBetweenOneCopyAndReplication) {
   config.recovery_size = 1;
   const Incarnation first = restart_log();
