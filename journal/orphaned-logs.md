@@ -34,3 +34,13 @@ Only a whole message ended a peer's silence. On a 2 Mbit/s link, a 64 KiB entry 
 its first entry, without end. At 30% burst loss, a message behind a lost packet had members replaced every few seconds, and the snapshots kept
 the links full. Any new byte on a link now ends the silence, also one behind a gap. That alone fixed seeds 1835741, 1965966 and 1162066.
 Watching only the highest offset missed retransmissions after a full queue. The transport's own ACKs would not do: a peer that dies between its ACK and its answer would never become silent.
+
+## What the audit found in this design
+
+Each needs more than one lost disk, or an operator's command.
+
+| Finding | Fix |
+|---|---|
+| An election without every commit used to imply a restarted owner, and thus a seal. With an owner that does not vote, it committed a fence on a short copy | Such a leader appends only the seal. **The audit's case still fails:** its leader had been cut off and deposed, and commits with the two empty disks without any election. Detecting that needs the integrity in acknowledgements, and a seal that commits together with the pending entries |
+| That leader marked all copies as intact, so a second election before its seal forgot the loss | APPEND carries the leader's integrity |
+| `hst ctl recover` let a running owner continue a log that its new members had sealed, which duplicated records in the feed | The command asks every node for the log's newest generation |

@@ -205,17 +205,25 @@ int CtlSession::recover_logs() {
   // A node that is cut off regards running members as lost, and would seal its own copy without them.
   RecoverRequest request{options_.node};
   std::set<Incarnation> orphaned_logs;
-  Incarnation running_log;
+  ReplicationStatus owner;
   for (const auto& [name, reply] : query_nodes(controller_.get_node_names(), StatusRequest{}).replies) {
     const ReplicationStatus& status = std::get<NodeStatus>(reply).replication;
     if (!status.disk_failure) request.running_nodes.push_back(name);
-    if (name == options_.node) running_log = status.log;
+    if (name == options_.node) owner = status;
     for (const OrphanedLogStatus& orphan : status.orphaned_logs) orphaned_logs.insert(orphan.log);
   }
-  if (orphaned_logs.contains(running_log)) {
+  if (orphaned_logs.contains(owner.log)) {
     return finish_command(fmt::format(
         "{} is running, but a member of its log group does not reach it; repair the network or stop the node",
         options_.node));
+  }
+  // The owner would commit records that a later fence has made void.
+  const StatusRequest log_query{.queried_log = owner.log};
+  for (const auto& [name, reply] : query_nodes(controller_.get_node_names(), log_query).replies) {
+    if (std::get<NodeStatus>(reply).queried_generation <= owner.generation) continue;
+    return finish_command(fmt::format(
+        "{} is running, but {} knows of a later part of its log; repair the network or restart the node",
+        options_.node, name));
   }
   const OperationResult result = query_nodes(controller_.get_node_names(), request);
   if (result.replies.empty())

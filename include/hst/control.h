@@ -56,6 +56,7 @@ struct ApplicationRequest {
 struct StatusRequest {
   std::string account_prefix;       // Restricts connection_count to these accounts.
   std::uint64_t account_limit = 0;  // The maximum size of busiest_accounts.
+  Incarnation queried_log;
 };
 
 // Answered with AccountLocation.
@@ -105,7 +106,8 @@ struct NodeStatus {
   std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
   double order_rate = 0;               // Per second, over the last few seconds.
   std::vector<AccountLoad> busiest_accounts;
-  ReplicationStatus replication;  // Its `log` is zero without replication.
+  ReplicationStatus replication;         // Its `log` is zero without replication.
+  std::uint64_t queried_generation = 0;  // ReplicatedLog::get_newest_generation() of `queried_log`.
 };
 
 struct LocatedConnection {

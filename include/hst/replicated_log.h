@@ -124,6 +124,8 @@ class ReplicatedLog final : public ReplicatedStore {
   std::vector<Incarnation> force_recovery(const std::string& owner_name,
                                           const std::vector<std::string>& running_nodes = {});
 
+  // The newest generation of `log` that this node knows of: zero if none, and UINT64_MAX after its seal.
+  std::uint64_t get_newest_generation(Incarnation log) const;
   ReplicationStatus get_status() const;
   // As in DeliveryLog.
   LogStatistics get_statistics() const;

@@ -53,7 +53,7 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
   replica_.accept_term(term_);
-  replica_.set_integrity(CopyIntegrity::kIntact);
+  replica_.set_integrity(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
   return true;
 }
 

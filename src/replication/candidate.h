@@ -18,10 +18,10 @@ class Candidate {
   void run_update(const SyncedState& synced);
 
   const VoterProgress& get_voter_progress() const { return voter_progress_; }
-  // Whether each possible quorum has a member that has voted with an intact copy.
-  bool has_every_commit() const;
 
  private:
+  // Whether each possible quorum has a member that has voted with an intact copy.
+  bool has_every_commit() const;
   bool may_be_obsolete() const;
 
   Context& context_;

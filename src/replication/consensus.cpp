@@ -43,7 +43,7 @@ void Consensus::handle_append(Peer& sender, const Append& append) {
   replica_.accept_suffix(std::move(suffix));
   replica_.advance_commit_index(append.commit_index);
   if (is_from_leader) {
-    replica_.set_integrity(CopyIntegrity::kIntact);
+    replica_.set_integrity(append.integrity);
     find_follower()->handle_stream_id(append.stream_id);
   }
 }
@@ -138,7 +138,6 @@ void Consensus::update_role(const SyncedState& synced) {
 
   auto* candidate = std::get_if<Candidate>(&role_);
   if (!candidate || !candidate->poll_victory(synced)) return;
-  may_lack_entries_ = !candidate->has_every_commit();
   role_.emplace<Leader>(context_, group_, VoterProgress(candidate->get_voter_progress()));
   ++context_.election_count;
   context_.report_event(

@@ -22,8 +22,11 @@ class Consensus {
   Leader* find_leader() { return std::get_if<Leader>(&role_); }
   const Leader* find_leader() const { return std::get_if<Leader>(&role_); }
   Follower* find_follower() { return std::get_if<Follower>(&role_); }
-  // Whether so many voters had lost their copies that none may have had some committed entry.
-  bool may_lack_entries() const { return may_lack_entries_; }
+  // Whether this node leads, and so many voters had lost their copies that none may have had some committed
+  // entry.
+  bool may_lack_entries() const {
+    return find_leader() != nullptr && replica_.get_state().integrity != CopyIntegrity::kIntact;
+  }
 
   // Only for the owner's process, when it creates the generation.
   void lead_first_term();
@@ -59,7 +62,6 @@ class Consensus {
   std::variant<Follower, Candidate, Leader> role_;
   std::optional<Duration> campaign_silence_;
   std::optional<PreVote> pre_vote_;  // Only a follower has one.
-  bool may_lack_entries_ = false;
 };
 
 }  // namespace hst::replication

@@ -30,8 +30,8 @@ void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
 }
 
 bool HeldLog::is_seal_due() const {
-  return !table_.is_sealed() &&
-         (owner_monitor_.is_seal_due() || (get_group().is_quorum_forced() && id_ != context_.incarnation));
+  return !table_.is_sealed() && (owner_monitor_.is_seal_due() || consensus_->may_lack_entries() ||
+                                 (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
 DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
@@ -188,6 +188,7 @@ void HeldLog::seek_leader() {
 void HeldLog::append_proposals(Leader& leader) {
   // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
+  if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
   if (next_members_) leader.append_command(CloseCommand{*next_members_});
 }

@@ -34,7 +34,7 @@ void LogOwner::run_update(bool is_tick) {
   if (is_tick) run_tick();
   HeldLog* log = registry_.find_log(context_.incarnation);
   Leader* leader = log ? log->get_consensus().find_leader() : nullptr;
-  if (!leader || !leader->can_append()) return;
+  if (!leader || !leader->can_append() || log->get_consensus().may_lack_entries()) return;
 
   batches_.append_batches(log->get_replica().get_last_entry().position, *leader, log->get_table());
   // Both follow the batches: no batch with a record of a fenced ownership may be left when its row expires.

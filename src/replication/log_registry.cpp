@@ -80,6 +80,14 @@ const HeldLog* LogRegistry::find_log(Incarnation log) const {
   return entry == logs_.end() ? nullptr : &entry->second;
 }
 
+std::uint64_t LogRegistry::get_newest_generation(Incarnation log) const {
+  if (const HeldLog* held_log = find_log(log))
+    return held_log->get_table().is_sealed() ? UINT64_MAX : held_log->get_generation().number;
+  const Tombstone* tombstone = tombstones_.find_tombstone(log);
+  if (!tombstone) return 0;
+  return tombstone->is_sealed() ? UINT64_MAX : tombstone->redirect.generation.number;
+}
+
 const LogGroup* LogRegistry::find_group(Incarnation log) const {
   if (const HeldLog* held_log = find_log(log)) return &held_log->get_group().get_log_group();
   const Tombstone* tombstone = tombstones_.find_tombstone(log);

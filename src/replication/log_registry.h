@@ -21,6 +21,8 @@ class LogRegistry {
   std::map<Incarnation, HeldLog>& get_logs() { return logs_; }
   const std::map<Incarnation, HeldLog>& get_logs() const { return logs_; }
 
+  // As in ReplicatedLog.
+  std::uint64_t get_newest_generation(Incarnation log) const;
   // As in ReplicatedStore.
   const LogGroup* find_group(Incarnation log) const;
   const Secret* find_log_secret(Incarnation log) const;

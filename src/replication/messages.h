@@ -109,7 +109,8 @@ struct Append {
   std::optional<Generation> generation;  // Set if `suffix` starts with the snapshot.
   LogSuffix suffix;
   std::uint64_t commit_index = 0;
-  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index)
+  CopyIntegrity integrity = CopyIntegrity::kIntact;
+  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index, integrity)
 };
 
 // The sender has synced the leader's entries before `end_index`.

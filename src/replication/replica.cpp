@@ -45,7 +45,8 @@ LogSuffix Replica::make_suffix(const Progress& receiver) const {
 }
 
 Append Replica::make_append(const Progress& receiver, std::uint64_t stream_id) const {
-  Append append{get_header(), stream_id, std::nullopt, make_suffix(receiver), commit_index_};
+  Append append{get_header(),          stream_id,     std::nullopt,
+                make_suffix(receiver), commit_index_, state_.integrity};
   if (append.suffix.first_index == get_begin_index()) append.generation = state_.generation;
   return append;
 }

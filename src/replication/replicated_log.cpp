@@ -234,6 +234,10 @@ std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_
   return forced_logs;
 }
 
+std::uint64_t ReplicatedLog::get_newest_generation(Incarnation log) const {
+  return implementation_->registry.get_newest_generation(log);
+}
+
 ReplicationStatus ReplicatedLog::get_status() const {
   const Implementation& self = *implementation_;
   ReplicationStatus status;

@@ -224,13 +224,16 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
   const auto is_counted = [&](const SessionHost& host) {
     return host.is_owned() && host.state.account.starts_with(request.account_prefix);
   };
-  return NodeStatus{.pid = config_.process_id,
+  NodeStatus status{.pid = config_.process_id,
                     .state = get_node_state(),
                     .connection_count = context_.sessions.select_hosts(is_counted).size(),
                     .order_rate = context_.metrics.order_rate.get_rate(now),
-                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit),
-                    .replication = context_.replicated_log != nullptr ? context_.replicated_log->get_status()
-                                                                      : ReplicationStatus{}};
+                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit)};
+  if (context_.replicated_log != nullptr) {
+    status.replication = context_.replicated_log->get_status();
+    status.queried_generation = context_.replicated_log->get_newest_generation(request.queried_log);
+  }
+  return status;
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {

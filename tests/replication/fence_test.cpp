@@ -227,6 +227,25 @@ TEST(FenceTest, TwoEmptyDisksGiveNoOffset) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
 }
 
+TEST(FenceTest, TwoEmptyDisksGiveNoOffsetAfterAFurtherRestartAtAnyStep) {
+  for (Duration delay = 0us; delay < 20ms; delay += 200us) {
+    SCOPED_TRACE(delay.count());
+    GroupFixture group;
+    group.cluster.set_link_cut(0, 2, true);
+    ASSERT_TRUE(group.commit_order(100ms));
+    for (const std::size_t node_index : {0, 1}) {
+      group.cluster.kill_node(node_index);
+      group.cluster.get_disk(node_index).erase_files();
+    }
+    group.cluster.set_link_cut(0, 2, false);
+    for (const Duration duration : {delay, Duration{}}) {
+      for (const std::size_t member : group.members) group.cluster.restart_node(member);
+      group.cluster.run_for(duration);
+    }
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  }
+}
+
 TEST(FenceTest, ForcedRecoveryOfAnIsolatedMemberWaitsForTheRunningOnes) {
   GroupFixture group;
   group.cluster.set_node_isolated(2, true);
