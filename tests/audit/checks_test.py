@@ -8,6 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .applications import APPLICATIONS
+from .log_reader import is_awaiting_repair
 from .plan import LONG_LIVED_NODES
 from .record import (
     Command,
@@ -271,6 +272,12 @@ class ChecksTest(unittest.TestCase):
 
     def test_timeout_during_long_pause_passes(self):
         self.assertEqual(list_failed_checks("orders", time_out_during_pause), [])
+
+    def test_only_missed_entries_count_as_awaiting_repair(self):
+        missed = "level=error entries [1, 2) are not on this disk until repair copies them\n"
+        self.assertTrue(is_awaiting_repair("level=warning later records can exist\n" + missed))
+        self.assertFalse(is_awaiting_repair(missed + "level=error entries [3, 4) are corrupt or missing\n"))
+        self.assertFalse(is_awaiting_repair(""))
 
     def test_every_check_has_a_planted_violation(self):
         names = {check.__name__ for check in SESSION_CHECKS + RUN_CHECKS}

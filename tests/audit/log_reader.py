@@ -2,11 +2,12 @@
 
 import asyncio
 import re
+import time
 import zlib
 from collections.abc import Sequence
 from datetime import datetime
 
-from .cluster import Cluster
+from .cluster import REPAIR_TIMEOUT_S, Cluster
 from .record import Delivery, get_tag
 
 LINE_PATTERN = re.compile(
@@ -31,6 +32,12 @@ def create_delivery(node: str, fields: Sequence[str], payload: bytes) -> Deliver
     )
 
 
+def is_awaiting_repair(stderr: str) -> bool:
+    """Returns whether `hst log --name` has failed only for entries that the node has never held."""
+    errors = [line for line in stderr.splitlines() if "level=warning" not in line]
+    return bool(errors) and all("not on this disk until repair copies them" in line for line in errors)
+
+
 class LogReader:
     def __init__(self, cluster: Cluster, node: str) -> None:
         self.cluster = cluster
@@ -38,17 +45,22 @@ class LogReader:
         self.lock = asyncio.Lock()  # Held while the log is read or damaged.
         self.is_damaged = False
         self.last_timestamp = ""
+        self.last_stderr = ""
 
-    def may_be_incomplete(self) -> bool:
+    def may_be_incomplete(self, stderr: str) -> bool:
         return self.is_damaged
 
     async def read_log(self, *options: str) -> bytes:
         result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
-        if result.exit_status not in ((0, 1) if self.may_be_incomplete() else (0,)):
+        if result.exit_status not in ((0, 1) if self.may_be_incomplete(result.stderr) else (0,)):
             self.cluster.report_incident(
                 f"hst log of {self.node}: status {result.exit_status}: {result.stderr}"
             )
+        self.last_stderr = result.stderr
         return result.stdout
+
+    async def collect_final_deliveries(self) -> None:
+        await self.collect_deliveries()
 
     async def read_consistent_log(self) -> tuple[str, bytes]:
         """Returns the lines and the payloads, both starting at the same record."""
@@ -89,6 +101,19 @@ class ReplicatedLogReader(LogReader):
                 self.keys.add(key)
                 self.cluster.record.own_deliveries.append(create_delivery(self.node, fields, b""))
 
-    def may_be_incomplete(self) -> bool:
+    async def collect_final_deliveries(self) -> None:
+        """An owner must get the generations that it has missed, although they have enough copies."""
+        deadline = time.time() + REPAIR_TIMEOUT_S
+        await self.collect_deliveries()
+        while is_awaiting_repair(self.last_stderr) and not self.was_killed():
+            if time.time() > deadline:
+                return self.cluster.report_incident(f"{self.node} was not repaired: {self.last_stderr}")
+            await asyncio.sleep(0.5)
+            await self.collect_deliveries()
+
+    def may_be_incomplete(self, stderr: str) -> bool:
+        return self.was_killed() or is_awaiting_repair(stderr)
+
+    def was_killed(self) -> bool:
         faults = self.cluster.record.faults
         return any(fault.node == self.node and fault.kind.startswith("kill") for fault in faults)

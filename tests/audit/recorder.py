@@ -119,15 +119,15 @@ class Recorder:
         await self.monitor_nodes(asyncio.create_task(self.run_workload()))
         await self.wait_until_idle()
 
-    async def collect_deliveries(self) -> None:
-        await asyncio.gather(*(reader.collect_deliveries() for reader in self.log_readers.values()))
+    async def collect_final_deliveries(self) -> None:
+        await asyncio.gather(*(reader.collect_final_deliveries() for reader in self.log_readers.values()))
 
     async def record_replicated_run(self) -> None:
         """Follows the feed during the run, and reads it again after the loss of one more machine."""
         cluster, record = self.cluster, self.cluster.record
         await FeedReader(cluster, record.deliveries).follow_feed(asyncio.create_task(self.run_until_idle()))
         await cluster.expect_repair()
-        await self.collect_deliveries()
+        await self.collect_final_deliveries()
         assign_owners(record)
         await cluster.stop_server(self.settings.create_generator("last loss").choice(GATEWAYS))
         await FeedReader(cluster, record.surviving_deliveries).read_feed()
@@ -141,7 +141,7 @@ class Recorder:
             else:
                 await self.run_until_idle()
                 await self.cluster.stop_servers()
-                await self.collect_deliveries()
+                await self.collect_final_deliveries()
         finally:
             await self.cluster.stop_servers()
             self.cluster.unmount_block_devices()
