@@ -60,6 +60,7 @@ The closed-loop order capacity with three copies rose from 23,000 to 34,000 orde
 
 With a logon capacity of 2,400/s, two later runs kept 93% and 88%. A profile confirmed the cost of BUSY: sending takes 11% of the admission node's core at its capacity, and 19% at four times it.
 We then limited a shedding node to one commit in 4 ms. Three runs kept 86%, 76% and 53% while the measured capacity varied from 2,300 to 3,200/s, which shows no gain, so the change was not committed.
+The last attempt to run the benchmark ended with an error, because one logon was deferred for its whole timeout of 30 s. Deferred clients are not served in order.
 
 ## One token
 
