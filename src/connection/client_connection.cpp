@@ -298,7 +298,8 @@ void ClientConnection::handle_owner_close(const CloseFrame& close, const Reason&
   owner_end_ =
       std::make_unique<OwnerEnd>(OwnerEnd{cause, reason, owner_end_ ? owner_end_->time : context_.now});
   // CLOSE carries the owner's last ACK. Only a resume needs more: whether the log has its activation.
-  if (!failover_ || cause != CloseCause::kOwnerLost) {
+  const bool has_failed = cause == CloseCause::kOwnerLost || (resolver_ && cause == CloseCause::kCompleted);
+  if (!failover_ || !has_failed) {
     owner_.reset();
     if (resolver_) resolver_->handle_last_ack(channel_->get_epoch(), buffer.exclude_fin(close.saved_offset));
   }

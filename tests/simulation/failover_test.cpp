@@ -254,6 +254,25 @@ TEST(FailoverTest, SecondResumeReplacesOneWhoseServerIsPausedAtAnyTime) {
   }
 }
 
+TEST(FailoverTest, LateCloseOfAFencedOwnerDoesNotPreventTheResume) {
+  for (Duration delay = 0ms; delay < 300ms; delay += 10ms) {
+    SCOPED_TRACE(fmt::format("the client pauses {} ms after its FIN", delay / 1ms));
+    Testbed testbed(make_replicated_config());
+    Workload workload = make_order_workload(2, 10ms);
+    workload.client.end_time = testbed.get_time() + 1s;
+    ConnectionHistory& history = testbed.establish_connection(workload);
+    testbed.run_for(workload.client.end_time - testbed.get_time());
+    history.allow_failure();
+    testbed.source.pause_process(500ms);
+    for (const Host* member : {&testbed.target, &testbed.third_server})
+      testbed.get_network().cut_link(member->get_index(), testbed.source.get_index(), 1s);
+    testbed.run_for(delay);
+    testbed.client.pause_process(1s);
+    ASSERT_NO_THROW(testbed.expect_exact_streams(history));
+    EXPECT_EQ(history.get_stream(Side::kClient).closed.value().cause, CloseCause::kCompleted);
+  }
+}
+
 TEST(FailoverTest, ConnectionSurvivesWithoutAResumeUnlessItsOwnerIsSilent) {
   struct TestCase {
     const char* name;
