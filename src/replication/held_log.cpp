@@ -188,7 +188,6 @@ void HeldLog::seek_leader() {
 void HeldLog::append_proposals(Leader& leader) {
   // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
-  if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
   if (next_members_) leader.append_command(CloseCommand{*next_members_});
 }
