@@ -55,7 +55,7 @@ PARTS: dict[str, list[list[list[Case]]]] = {
                 Case("order_rate", "quic", "short|cpu"),
             ],
         ],
-        [[Case("failover_delay", "hst", "p99|rate")]],
+        [[Case("failover_delay", "hst", ".")]],
     ],
     "load": [
         [
@@ -74,7 +74,7 @@ PARTS: dict[str, list[list[list[Case]]]] = {
                 Case("handoff_delay_loss_bursts", "hst_one_copy", LOSS_METRICS, "--duration 7s"),
                 Case("background_latency", HST, options="--duration 3s"),
                 Case("handoff_duration", HST, "."),
-                Case("drain", "hst"),
+                Case("drain", "hst", "."),
                 Case("idle_memory", "hst,tcp_exported_keys"),
                 Case("idle_cpu", "hst,hst_64_nodes", options="--duration 10s"),
             ],
@@ -127,7 +127,9 @@ class Runner:
             values = [result["median"], *(details[metric]["median"] for metric in metric_names)]
             cells.append(f"{name}={','.join(map(format_value, values))}{'' if result['valid'] else '!'}")
         header = ",".join([case.name, *metric_names])
-        return f"{header} {' '.join(cells)} ({time.monotonic() - start_time:.0f}s)"
+        line = f"{header} {' '.join(cells)} ({time.monotonic() - start_time:.0f}s)\n"
+        print(line, end="", flush=True)
+        return line
 
     def is_selected(self, case: Case) -> bool:
         has_implementation = "hst" in case.implementations or not self.arguments.hst_only
@@ -162,8 +164,7 @@ def main() -> None:
     arguments = parser.parse_args()
     runner = Runner(arguments)
     stages = [stage for part in PARTS if arguments.part in (None, part) for stage in PARTS[part]]
-    summary = "\n".join(line for stage in stages for line in runner.run_stage(stage))
-    print(summary)
+    summary = "".join(line for stage in stages for line in runner.run_stage(stage))
     sys.exit("=FAILED" in summary)
 
 
