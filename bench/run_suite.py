@@ -18,6 +18,7 @@ from typing import Any
 
 HST = "hst,hst_one_copy"
 LOSS_METRICS = "p50|wire|cpu"
+LIGHT_LOAD = "--moved-connections=2"  # The default of 8 can saturate a gateway.
 
 
 @dataclasses.dataclass
@@ -28,56 +29,64 @@ class Case:
     options: str = ""
 
 
-# Each stage is a list of lanes. No two lanes that measure latency with the log on share the disk.
+# Each stage is a list of lanes. Only in the part "other" do two lanes with the log on share the disk.
 PARTS: dict[str, list[list[list[Case]]]] = {
     "handoffs": [
+        [[Case("handoff_delay", HST + ",tcp_pipelined", "p50")]],
         [
+            [Case("order_rate", name, "short|cpu") for name in ["hst", "tcp_exported_keys", "hst_xdp"]],
             [
-                Case("handoff_delay", HST + ",tcp_pipelined", "p50"),
-                Case("handoff_delay_loss_1", HST + ",tcp_pipelined_bbr,quic,quic_x2,quic_x3", LOSS_METRICS),
-                Case("handoff_delay_loss_30", HST + ",quic,quic_x3", LOSS_METRICS),
+                Case("handoff_delay_loss_1", HST + ",tcp_pipelined_bbr,quic,quic_x3", LOSS_METRICS),
+                Case("handoff_delay_loss_30", HST + ",quic,quic_x3", LOSS_METRICS, "--duration=7s"),
+                Case("handoff_delay_loss_30", HST + ",quic_x3", LOSS_METRICS, LIGHT_LOAD),
+                Case("handoff_delay_loss_1", HST, LOSS_METRICS, LIGHT_LOAD),
             ],
-            [Case("order_rate", "hst,hst_xdp,tcp_exported_keys", "short|cpu")],
         ],
     ],
     "replication": [
         [
             [
-                Case("order_cpu", HST + ",hst_colocated,tcp_exported_keys"),
-                Case("order_rate_log", HST, "short", "--duration 5s"),
-                Case("log_group", "hst,valkey,etcd", ".", "--duration 2s"),
-                Case("slow_disk", "hst,no_fault", "drain_duration"),
-            ],
-            [
-                Case("handoff_cpu", "hst,tcp_pipelined,tcp_tls_reconnect"),
-                Case("handoff_rate", "hst"),
-                Case("bulk", "hst,tcp_exported_keys", options="--duration 4s"),
-                Case("order_rate", "quic", "short|cpu"),
+                Case("failover_delay", "hst", "p99|p50|rate|cpu"),
+                Case("drain", "hst", "."),
+                Case("order_cpu", HST + ",hst_colocated,tcp_exported_keys", "."),
             ],
         ],
-        [[Case("failover_delay", "hst", ".")]],
     ],
     "load": [
         [
-            [Case("overload", "hst,tcp_exported_keys", "capacity|4x_(goodput|p99_after)")],
             [
-                Case("logon_rate", HST + ",tcp_tls", options="--connections 5000"),
-                Case("wire_overhead", HST, ".", "--duration 5s"),
-                Case("tcp_fairness", "cubic,bbr", options="--duration 15s"),
+                Case("handoff_cpu", "hst,tcp_pipelined,tcp_tls_reconnect", "wakeups"),
+                Case("handoff_rate", "hst"),
+                Case("bulk", "hst,tcp_exported_keys", options="--duration=4s"),
+                Case("idle_memory", "hst,tcp_exported_keys"),
+            ],
+            [
+                Case("overload", "hst", "capacity|goodput|4x_p99"),
+                Case("slow_disk", "hst,no_fault", "drain_duration"),
+                Case("order_rate_log", HST, "short", "--duration=5s"),
+            ],
+        ],
+    ],
+    "other": [
+        [
+            [
+                Case("logon_rate", HST + ",tcp_tls", options="--connections=5000"),
+                Case("wire_overhead", HST, ".", "--duration=5s"),
+                Case("handoff_duration", HST, "."),
+                Case("idle_cpu", "hst,hst_64_nodes", options="--duration=10s"),
+            ],
+            [
+                Case("background_latency", HST, options="--duration=3s"),
+                *(
+                    Case(f"handoff_delay_loss_{loss}", "hst_one_copy", LOSS_METRICS, LIGHT_LOAD)
+                    for loss in ["30_all", "0_2", "5", "bursts"]
+                ),
+                Case("log_group", "hst,valkey,etcd", ".", "--duration=2s"),
             ],
         ],
         [
-            [
-                Case("handoff_delay_loss_30_all", HST, LOSS_METRICS),
-                Case("handoff_delay_loss_0_2", "hst_one_copy", LOSS_METRICS, "--duration 7s"),
-                Case("handoff_delay_loss_5", "hst_one_copy", LOSS_METRICS, "--duration 7s"),
-                Case("handoff_delay_loss_bursts", "hst_one_copy", LOSS_METRICS, "--duration 7s"),
-                Case("background_latency", HST, options="--duration 3s"),
-                Case("handoff_duration", HST, "."),
-                Case("drain", "hst", "."),
-                Case("idle_memory", "hst,tcp_exported_keys"),
-                Case("idle_cpu", "hst,hst_64_nodes", options="--duration 10s"),
-            ],
+            [Case("tcp_fairness", "cubic,bbr", options="--duration=15s")],
+            [Case("order_rate", "quic", "short|cpu")],
         ],
     ],
     "interfaces": [
@@ -126,7 +135,7 @@ class Runner:
             metric_names = [metric for metric in details if re.search(case.metric_pattern, metric)]
             values = [result["median"], *(details[metric]["median"] for metric in metric_names)]
             cells.append(f"{name}={','.join(map(format_value, values))}{'' if result['valid'] else '!'}")
-        header = ",".join([case.name, *metric_names])
+        header = ",".join([case.name, *case.options.split(), *metric_names])
         line = f"{header} {' '.join(cells)} ({time.monotonic() - start_time:.0f}s)\n"
         print(line, end="", flush=True)
         return line

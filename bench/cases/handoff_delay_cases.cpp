@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kBusyCount = 8;
 constexpr Duration kWindowAfterCompletion = 100ms;
 // Under loss, a congestion controller may carry less than the offered load, so that its backlog never ends.
 // A handoff or an order that takes longer than this has an infinite delay.
@@ -31,14 +30,14 @@ class HandoffRounds {
  public:
   HandoffRounds(const ServerLayout& layout, const RunOptions& options, bool is_no_op = false)
       : testbed_(layout, options), options_(options), rtt_(layout.client_rtt.value()), is_no_op_(is_no_op) {
-    testbed_.spread_terminals(kBusyCount + options.connection_count, kBusyCount);
+    testbed_.spread_terminals(busy_count_ + options.connection_count, busy_count_);
   }
 
   Measurement measure_delay() {
     // One round in each direction opens the peers' links between the gateways. HST's open during the logons.
     run_rounds(2, start_load());
     testbed_.finish_load();
-    request_times_ = {};
+    request_times_.assign(busy_count_, {});
 
     run_rounds(get_round_count(), start_load());
     const LoadResult result = testbed_.finish_load();
@@ -48,7 +47,7 @@ class HandoffRounds {
 
   Measurement measure_delay_and_cost(const RelayLoss& loss) {
     // Gateway 1 opens its link to gateway 0 before the loss starts.
-    testbed_.request_handoffs({kBusyCount}, 1);
+    testbed_.request_handoffs({busy_count_}, 1);
     testbed_.wait_for_handoffs();
     PacketRelay& relay = testbed_.get_packet_relay();
     relay.set_loss(loss);
@@ -76,8 +75,8 @@ class HandoffRounds {
     const std::uint32_t count = options_.connection_count;
     Load load{.duration = 24h,
               .order_rates = compute_skewed_rates(count, kOrdinaryRate * count),
-              .traced_terminal_count = kBusyCount};
-    load.order_rates.insert(load.order_rates.begin(), kBusyCount, options_.busy_order_rate);
+              .traced_terminal_count = busy_count_};
+    load.order_rates.insert(load.order_rates.begin(), busy_count_, options_.busy_order_rate);
     return testbed_.start_load(load);
   }
 
@@ -91,8 +90,8 @@ class HandoffRounds {
     for (int round = 0; round < round_count && time < end_time; ++round) {
       time = std::max(time + get_round_duration(rtt_), read_clock());
       const std::size_t source = is_no_op_ ? 0 : round % 2;
-      for (std::uint32_t terminal = 0; terminal < kBusyCount; ++terminal) {
-        testbed_.run_until(time + terminal * kWindowAfterCompletion / kBusyCount);
+      for (std::uint32_t terminal = 0; terminal < busy_count_; ++terminal) {
+        testbed_.run_until(time + terminal * kWindowAfterCompletion / busy_count_);
         request_times_[terminal].push_back(read_clock());
         testbed_.request_handoffs({terminal}, source, is_no_op_ ? source : 1 - source);
       }
@@ -136,7 +135,8 @@ class HandoffRounds {
   RunOptions options_;
   Duration rtt_;
   bool is_no_op_;
-  std::array<std::vector<TimePoint>, kBusyCount> request_times_;
+  std::uint32_t busy_count_ = options_.busy_connection_count;
+  std::vector<std::vector<TimePoint>> request_times_{busy_count_};
 };
 
 }  // namespace

@@ -16,6 +16,7 @@ struct Arguments {
   std::optional<std::string> duration;
   std::optional<std::uint32_t> connection_count;
   std::string client_rtt = format_duration(kClientRtt);
+  std::uint32_t busy_connection_count = 8;
   double busy_order_rate = 2000;
   std::vector<std::string> implementations;
   std::string hst_program = std::filesystem::path{get_program_path()}.replace_filename("hst");
@@ -55,6 +56,7 @@ void run_case(const BenchmarkCase& benchmark, const Arguments& arguments) {
                      arguments.duration ? parse_duration(*arguments.duration) : benchmark.default_duration,
                      arguments.connection_count.value_or(benchmark.default_connection_count), arguments.seed};
   options.client_rtt = parse_duration(arguments.client_rtt);
+  options.busy_connection_count = arguments.busy_connection_count;
   options.busy_order_rate = arguments.busy_order_rate;
   for (const std::string& setting : arguments.node_settings) options.node_settings += setting + '\n';
   if (arguments.duration && options.duration == Duration::zero())
@@ -113,6 +115,11 @@ int run_program(int argument_count, char** argument_values) {
   parser.add_option("--connections", arguments.connection_count, "Number of connections")
       ->check(CLI::Range(2, 1'000'000));
   parser.add_option("--rtt", arguments.client_rtt, "Client RTT in the handoff_delay cases")
+      ->capture_default_str();
+  parser
+      .add_option("--moved-connections", arguments.busy_connection_count,
+                  "Number of moved connections in those cases")
+      ->check(CLI::Range(1, 1000))
       ->capture_default_str();
   parser
       .add_option("--order-rate", arguments.busy_order_rate, "Orders/s of a moved connection in those cases")

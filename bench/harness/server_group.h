@@ -42,6 +42,7 @@ struct RunOptions {
   std::string node_settings;  // Lines of the [node] table.
   // For the handoff delay cases.
   Duration client_rtt{};
+  std::uint32_t busy_connection_count = 0;
   double busy_order_rate = 0;
 };
 
