@@ -19,7 +19,7 @@
 | CTest | 12.7 | 8.5 to 10.7 | Shards; `fetch_content_test` on every core |
 | Lint | 10 | 3.1 to 5.1 | clang-tidy reads the unity batches |
 | Fuzzers | 3.5 | 1.8 to 2.4 | Unity batches; parallel runs |
-| Sanitizers | 17 | 7.3 to 9.1 | Unity batches, Clang and shards |
+| Sanitizers | 17 | 7.3 to 9.7 | Unity batches, Clang and shards |
 
 The aim of 15 minutes was missed. `faults_test` takes 5.5 minutes and stays serial: as three shards it took 2.2, but `CrashMatrix` then missed a phase.
 
@@ -30,7 +30,7 @@ The aim of 15 minutes was missed. `faults_test` takes 5.5 minutes and stays seri
 | Real-process and unit tests, 20 at a time, 4 passes | None |
 | The same on 2 cores beside two busy loops, stopped after 400 s | None |
 | The same, 12 at a time, 11 passes after a change of elections | `audit_caveats_test`, 6 times |
-| The same, 7 passes after its fix | None |
+| The same, 8 passes after its fix | None |
 | `faults_test` alone, 17 passes on several commits | None |
 
 `RefusedHandoffsLeaveConnectionsAtTheSource` once counted 9 aborts and no refusal. A refused move is retried after 600 ms, which was the moment at which the terminals
