@@ -202,7 +202,7 @@ bool PeerTable::is_responsive(const Peer& peer) const {
   // A monitored peer becomes silent before its last message has this age.
   const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + peer.max_core_wait_ + get_member_timeout();
   return &peer == &local_peer_ ||
-         (!is_silent(peer) &&
+         (peer.incarnation_ != Incarnation{} && !is_silent(peer) &&
           schedule_.get_time() < std::max(peer.receive_time_, peer.activity_time_) + max_age);
 }
 
