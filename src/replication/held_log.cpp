@@ -105,6 +105,7 @@ void HeldLog::handle_reconnection(const Peer& peer) {
   consensus_->handle_reconnection(*slot);
   proposals_.mark_all_unsent();
   inquiry_timer_ = {};
+  has_member_reconnected_ = true;
 }
 
 void HeldLog::run_update(bool is_tick) {
@@ -143,6 +144,9 @@ void HeldLog::run_tick() {
     is_disturbed |= !context_.peers.is_usable(group.get_member(slot));
   }
   if (!table_.is_sealed() && inquiry_timer_.poll_due(now, is_disturbed)) send_inquiry();
+  // A sealed log may have no leader. The reply of a member that has lost its copy causes a relay.
+  if (std::exchange(has_member_reconnected_, false) && table_.is_sealed())
+    group.send_to_other_members(make_inquiry());
 }
 
 void HeldLog::send_inquiry() {

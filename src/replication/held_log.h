@@ -88,6 +88,7 @@ class HeldLog {
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
   InquiryTimer inquiry_timer_;
+  bool has_member_reconnected_ = false;  // Since the last tick.
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;  // Since the last tick.
   TimePoint expiry_time_ = kNever;

@@ -147,6 +147,18 @@ TEST(FenceTest, OneRestartedHolderAnswersForASealedLog) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 
+TEST(FenceTest, SealedLogSurvivesTheLossOfEachDiskInTurn) {
+  GroupFixture group;
+  for (const std::size_t member : {0, 1, 2, 0, 1, 2, 0, 1, 2}) {
+    group.cluster.kill_node(member);
+    group.cluster.get_disk(member).erase_files();
+    group.cluster.restart_node(member);
+    group.cluster.run_for(1s);
+    ASSERT_TRUE(group.wait_for_full_replication());
+  }
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(FenceTest, ExpiredAnswerIsUnknownAndNeverNothing) {
   GroupFixture group({.answer_retention = 10s});
   const OwnershipId idle = group.workload.open_connection(0);
