@@ -31,13 +31,19 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 7 | A log exceeds its retention size by up to two segments | Accepted: an open generation holds one back |
 | 8 | SIGTERM of a member sealed a paused owner's log and ended its connections | Fixed |
 | 9 | `hst ctl recover` did nothing for a live log without a quorum, whose owner still took resumes | Fixed |
-| 10 | `hst log --name` calls an intact log damaged after retention | Two causes fixed, found by reading: several segments expired after the last checkpoint, or one expired during the read. Seed 406 was not repeated |
+| 10 | `hst log --name` calls an intact log damaged after retention | Two causes fixed, found by reading: several segments expired after the last checkpoint, or one expired during the read. It recurred neither with seed 406 nor in the second soak |
 | 11 | After retention, the feed blocked while the only node that knew of the expiry was down | Fixed; one repetition of seed 405 passed |
 | 12 | A move to a gateway that had just restarted took 5 s | Not seen since peer links open on demand |
-| 13 | With the owner destroyed and a corrupt batch on the only other holder, `hst ctl recover` gives a final offset that is too low | **Open**; beyond P6, but detectable |
+| 13 | With the owner destroyed and a corrupt batch on the only other holder, `hst ctl recover` gives a final offset that is too low | Fixed: unknown |
 | 14 | A logon fails at once, instead of being retried, while no admission node can commit. Seed 406 had a similar failure with one of them draining | Fixed: the refusal has a retry delay |
+| 15 | `hst ctl recover` let an isolated owner continue a log that new voters had sealed. The feed had 2,000 of 1,500 bytes | Fixed: the command refuses |
+| 16 | A deposed leader and two voters with empty disks give a final offset of 500 where 1,000 bytes were committed | **Open**; beyond P6, and documented |
+| 17 | After two empty disks, a second election before the seal forgot the loss, and gave 501 for 1,000 | Fixed: unknown |
+| 18 | An owner that had missed whole generations called its intact log damaged, and never got them | Fixed: incomplete until the repair |
+| 19 | A half-closed connection was not resumed if its fenced owner completed it late | Fixed |
+| 20 | After a pause of 37 s, a gateway accepted handoffs for the 2.1 s until it learned of its seal. 15 healthy connections failed, with exact final offsets | **Open** on 3a58637; violates P4 |
 
-## Final runs
+## Runs of the first audit
 
 All used g++ release builds, 4 clients and the released client (except with one copy), with up to three runs on 8 cores.
 
@@ -69,3 +75,82 @@ filled, and then stayed between 23 and 28 MiB. The soak had ended just as the fi
 
 On 9f50ace the scripted cases gave the same result. A 60 s run of seed 701 had one `check_survival` report that was not diagnosed: a client
 gave up on a stall of one liveness timeout about 0.1 s after its owner had resumed committing. Its final offset was exact.
+
+## Second audit
+
+Another model audited the replacement of silent owners, standby members, batching, the provisional STATE and direct writes. It read the new source
+to select faults, and added 32 scripted cases. Reading predicted findings 15 to 17, and random runs found 18 to 20.
+
+| First attempt | Why it missed |
+|---|---|
+| Finding 17 from the usual state | The laggard knew of every commit, so the seal left with the first APPEND. It needs an undecided entry |
+| Finding 16 among six nodes | The new voters need not be the former members. Among four they are. The case fails only if the third voter leads |
+| A write 3 ms before READY | It gave a provisional STATE for 7 of 20 connections. Releasing both from the relay together gave 20 of 20 |
+| Destroying drained voters of a dead owner's log | The guess was wrong: the drain waits for the seal |
+
+`can_end_connection`, on which `check_survival` rests, is the same as before b777e35. **One check is looser,** with the lead's approval: `hst log --name` may fail
+for entries that the owner has missed, if they arrive by the end of the run. The loop devices no longer detect a commit without `fdatasync`, because
+direct writes reach the image at once: a case passed with 108 syncs omitted.
+
+Runs had 3 or 4 clients and shared 8 cores with other work. Seeds 8101 and 8102 on 0059150 received one unplanned SIGHUP and SIGCONT from their shell's exit,
+which also ended the clients of three scripted cases; those passed in their own session.
+
+| Commit | Seed, application, mode | Seconds | Connections | Resumes | Moved | p99 of moves (count) | Reports |
+|---|---|---|---|---|---|---|---|
+| 0059150 | 8101 `orders`, sequential, loop devices | 120 | 2,614 | 102 | 3,011 | 0.66 s (34) | None |
+| 0059150 | 8102 `echo` | 120 | 2,268 | 105 | 1,925 | 1.00 s (9) | 2: finding 18 |
+| 0059150 | 8103 `orders`, one copy | 90 | 2,037 | 0 | 1,892 | 0.65 s (23) | None |
+| 0059150 | 8104 `echo`, survivable | 120 | 2,312 | 65 | 2,142 | 0.55 s (17) | 7: finding 18 |
+| 0059150 | 8105 `orders` | 120 | 2,321 | 92 | 2,166 | 1.17 s (29) | None |
+| 7a093f8 | 8102 `echo` | 120 | 3,005 | 96 | 2,848 | 0.42 s (37) | 1: finding 18 before its repair |
+| 7a093f8 | 8104 `echo`, survivable | 120 | 2,519 | 71 | 2,305 | 0.37 s (20) | 2 of the same; 2: finding 19 |
+| 7a093f8 | 406 `echo` | 240 | 6,247 | 135 | 5,758 | 0.74 s (21) | 1: no quorum |
+| bc0e37a | 9201 `orders`, soak | 1,800 | 58,954 | 1,118 | 54,018 | 0.67 s (439) | None |
+| bc0e37a | 9201 `echo`, soak | 1,800 | 56,044 | 868 | 51,135 | 0.67 s (218) | 15: finding 20; 12: no quorum |
+| bc0e37a | 9203 `orders`, sequential, loop devices | 240 | 5,575 | 148 | 6,258 | 1.10 s (109) | None |
+| bc0e37a | 9204 `echo`, survivable | 240 | 5,781 | 48 | 6,141 | 0.28 s (31) | None |
+| bc0e37a | 9205 `echo`, one copy | 120 | 3,158 | 0 | 3,181 | 0.37 s (27) | None |
+| c2b7c8e | 9311 `echo`, sequential, loop devices | 300 | 7,778 | 257 | 9,197 | 0.61 s (76) | None |
+| c2b7c8e | 9312 `orders` | 600 | 14,122 | 332 | 12,607 | 5.05 s (93) | 4: no quorum |
+| 3a58637 | 9401 `orders`, sequential, loop devices | 240 | 6,121 | 247 | 7,624 | 0.62 s (114) | None |
+| 3a58637 | 9402 `echo` | 240 | 5,960 | 90 | 5,068 | 0.31 s (54) | None |
+
+No random run had a wrong byte or offset. Seed 9312 has too few moves for the P5 check, and its slow move is not explained.
+
+In each *no quorum* report, one member of a group had restarted while another was paused or cut off for over 30 s. That exceeds P6. Nine
+`check_end_of_stream` reports are resumes that waited for 32 to 38 s. Two clients used up their 30 s for a resume, and two timed out in a stall.
+Four final offsets were unknown, because overlapping faults left their group without a quorum for all but a fraction of a second of the 60 s. The checks stay strict.
+Of connections with the same report and time, one or two were traced.
+
+The 78 scripted cases ran twice on bc0e37a, once with loop devices, and once each on c2b7c8e and 3a58637. One of those 312 failed, with finding 16.
+`query_after_answer_retention` gave *unknown* on bc0e37a. The fix of finding 17 blocked resumes in most CI runs of `replace_each_disk`, which these two
+passes on bc0e37a missed. After c2b7c8e that case passed ten repetitions.
+
+**Memory is not flat.** It rises for about 20 minutes, which fits the filling of three open generations, and then has no clear trend. Ten minutes cannot exclude a slow leak.
+Each node kept 14 descriptors. These are the medians of each tenth of the soak, in MiB:
+
+| Node | `orders` | `echo` |
+|---|---|---|
+| Admission | 17, 23, 28, 26, 31, 44, 45, 51, 46, 44 | 15, 24, 30, 30, 33, 37, 46, 45, 44, 48 |
+| Gateway | 17, 20, 19, 31, 40, 43, 39, 40, 29, 34 | 14, 19, 22, 23, 32, 36, 36, 31, 31, 41 |
+
+## Review of changed tests, 9127c53 to 3a58637
+
+| Change | As strict as before? |
+|---|---|
+| `drains.max_duration_s` excludes the copy of the logs | **No.** It has its released meaning again, but six scenarios no longer bound the copy |
+| `CommitMarkSharesNextSyncOrGetsItsOwn` waits 5 ms instead of 2 | **No,** by 3 ms. It tests no fault |
+| `HandoffCreditTest` uses a delay of 250 ms instead of 100, and a minimum of 125 instead of 13 | It is as exact, but for a policy that tolerates more queueing |
+| `hst run` lowers the nodes' priority, pins proxies and terminals, and batches in a saturated proxy | Yes for limits and faults. Saturated runs are not comparable with earlier ones, and fewer setup logons overlap |
+| Three cuts in the reduced `LossyDrain` | Yes: more faults and the same limits. The cuts now supply the overtaken votes |
+| `paused_source_replicated.toml` | Unchanged |
+| `CApiTest` calls `stop_endpoint` | Only in a new test |
+| `owner_failures*.toml` kill a gateway at 8 s; `failure_before_seal.toml` is removed; their timeout is 60 s instead of 180 | Stricter: the removed file's faults must now pass |
+| `coldwater.toml` | It has more faults and expectations. Its terminals now resume, and `repair_delay` is 15 s |
+| The simulator requires the last commit at each decision instead of at STATE | Yes. It catches an early handoff and an early vote to the client at seed 41 |
+| The simulator follows delayed batches | Yes. It catches an early ACK at seed 1, and an early reply at seed 101 |
+| The venue checker identifies connections by session, and checks admission nodes for convergence | Stricter |
+| The models have a provisional state, and any leader may close a generation | Yes: more behaviors, the same assertions, and one more mutant |
+| `CommitIntervalDelaysSyncsButNoFlush` is removed | Yes: `BatchingTest` tests the interval where it is now implemented |
+| Two patterns of `test-mutations.sh` no longer matched the source | Ported; both are caught |
+| Sharding, shared fixtures and `hst report --failed-hosts` | Yes |
