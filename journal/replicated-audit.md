@@ -115,7 +115,7 @@ which also ended the clients of three scripted cases; those passed in their own 
 | 3a58637 | 9401 `orders`, sequential, loop devices | 240 | 6,121 | 247 | 7,624 | 0.62 s (114) | None |
 | 3a58637 | 9402 `echo` | 240 | 5,960 | 90 | 5,068 | 0.31 s (54) | None |
 
-No random run had a wrong byte or offset. Seed 9312 has too few moves for the P5 check, and its slow move is not explained.
+No random run had a wrong byte or offset. Seed 9312 has too few moves for the P5 check. In its slow move, the target was active after 0.15 s and the client then exited, but the command returned only after its 5 s timeout.
 
 In each *no quorum* report, one member of a group had restarted while another was paused or cut off for over 30 s. That exceeds P6. Nine
 `check_end_of_stream` reports are resumes that waited for 32 to 38 s. Two clients used up their 30 s for a resume, and two timed out in a stall.
