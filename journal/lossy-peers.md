@@ -34,6 +34,29 @@ and it is a change of the benchmark, which applies to all implementations. A sud
 With the 1,334 ordinary connections, whose copies cost more, the wire bytes are already 4.2 times the payload, so a higher repair rate has little room.
 A peer that sends each packet three times has the same bytes and 141 ms. A twentieth of that is below the roofline of ideal coding, 9 to 13 ms.
 
+## A saturated gateway
+
+On a VM with 32 vCPUs, built by GCC 12, `handoff_delay_loss_30` had a median of 300 ms and a p99 of seconds. These are single valid runs of 3 to 4 s with one copy, unless stated.
+
+| Experiment | p50 / p99, ms | CPU per order, us |
+|---|---|---|
+| Unchanged | 302 / 534 | 78 |
+| Commit 920df7c, from the review that had measured 10 / 26 on 8 vCPUs; an invalid run | 242 / 475 | 78 |
+| 20 ordinary connections instead of 1,334 | 166 / 726 | 81 |
+| `OverflowDetector` never suspends the redundancy | 247 / 539 | 79 |
+| No congestion window and no pacing | 312 / 727 | 79 |
+| Symbols despite any queue delay | 463 / 2,996 | 83 |
+| The last three together | 1,443 / 2,233 | 76 |
+| The relay's threads poll, so that no server wakes them | 294 / 717 | 77 |
+| That relay, three copies and four moved connections instead of eight | 88 / 323 | 130 |
+| The same with two | 15 / 28 | 167 |
+
+**Wrong guesses.** We suspected a recent change of the congestion controller, then the overflow detector, and then the cost of waking the relay. None of these changes was kept.
+
+All eight connections move to the same gateway. Their 16,000 orders/s leave it 62 us for each, and the gateways' loops were 86% to 92% busy. In a profile with three copies, `RepairSymbol::add_bytes` had 27% of the
+nodes' samples and `RepairDecoder::solve_columns` 7%. The former calls ISA-L once for each 64-byte block of a window of up to 8 KiB. One dot product for each symbol, or a shorter window for a busy
+sender, should be cheaper; neither was tried. The case keeps its eight connections, and the suite also measures two.
+
 ## Valkey and etcd
 
 Debian's Valkey 8.0 has a `valkey-benchmark` that sends only one command, so the case needs 9.1. Neither Debian nor conda-forge packages etcd's `benchmark`, so the load is `etcdctl check perf`.
