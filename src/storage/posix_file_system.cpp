@@ -81,9 +81,9 @@ class PosixFile final : public LogFile {
   // Before Linux 6.1, only a write shows whether the file system and the device accept single sectors.
   void bypass_cache() override {
     if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
-    direct_buffer_ = std::make_unique_for_overwrite<DirectBuffer>();
+    is_direct_ = true;
     if (write_prefix(0, Bytes(storage::kSectorSize)) > 0) return;
-    direct_buffer_.reset();
+    is_direct_ = false;
     if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
   }
 
@@ -117,24 +117,27 @@ class PosixFile final : public LogFile {
   void keep_open(std::unique_ptr<PosixFile> file) { dependent_file_ = std::move(file); }
 
  private:
-  // Direct writes need aligned memory. Its pages stay unused unless a write is that large.
-  struct alignas(4096) DirectBuffer {
-    std::array<std::uint8_t, std::size_t{1} << 20> bytes;
-  };
+  // Direct writes need aligned memory. Each thread has one buffer, so that the heap does not depend on the
+  // number of open files. Its pages stay unused unless a write is that large.
+  static ByteView copy_aligned_prefix(ByteView bytes) {
+    struct alignas(4096) AlignedBuffer {
+      std::array<std::uint8_t, std::size_t{1} << 20> bytes;
+    };
+    thread_local const auto buffer = std::make_unique_for_overwrite<AlignedBuffer>();
+    const std::size_t size = std::min(bytes.size(), buffer->bytes.size());
+    std::copy_n(bytes.begin(), size, buffer->bytes.begin());
+    return ByteView(buffer->bytes).first(size);
+  }
 
   // Returns the result of one pwrite().
-  ssize_t write_prefix(std::uint64_t offset, ByteView bytes) {
-    if (direct_buffer_) {
-      const std::size_t size = std::min(bytes.size(), direct_buffer_->bytes.size());
-      std::copy_n(bytes.begin(), size, direct_buffer_->bytes.begin());
-      bytes = ByteView(direct_buffer_->bytes).first(size);
-    }
+  ssize_t write_prefix(std::uint64_t offset, ByteView bytes) const {
+    if (is_direct_) bytes = copy_aligned_prefix(bytes);
     return TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   }
 
   Path path_;
   int descriptor_;
-  std::unique_ptr<DirectBuffer> direct_buffer_;  // Null unless the descriptor has O_DIRECT.
+  bool is_direct_ = false;  // The descriptor has O_DIRECT.
   bool has_suffix_lock_ = false;
   std::unique_ptr<PosixFile> dependent_file_;
 };
