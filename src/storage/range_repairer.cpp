@@ -112,7 +112,7 @@ std::uint64_t RangeRepairer::count_missing_copies() const {
     };
     for (const auto& [name, peer] : peers_) {
       const auto held = peer.logs.find(log);
-      if (held == peer.logs.end()) continue;
+      if (held == peer.logs.end() || host_.get_membership(name) != Membership::kServing) continue;
       for (const IndexRange& range : held->second.closed_ranges)
         state.examined_indexes.visit_intersection({range.begin, range.end}, subtract_copies);
     }
@@ -237,6 +237,9 @@ void RangeRepairer::finish_round(TimePoint now) {
   log_states_ = std::move(states);
   is_round_restarted_ = false;
   round_logs_.reset();
+  // The tasks take turns, because another holder's drain may be waiting for any of them.
+  if (!tasks.empty())
+    std::ranges::rotate(tasks, tasks.begin() + static_cast<std::ptrdiff_t>(round_ % tasks.size()));
   sender_.replace_tasks(std::move(tasks));
   // A repair needs a few rounds in sequence. They are frequent at first, and add at most a quarter to a long
   // one.

@@ -24,7 +24,7 @@ class RangeRepairer {
   // The logs of which this node holds a closed range with fewer reachable, serving holders than the cluster
   // allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
-  // How many copies the other holders lack to have `replica_count` of each closed entry of this node.
+  // How many copies the other serving holders lack to have `replica_count` of each closed entry of this node.
   std::uint64_t count_missing_copies() const;
 
  private:

@@ -190,6 +190,15 @@ TEST_F(RepairTest, DrainEndsWhenOtherNodesHaveEnoughCopies) {
   EXPECT_EQ(list_reporters(), "");
 }
 
+TEST_F(RepairTest, CopyOnAnotherDrainingNodeCountsAsMissing) {
+  nodes.at("a").membership = nodes.at("b").membership = Membership::kDraining;
+  storage::RangeRepairer& repairer = *nodes.at("a").repairer;
+  EXPECT_EQ(repairer.count_missing_copies(), 2 * kText.size());
+  repairer.handle_cluster_change(nodes.at("a").now);
+  run_for(3s);
+  EXPECT_EQ(repairer.count_missing_copies(), 0);
+}
+
 TEST_F(RepairTest, DrainDoesNotWaitForAbsentHolder) {
   nodes.at("c").kill_process();
   nodes.at("a").membership = Membership::kDraining;
