@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <tuple>
 
 #include "storage/format.h"
@@ -12,22 +13,41 @@ namespace {
 // It bounds the links of a node whose preferred members are all down.
 constexpr std::size_t kMaxCandidateCount = 16;
 
-// Spreads each failure domain evenly around a ring. The order within a domain is pseudorandom, so that a
-// drain of consecutive names does not move all their memberships to the same few nodes.
-std::vector<const LogNode*> build_ring(const std::vector<LogNode>& nodes) {
-  std::map<std::string_view, std::map<std::pair<std::uint64_t, std::string_view>, const LogNode*>> domains;
-  for (const LogNode& node : nodes) {
-    domains[node.failure_domain][{storage::compute_checksum(to_bytes(node.name)), node.name}] = &node;
+// Orders names pseudorandomly, so that a drain of consecutive names does not move all their memberships to
+// the same few nodes.
+using RingKey = std::pair<std::uint64_t, std::string_view>;
+RingKey make_ring_key(std::string_view name) { return {storage::compute_checksum(to_bytes(name)), name}; }
+
+// Each stride visits all `domain_count` domains. Odd ones share neither their first nor their second step,
+// and two below half of the count cannot return to a domain within two steps.
+std::vector<std::size_t> list_strides(std::size_t domain_count) {
+  std::vector<std::size_t> strides{1};
+  for (std::size_t stride = 3; 2 * stride < domain_count; stride += 2) {
+    if (std::gcd(stride, domain_count) == 1) strides.push_back(stride);
   }
-  std::multimap<double, const LogNode*> nodes_by_angle;
+  return strides;
+}
+
+// Spreads each failure domain evenly around a ring. The nodes at one angle are from different domains. Each
+// angle visits them with another stride, so that the clients of a lost domain resume in many others.
+std::vector<const LogNode*> build_ring(const std::vector<LogNode>& nodes) {
+  std::map<RingKey, std::map<RingKey, const LogNode*>> domains;
+  for (const LogNode& node : nodes)
+    domains[make_ring_key(node.failure_domain)][make_ring_key(node.name)] = &node;
+  std::map<double, std::vector<const LogNode*>> nodes_by_angle;
   for (const auto& [domain, members] : domains) {
     double position = 0.5;
-    for (const auto& [hash, node] : members) {
-      nodes_by_angle.emplace(position++ / static_cast<double>(members.size()), node);
-    }
+    for (const auto& [key, node] : members)
+      nodes_by_angle[position++ / static_cast<double>(members.size())].push_back(node);
   }
   std::vector<const LogNode*> ring;
-  for (const auto& [angle, node] : nodes_by_angle) ring.push_back(node);
+  std::size_t angle_index = 0;
+  for (const auto& [angle, tied_nodes] : nodes_by_angle) {
+    const std::vector<std::size_t> strides = list_strides(tied_nodes.size());
+    const std::size_t stride = strides[angle_index++ % strides.size()];
+    for (std::size_t step = 0; step < tied_nodes.size(); ++step)
+      ring.push_back(tied_nodes[step * stride % tied_nodes.size()]);
+  }
   return ring;
 }
 

@@ -26,6 +26,34 @@ TEST(MembershipTest, SpreadsMembersEvenlyOverNodesAndFailureDomains) {
   }
 }
 
+TEST(MembershipTest, NodesOfOneMachineHaveTheirMembersOnManyOthers) {
+  constexpr std::size_t kMachineCount = 160;
+  std::vector<LogNode> nodes;
+  for (std::size_t index = 0; index < 4 * kMachineCount; ++index)
+    nodes.push_back({.name = std::to_string(index), .failure_domain = std::to_string(index % kMachineCount)});
+  for (std::size_t machine = 0; machine < kMachineCount; machine += 16) {
+    std::set<std::string> member_machines;
+    for (std::size_t index = machine; index < nodes.size(); index += kMachineCount) {
+      const std::vector<LogNode> candidates = replication::rank_candidates(nodes, nodes[index].name);
+      member_machines.insert({candidates[0].failure_domain, candidates[1].failure_domain});
+    }
+    EXPECT_GE(member_machines.size(), 7) << machine;
+  }
+}
+
+TEST(MembershipTest, LogOfADeadOwnerKeepsItsRemainingMembers) {
+  GroupFixture group({.node_count = 8});
+  group.cluster.kill_node(0);
+  group.cluster.run_for(5s);
+  for (const std::size_t slot : {1, 2}) {
+    ReplicatedLog& log = group.cluster.get_log(group.members[slot]);
+    const std::vector<LogMember>& members = log.find_group(group.ownership.incarnation)->members;
+    EXPECT_EQ(members.size(), 4);
+    const std::string& name = log.find_group(log.get_incarnation())->members[0].name;
+    EXPECT_EQ(std::ranges::count(members, name, &LogMember::name), 1) << name;
+  }
+}
+
 TEST(MembershipTest, RejectsAnInvalidConfiguration) {
   sim::MemoryDisk disk(1);
   const std::vector<LogNode> nodes{{.name = "a"}};
