@@ -79,9 +79,11 @@ class Report {
          .error_path = path / "stderr"});
     process.wait_for_exit(options.duration + 10min);
     json_ = nlohmann::json::parse(read_file(path / "stdout"), nullptr, /*allow_exceptions=*/false);
-    if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0) {
+    if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0 ||
+        get_number("/orders/lost") > 0) {
       throw std::runtime_error("hst run failed:\n" + read_file(path / "stderr") + read_file(path / "stdout"));
     }
+    print_failures();
   }
 
   double get_number(const std::string& pointer) const {
@@ -92,6 +94,16 @@ class Report {
   bool has_passed() const { return json_.at("passed"); }
 
  private:
+  // The report is deleted with its directory, so this is the only record of why a run is invalid.
+  void print_failures() const {
+    for (const nlohmann::json& error : json_.at("errors"))
+      fmt::print(stderr, "hst run: error: {}\n", error.get<std::string>());
+    for (const nlohmann::json& expectation : json_.at("expectations")) {
+      if (!expectation.at("passed").get<bool>())
+        fmt::print(stderr, "hst run: failed expectation: {}\n", expectation.dump());
+    }
+  }
+
   nlohmann::json json_;
 };
 
@@ -152,7 +164,9 @@ Measurement measure_drain(const RunOptions& options) {
                   fmt::arg("count", terminal_count), fmt::arg("order_rate", options.connection_count / 2)),
       options);
   return {{{"drain_duration", report.get_number("/drains/max_duration_s"), "s"},
-           {"connection_count", report.get_number("/drains/connection_count"), "connections"}},
+           {"connection_count", report.get_number("/drains/connection_count"), "connections"},
+           {"p99_handoff_duration", report.get_number("/handoffs/duration_ms/p99") / 1000, "s"},
+           {"p99_generator_lag", report.get_number("/generator_lag_ms/p99"), "ms"}},
           report.has_passed()};
 }
 
