@@ -5,8 +5,6 @@ namespace {
 
 // More datagram messages than this get packets of their own.
 constexpr std::size_t kMaxAttachedDatagramSize = 256;
-// However many peers are dead, a link with an RTT of 1 ms still sends eight probes within vote_timeout.
-constexpr int kMaxLateLinkCount = 12;
 
 // The peer has received a reply, and has then had no data to send for kLateAckDelay.
 bool is_late_acknowledgement(const PacketHeader& header) {
@@ -26,7 +24,7 @@ Connection::Connection(EndpointContext& context, ConnectionGroup& group, Connect
       side_(side),
       is_recorded_(is_recorded) {
   ++group_.handle_count;
-  context.scheduler.set_urgent(get_route(), is_in_group(context.links));
+  context.scheduler.set_urgent(get_route(), group.profile.is_urgent);
 }
 
 // --- The application's calls ---
@@ -209,7 +207,7 @@ void Connection::skip_stream_to(StreamOffset send_offset, StreamOffset receive_o
 }
 
 void Connection::start_epoch(PathEstimate estimate) {
-  if (is_in_group(context_.links)) estimate.loss_rate = context_.link_load.loss_rate;
+  group_.load_policy->complete_estimate(estimate);
   const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
   stream_.start_epoch(
       estimate,
@@ -247,8 +245,9 @@ void Connection::receive_packet(const Packet& packet) {
   const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
-  if (is_in_group(context_.links) && stream_.get_latest_rtt() != earlier_rtt)
-    sample_link_rtt(silence - packet.header.acknowledgement->delay);
+  if (stream_.get_latest_rtt() != earlier_rtt)
+    group_.load_policy->handle_rtt_sample(get_route(), stream_,
+                                          silence - packet.header.acknowledgement->delay);
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   // After a burst with loss, these allocations would keep all pages of the burst resident.
@@ -266,7 +265,7 @@ void Connection::receive_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
-  if (is_in_group(context_.links)) update_late_link_count();
+  update_peer_lateness();
   stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
   if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
     packet.frames.write_tagged(PingFrame{});
@@ -300,20 +299,10 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
                   handle_.get_value()};
 }
 
-// The stream measures its latest packet, which misses the time that the earlier ones waited for the peer to
-// run.
-void Connection::sample_link_rtt(Duration answer_time) {
-  const bool is_lossless =
-      stream_.get_long_term_loss_rate() == 0 && stream_.get_send_buffer().get_unreceived_ranges().empty();
-  context_.link_load.add_rtt_sample(
-      get_route(), std::max<Duration>(stream_.get_latest_rtt(), is_lossless ? answer_time : 0s),
-      context_.now);
-}
-
-void Connection::update_late_link_count() {
+void Connection::update_peer_lateness() {
   const bool is_late = stream_.is_peer_late() && !has_ended();
-  if (std::exchange(is_late_link_, is_late) != is_late)
-    context_.link_load.late_link_count += is_late ? 1 : -1;
+  if (std::exchange(is_peer_late_, is_late) != is_late)
+    group_.load_policy->set_peer_late(get_route(), is_late);
 }
 
 void Connection::write_stream(OutgoingPacket& packet) {
@@ -322,15 +311,7 @@ void Connection::write_stream(OutgoingPacket& packet) {
   channel_->add_acknowledgement(context_.now, packet);
   const bool is_probe = stream_.is_probe_due();
   stream_.fill_packet(context_.now, packet);
-  if (is_in_group(context_.links) && packet.header.segment)
-    context_.link_load.loss_rate = stream_.estimate_path(stream_.get_rtt()).loss_rate;
-  // Many late links mean overload rather than loss, so they share one rate of probes.
-  if (is_in_group(context_.links) && (is_probe || (is_late_link_ && packet.header.segment))) {
-    stream_.postpone_probe(context_.now, std::min(context_.link_load.late_link_count, kMaxLateLinkCount),
-                           context_.config.liveness_timeout / 8);
-  }
-  if (is_in_group(context_.links) && packet.header.segment && stream_.get_long_term_loss_rate() == 0)
-    stream_.delay_probe_until(context_.now + context_.link_load.get_peak_rtt(context_.now));
+  group_.load_policy->handle_sent_packet(get_route(), stream_, {packet.header.segment.has_value(), is_probe});
   if (packet.header.segment && !packet.header.segment->allows_late_ack)
     keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
@@ -344,12 +325,6 @@ TimePoint Connection::get_liveness_deadline() const {
   if (!channel_ || has_ended()) return kNever;
   return keepalive_.get_liveness_deadline(side_, channel_->get_last_receive_time(),
                                           context_.config.liveness_timeout);
-}
-
-Duration Connection::get_expected_rtt() const {
-  if (!is_in_group(context_.links)) return stream_.get_rtt() + stream_.get_peer_queue_delay();
-  // Control messages are repeated four times in an RTT, which is then once in the common RTT.
-  return std::max(stream_.get_rtt(), 4 * context_.link_load.get_common_rtt(context_.now));
 }
 
 TimePoint Connection::get_keepalive_deadline() const {

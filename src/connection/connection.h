@@ -119,8 +119,7 @@ class Connection : public HandoffHost {
   }
   bool is_closed() const { return close_state_ && close_state_->get_phase() >= CloseState::Phase::kClosing; }
   TimePoint get_liveness_deadline() const;
-  // For the timers of keepalives, liveness queries and WELCOME.
-  Duration get_expected_rtt() const;
+  Duration get_expected_rtt() const { return group_.load_policy->get_expected_rtt(stream_); }
   Route get_route() const { return get_index(handle_); }
 
   EndpointContext& context_;
@@ -147,18 +146,14 @@ class Connection : public HandoffHost {
   bool is_sending() const {
     return get_access() >= Access::kSendOnly && !has_ended() && is_activation_committed();
   }
-  Duration get_queue_delay() const {
-    return is_in_group(context_.application) ? context_.queue_delay + input_delay_
-                                             : context_.scheduling_delay;
-  }
+  Duration get_queue_delay() const { return group_.load_policy->get_queue_delay() + input_delay_; }
   // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
   Duration get_reply_delay() const;
   Status check_writable() const;
   void join_buffer_quota(std::shared_ptr<BufferQuota> quota);
   TimePoint get_keepalive_deadline() const;
   void write_stream(OutgoingPacket& packet);
-  void sample_link_rtt(Duration answer_time);
-  void update_late_link_count();
+  void update_peer_lateness();
   void close_if_ack_is_final();
   void stop_waiting_for_capacity() { context_.capacity_waiters.remove_waiter({awaited_capacity_, handle_}); }
 
@@ -167,7 +162,7 @@ class Connection : public HandoffHost {
   bool has_buffer_quota_ = false;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
-  bool is_late_link_ = false;  // It counts in LinkLoad::late_link_count.
+  bool is_peer_late_ = false;  // As last reported to the LoadPolicy.
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "connection/load_policy.h"
 #include "hst/events.h"
 #include "recovery/recovery_profile.h"
 #include "stream/offset_buffer.h"
@@ -24,11 +25,13 @@ struct ConnectionProfile {
   bool repeats_keepalives_early;  // So that a few lost packets do not look like a long silence.
   bool resolves_final_offset;
   bool is_traced;
+  bool is_urgent;  // See Scheduler::set_urgent().
 };
 
-// The connections that share a profile, a memory limit and the reader of their events.
+// The connections that share a profile, a load policy, a memory limit and the reader of their events.
 struct ConnectionGroup {
   const ConnectionProfile profile;
+  const std::unique_ptr<LoadPolicy> load_policy;
   std::uint64_t& handle_count;
   BufferBudget budget;
   std::deque<Event> events;

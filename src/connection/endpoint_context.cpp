@@ -23,6 +23,7 @@ constexpr ConnectionProfile kPeerLinkProfile{
     .repeats_keepalives_early = true,
     .resolves_final_offset = false,
     .is_traced = false,
+    .is_urgent = true,
 };
 
 ConnectionProfile make_application_profile(const EndpointConfig& config) {
@@ -36,7 +37,8 @@ ConnectionProfile make_application_profile(const EndpointConfig& config) {
           .defers_acknowledgement = config.defer_acknowledgement,
           .repeats_keepalives_early = false,
           .resolves_final_offset = true,
-          .is_traced = true};
+          .is_traced = true,
+          .is_urgent = false};
 }
 
 void require_range(std::string_view name, std::size_t value, std::size_t minimum, std::size_t maximum) {
@@ -101,9 +103,10 @@ EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start
       status_secret(select_status_secret(config)),
       recorder(config),
       application{make_application_profile(config),
+                  make_application_load_policy(*this),
                   statistics.connection_count,
                   {.quota = {.limit = config.max_buffered_bytes}}},
-      links{kPeerLinkProfile, statistics.peer_link_count} {}
+      links{kPeerLinkProfile, make_link_load_policy(*this), statistics.peer_link_count} {}
 
 OwnerTicket TicketIssuer::make_ticket(const ConnectionEpoch& ownership) const {
   return {incarnation, derive_status_key(secret, {ownership.connection, ownership.epoch, incarnation}),

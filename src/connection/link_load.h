@@ -35,7 +35,6 @@ class LinkLoad {
   }
 
   int opening_link_count = 0;
-  int late_link_count = 0;  // Those whose probe has gone unanswered.
   // Of the link that sent data last, as in PathEstimate. A new link starts with it.
   std::uint16_t loss_rate = 0;
 
