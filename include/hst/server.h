@@ -84,10 +84,11 @@ class Server {
 
   // The activated sessions on this node, frozen ones included. A session is destroyed after its
   // handle_deactivation(), which never runs inside a call of the application. Null or empty means that the
-  // session has left.
+  // session has left. The caller may change a session that it has found, so its state is logged again.
   Session* find_session(SessionId id) const;
   std::vector<Session*> find_sessions(std::string_view account) const;
-  std::vector<Session*> get_sessions() const;
+  // It logs nothing.
+  std::vector<const Session*> get_sessions() const;
   // Moves sessions as `hst ctl move` does; those of one account start together. They stay on their target
   // until a drain or rebalance. `callback` runs once, later, with the result.
   void move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,

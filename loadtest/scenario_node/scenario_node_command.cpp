@@ -65,8 +65,8 @@ class ScenarioApplication final : public venue::VenueApplication {
                                      },
                                      [&](const PauseReader& pause) {
                                        gate_->pause_until(now + pause.duration, [this] {
-                                         for (Session* session : get_server().get_sessions())
-                                           session->resume_input();
+                                         for (const Session* session : get_server().get_sessions())
+                                           get_server().find_session(session->get_id())->resume_input();
                                        });
                                        callback({});
                                      },

@@ -115,7 +115,8 @@ std::unique_ptr<Session> make_session(Process& process, VenueHistory& history, c
 }  // namespace
 
 void LedgerApplication::write_fills() {
-  for (Session* session : get_server().get_sessions()) {
+  for (const Session* listed : get_server().get_sessions()) {
+    Session* session = get_server().find_session(listed->get_id());
     if (auto* whole = dynamic_cast<LedgerSession<WholeStateSession>*>(session)) {
       whole->increment_counter(kFillIndex);
     } else {

@@ -31,19 +31,13 @@ std::uint64_t generate_seed(const EndpointConfig& config) {
   return std::bit_cast<std::uint64_t>(bytes);
 }
 
+bool has_visible_session(const SessionHost& host) { return host.is_activated() && host.is_owned(); }
+
 // The caller may change the state of a session that it has looked up.
 Session* expose_session(SessionHost* host) {
-  if (host == nullptr || !host->is_activated() || !host->is_owned()) return nullptr;
+  if (host == nullptr || !has_visible_session(*host)) return nullptr;
   if (host->changes) host->session->mark_state_changed();
   return host->session.get();
-}
-
-std::vector<Session*> expose_sessions(const std::vector<SessionHost*>& hosts) {
-  std::vector<Session*> sessions;
-  for (SessionHost* host : hosts) {
-    if (Session* session = expose_session(host)) sessions.push_back(session);
-  }
-  return sessions;
 }
 
 }  // namespace
@@ -150,11 +144,18 @@ Session* Server::find_session(SessionId id) const {
 }
 
 std::vector<Session*> Server::find_sessions(std::string_view account) const {
-  return expose_sessions(implementation_->sessions.find_hosts(account));
+  std::vector<Session*> sessions;
+  for (SessionHost* host : implementation_->sessions.find_hosts(account)) {
+    if (Session* session = expose_session(host)) sessions.push_back(session);
+  }
+  return sessions;
 }
 
-std::vector<Session*> Server::get_sessions() const {
-  return expose_sessions(implementation_->sessions.select_hosts(&SessionHost::is_activated));
+std::vector<const Session*> Server::get_sessions() const {
+  std::vector<const Session*> sessions;
+  for (const SessionHost* host : implementation_->sessions.select_hosts(has_visible_session))
+    sessions.push_back(host->session.get());
+  return sessions;
 }
 
 void Server::move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,

@@ -153,6 +153,19 @@ TEST_F(FailoverTest, ResumeNamesTheLostOwnerAndIsNotOfferedToIt) {
   }
 }
 
+TEST_F(FailoverTest, ListingSessionsLogsNothing) {
+  log_on(choose_account(0));
+  run_for(1s);
+  const TestNode& gateway = get_gateway(0);
+  const std::uint64_t position = gateway.log->poll_committed_position();
+  const SessionId id = gateway.server->get_sessions().at(0)->get_id();
+  run_for(100ms);
+  EXPECT_EQ(gateway.log->poll_committed_position(), position);
+  ASSERT_NE(gateway.server->find_session(id), nullptr);
+  run_for(100ms);
+  EXPECT_GT(gateway.log->poll_committed_position(), position);
+}
+
 class LogCopyTest : public ServerFixture {
  protected:
   static constexpr Duration kTimeout = 200ms;
