@@ -28,6 +28,7 @@ class DeliveryIndex {
   // Once memory has grown enough, moves the entries that were idle since the previous eviction to the file.
   // They leave memory in the first call after they are written.
   void evict_idle_entries();
+  void wait_for_write() { file_->wait_for_write(); }
   // The most that the file can have after the next eviction, in bytes.
   std::uint64_t get_max_file_size() const;
 

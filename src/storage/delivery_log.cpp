@@ -49,6 +49,8 @@ class DeliveryLog::Implementation {
   void flush_records() {
     submit_batch();
     log_.flush_batches();
+    // Otherwise a caller that flushes each batch could add entries faster than they are evicted.
+    index_.wait_for_write();
     log_.throw_if_failed();
   }
 

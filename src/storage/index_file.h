@@ -35,6 +35,9 @@ class IndexFile {
   // A worker makes all disk calls. One write runs at a time; `entries` fill whole blocks.
   void start_write(std::vector<Entry> entries);
   bool is_writing() const { return write_state_ != JobState::kIdle; }
+  void wait_for_write() {
+    if (write_state_ == JobState::kRunning) worker_->wait_until_idle();
+  }
   // The entries that later searches find. On a full disk they are fewer than were passed.
   std::optional<std::vector<Entry>> take_written_entries();
   // Frees the blocks that have only entries before `position`.

@@ -114,11 +114,7 @@ TEST_F(ResourceBoundTest, MemoryDoesNotGrowWithOwnerships) {
   DeliveryLog log(directory);
   commit_ownerships(log, 1, 10'000);
   const std::size_t early_size = get_heap_size();
-  for (std::uint64_t step = 10; step < 100; ++step) {
-    commit_ownerships(log, step * 1000 + 1, (step + 1) * 1000);
-    // A search waits for the index worker, whose backlog would otherwise count as growth.
-    ASSERT_EQ(wait_for_answer(log, step), make_delivered_answer(step));
-  }
+  commit_ownerships(log, 10'001, 100'000);
   EXPECT_LT(get_heap_size(), early_size + (1 << 20));
   EXPECT_EQ(wait_for_answer(log, 1), make_delivered_answer(1));
 }
