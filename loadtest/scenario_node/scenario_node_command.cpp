@@ -64,7 +64,8 @@ class ScenarioApplication final : public venue::VenueApplication {
                                        callback({});
                                      },
                                      [&](const PauseReader& pause) {
-                                       gate_->pause_until(now + pause.duration, [this] {
+                                       // `now` can precede the command's arrival.
+                                       gate_->pause_until(read_clock() + pause.duration, [this] {
                                          for (const Session* session : get_server().get_sessions())
                                            get_server().find_session(session->get_id())->resume_input();
                                        });
