@@ -233,7 +233,16 @@ TEST(MembershipTest, StoppingMemberFirstSealsTheLogOfADeadOwner) {
   GroupFixture group;
   group.cluster.kill_node(0);
   group.cluster.run_for(1ms);
+  // The owner has a connection, and the members cannot distinguish its crash from a pause.
   EXPECT_TRUE(group.stop_node(1, ReplicatedLogConfig{}.seal_timeout + 3s));
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(MembershipTest, StoppingMemberSealsEarlyIfTheDeadOwnersConnectionsAreFenced) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  EXPECT_TRUE(group.stop_node(1, 3s));
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 

@@ -191,6 +191,12 @@ TEST_F(LogCopyTest, DrainOutlastsItsTimeoutWhileTheCopyMakesProgress) {
   EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
 }
 
+TEST_F(LogCopyTest, DrainIncludingTheCopyEndsWithinTwoSeconds) {
+  const TimePoint start_time = now_;
+  EXPECT_EQ(run_control_request(get_gateway(0), DrainRequest{}).moved_count, 1);
+  EXPECT_LE(now_ - start_time, 2s);
+}
+
 TEST_F(LogCopyTest, DrainFailsIfTheCopyStalls) {
   run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
   run_for(20ms);

@@ -47,6 +47,7 @@ class LineSession : public Base {
       this->set_timer(std::stoul(argument), std::chrono::seconds{std::stol(argument)});
     if (line.starts_with("cancel ")) this->cancel_timer(std::stoul(argument));
     if (line.starts_with("record ")) this->replace_record(to_bytes(argument));
+    if (line == "pause") this->pause_input();
     if (line == "work") probe_.handler_time += std::chrono::milliseconds{1};
     if (line == "close") this->close({ReasonCode::kFirstApplicationCode, "goodbye"});
     if (line == "throw") {

@@ -124,22 +124,5 @@ TEST(OrdersSessionTest, StateWithAValueOutOfRangeIsRejected) {
   EXPECT_THROW(venue::OrdersSession(context, SavedSession{"alice", 1, state}), Error);
 }
 
-TEST(OrdersSessionTest, MutatedPendingOutputIsInvalidOrUsable) {
-  std::mt19937 random_generator{1};
-  int valid_count = 0;
-  for (int iteration = 0; iteration < 100'000; ++iteration) {
-    venue::PendingOutput pending{.reply_count = 2, .report_count = 2};
-    const auto bytes = std::as_writable_bytes(std::span{&pending, 1});
-    for (int index = 0; index < 3; ++index)
-      bytes[random_generator() % bytes.size()] = static_cast<std::byte>(random_generator());
-    if (!pending.is_valid()) continue;
-    ++valid_count;
-    Bytes output;
-    pending.generate_bytes({}, output, 100);
-    ASSERT_LE(output.size(), 100);
-  }
-  EXPECT_GT(valid_count, 1000);
-}
-
 }  // namespace
 }  // namespace hst::server

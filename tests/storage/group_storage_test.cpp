@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "hst/endpoint_config.h"
 #include "tests/storage/group_harness.h"
 #include "tests/support/temporary_directory.h"
 
@@ -55,7 +56,9 @@ TEST_F(GroupStorageTest, CommitMarkSharesNextSyncOrGetsItsOwn) {
   group->mark_committed(kFirst, 2);
   EXPECT_EQ(group->get_statistics().sync_count, sync_count + 1);
   EXPECT_EQ(replay_text(disk).text, "a");
-  advance_time(5ms);
+  advance_time(EndpointConfig::kMaxCommitInterval);
+  EXPECT_EQ(replay_text(disk).text, "a");
+  advance_time(5ms - EndpointConfig::kMaxCommitInterval);
   EXPECT_EQ(replay_text(disk).text, "ab");
 }
 
