@@ -157,7 +157,8 @@ class ReplicatedStore : public DeliveryStore {
 
   // Like append_record().
   virtual void append_ownership_record(const OwnershipRecord& record) = 0;
-  // False while this incarnation knows that it cannot commit. Delivery then stalls.
+  // False while this incarnation lacks a quorum, or may have missed the end of its log. Delivery then stalls,
+  // and the Endpoint refuses handoffs.
   virtual bool can_commit() const = 0;
   virtual std::optional<OwnershipNotice> poll_notice() = 0;
 

@@ -64,6 +64,7 @@ class Connection : public HandoffHost {
   Duration get_scheduling_delay() const final { return context_.scheduling_delay; }
   Stream& get_stream() final { return stream_; }
   EpochVotes& get_votes() final { return channel_->get_votes(); }
+  bool can_commit() const final { return context_.recorder.can_commit(); }
   std::optional<LastBatch> find_last_batch() const override { return LastBatch{}; }
   void emit_event(Event::Details details) final;
   void trace_transition(TraceRecord record) final;

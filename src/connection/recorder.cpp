@@ -63,8 +63,7 @@ void Recorder::poll_commits(TimePoint now) {
     if (batches_.front().size > 0) --uncommitted_count_;
     committed_batch_ = BatchNumber{committed_batch_.get_value() + 1};
   }
-  const bool can_commit = replicated_store_ == nullptr || replicated_store_->can_commit();
-  isolation_time_ = can_commit ? kNever : std::min(isolation_time_, now);
+  isolation_time_ = can_commit() ? kNever : std::min(isolation_time_, now);
 }
 
 std::optional<Recorder::HeldOutput> Recorder::poll_released_output() {

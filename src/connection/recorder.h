@@ -47,6 +47,7 @@ class Recorder {
   bool is_committed(BatchNumber batch) const { return batch <= committed_batch_; }
   // A position after `batch` that is committed as soon as the batch is. Empty while the batch is open.
   std::optional<std::uint64_t> find_position(BatchNumber batch) const;
+  bool can_commit() const { return replicated_store_ == nullptr || replicated_store_->can_commit(); }
   bool is_stalled() const { return is_stalled_; }
   // Since when the store has made the oldest record wait, or has been unable to commit; otherwise kNever.
   TimePoint get_wait_start_time() const {

@@ -14,6 +14,11 @@ struct LastBatch {
   bool is_committed = true;
 };
 
+// A connection that moved to a target whose log has ended would fail there.
+inline Reason get_storage_refusal() {
+  return {ReasonCode::kStorageUnavailable, "the node cannot reach a majority of its log group"};
+}
+
 class HandoffHost {
  public:
   virtual ~HandoffHost() = default;
@@ -26,6 +31,7 @@ class HandoffHost {
   virtual void emit_event(Event::Details details) = 0;
   // Fills in the time and the connection.
   virtual void trace_transition(TraceRecord record) = 0;
+  virtual bool can_commit() const = 0;
   // Empty until that batch is submitted.
   virtual std::optional<LastBatch> find_last_batch() const = 0;
 

@@ -68,7 +68,9 @@ void TargetHandoff::import_state(const StateMessage& message) {
   is_state_provisional_ = message.is_provisional;
   credit_.complete_handoff(handle_, state.path.rtt);
   Stream& stream = host_.get_stream();
-  if (state.application_state.size() > host_.get_config().max_application_state_size) {
+  if (!host_.can_commit()) {
+    apply_trigger(Trigger::kRefuse, get_storage_refusal());
+  } else if (state.application_state.size() > host_.get_config().max_application_state_size) {
     apply_trigger(Trigger::kCancel, "the application state exceeds max_application_state_size");
   } else if (!stream.get_receive_buffer().import_state(state) ||
              !stream.get_send_buffer().import_state(state)) {

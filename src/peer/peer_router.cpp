@@ -332,6 +332,7 @@ std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
   }
   if (!context_.can_issue_tickets())
     return Reason(ReasonCode::kStorageUnavailable, "the target has no log group yet");
+  if (!context_.recorder.can_commit()) return get_storage_refusal();
   if (context_.is_at_connection_limit() || offers_.get_size() >= context_.config.max_connections)
     return Reason(ReasonCode::kConnectionLimit, "the target has reached max_connections");
   if (offer.buffered_size > context_.application.budget.quota.get_allowed_size(0))

@@ -39,6 +39,7 @@ void LogOwner::run_update(bool is_tick) {
   batches_.append_batches(log->get_replica().get_last_entry().position, *leader, log->get_table());
   // Both follow the batches: no batch with a record of a fenced ownership may be left when its row expires.
   if (is_seal_requested_) return leader->append_command(SealCommand{});
+  if (has_quorum_) commit_probe_.append_if_due(log->get_replica(), *leader);
   if (is_tick) append_expiry(*log, *leader);
   if (next_members_) {
     close_generation(*leader, *std::exchange(next_members_, std::nullopt));
@@ -52,6 +53,7 @@ void LogOwner::observe_commits() {
   if (log) {
     batches_.advance_committed_position(log->get_table().get_position());
     is_established_ = is_established_ || log->get_replica().is_established();
+    commit_probe_.observe_commits(log->get_replica());
   }
   // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
   is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
@@ -77,6 +79,7 @@ void LogOwner::run_tick() {
   }
   if (next_members_ == log->get_generation().members) next_members_.reset();
   has_quorum_ = log->get_group().has_usable_quorum();
+  if (is_established_ && !has_quorum_) commit_probe_.start_probe();
 
   // A new log would have a quorum, but this one needs its old members to change them.
   const TimePoint now = context_.schedule.get_time();

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "replication/batch_queue.h"
+#include "replication/commit_probe.h"
 #include "replication/log_registry.h"
 #include "replication/member_selection.h"
 
@@ -21,6 +22,8 @@ class LogOwner {
   void request_new_generation();
   // Seals the log behind the batches that have been submitted by the time that it can be appended.
   void request_seal() { is_seal_requested_ = true; }
+  // The process has not run for member_timeout, which is the shortest silence that can cause a seal.
+  void handle_pause() { commit_probe_.start_probe(); }
   // It precedes the registry's update, which writes and sends what it has appended.
   void run_update(bool is_tick);
   // It follows the registry's update.
@@ -30,7 +33,9 @@ class LogOwner {
   const HeldLog* find_log() const { return registry_.find_log(context_.incarnation); }
   // Whether a quorum has synced the first generation, so that clients may rely on the group.
   bool is_established() const { return is_established_; }
-  bool can_commit() const { return is_established_ && has_quorum_ && !is_sealed_ && !failure_; }
+  bool can_commit() const {
+    return is_established_ && has_quorum_ && !commit_probe_.is_pending() && !is_sealed_ && !failure_;
+  }
   std::uint64_t get_committed_position() const { return batches_.get_committed_position(); }
   // Why this incarnation can never commit again.
   const std::optional<std::string>& get_failure() const { return failure_; }
@@ -54,6 +59,7 @@ class LogOwner {
   MemberSelector& selector_;
   Secret log_secret_{};
   BatchQueue batches_;
+  CommitProbe commit_probe_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
   std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.

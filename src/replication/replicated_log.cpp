@@ -318,7 +318,12 @@ void ReplicatedLog::attach_endpoint(PeerNetwork& network, const Secret& log_secr
                         storage::RepairConfig{config.replica_count, config.repair_delay}, now);
 }
 
-void ReplicatedLog::advance_time(TimePoint now) { implementation_->context.schedule.advance_time(now); }
+void ReplicatedLog::advance_time(TimePoint now) {
+  Context& context = implementation_->context;
+  if (now >= context.schedule.get_driver_time() + context.config.member_timeout)
+    implementation_->owner.handle_pause();
+  context.schedule.advance_time(now);
+}
 
 TimePoint ReplicatedLog::get_next_deadline() const {
   const Context& context = implementation_->context;
