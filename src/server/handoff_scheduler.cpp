@@ -30,7 +30,7 @@ void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<con
                                     TimePoint scheduled_time, Callback callback) {
   const auto [entry, is_new] = requests_.try_emplace(host.handle);
   Request& request = entry->second;
-  if (request.cause == MoveCause::kConvergence) {
+  if (request.cause == MoveCause::kConvergence || request.is_cancelled) {
     request.cause = plan->cause;
     request.scheduled_time = scheduled_time;
   }
@@ -43,6 +43,8 @@ void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<con
 
 void HandoffScheduler::cancel_requests(MoveCause cause) {
   for (auto& [handle, request] : requests_) {
+    // A request that another plan has joined continues for that plan alone.
+    if (request.cause == cause) request.cause = request.plan->cause;
     if (request.plan->cause != cause) continue;
     request.is_cancelled = true;
     if (request.stage == Stage::kAttempting) context_.endpoint.cancel_handoff(handle);

@@ -68,7 +68,7 @@ class HandoffScheduler {
     std::shared_ptr<const MovePlan> plan;
     TimePoint scheduled_time;
     std::vector<Callback> callbacks;
-    MoveCause cause = MoveCause::kConvergence;  // Of the first plan that somebody asked for.
+    MoveCause cause = MoveCause::kConvergence;  // Of the first requested plan that is not cancelled.
     bool is_cancelled = false;
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;

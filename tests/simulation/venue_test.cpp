@@ -57,6 +57,19 @@ TEST_F(VenueTest, LogonIsRetriedWhileTheAdmissionNodeCannotCommit) {
   EXPECT_TRUE(history.terminals.at(0).is_connected);
 }
 
+TEST_F(VenueTest, MoveThatJoinedACancelledDrainIsReportedAsARequest) {
+  venue.start_terminal(client, {.account = "account"});
+  simulation.run_for(1s);
+  const Host& owner = simulation.get_host(history.sessions.at(0).host);
+  simulation.get_host(owner.get_index() == 1 ? 2 : 1).pause_process(5s);
+  venue.send_request(owner, DrainRequest{});
+  venue.send_request(owner, MoveRequest{});
+  venue.send_request(owner, UndrainRequest{});
+  venue.wait_for_replies();
+  EXPECT_EQ(coverage["venue move by drain: committed"], 0U);
+  EXPECT_EQ(coverage["venue move by request: committed"], 1U);
+}
+
 TEST(CommandCheckerTest, RejectsResultsThatContradictTheSessions) {
   struct TestCase {
     const char* name;
