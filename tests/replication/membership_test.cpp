@@ -255,6 +255,20 @@ TEST(MembershipTest, StoppingMemberLeavesTheLogOfADeadOwnerToOtherNodes) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 
+TEST(MembershipTest, StoppingMemberNoticesAnOwnerThatDiesDuringTheStop) {
+  for (Duration delay{}; delay < 2ms; delay += 50us) {
+    SCOPED_TRACE(delay.count());
+    GroupFixture group({.node_count = 5});
+    group.cluster.set_link_cut(0, group.members[2], true);
+    group.cluster.get_log(group.members[1]).start_close();
+    group.cluster.run_for(delay);
+    group.cluster.kill_node(0);
+    EXPECT_TRUE(group.stop_node(group.members[1], 6s));
+    group.cluster.restart_node(group.members[1]);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  }
+}
+
 TEST(MembershipTest, StoppingMemberWaitsForAPausedOwner) {
   GroupFixture group;
   group.cluster.get_process(0).is_paused = true;
