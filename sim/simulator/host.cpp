@@ -28,6 +28,12 @@ void Host::schedule_task(TimePoint time, Scheduler::Task task) {
   if (is_running()) process_->schedule_task(time, std::move(task));
 }
 
+std::vector<Process*> Host::list_processes() const {
+  std::vector<Process*> processes{process_.get(), original_process_.get()};
+  std::erase(processes, nullptr);
+  return processes;
+}
+
 void Host::start_process(DiskFault fault) {
   Scheduler& scheduler = environment_.scheduler;
   SIM_TRACE(scheduler, name_, "started");

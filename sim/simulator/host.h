@@ -37,6 +37,8 @@ class Host {
 
   // Runs `task` in the current process: late if it is paused, and never if it has crashed.
   void schedule_task(TimePoint time, Scheduler::Task task);
+  // The current process, and the original one while a clone runs.
+  std::vector<Process*> list_processes() const;
 
   // Requires that the host is down. Applies `fault` to the disk first.
   void start_process(DiskFault fault = DiskFault::kNone);

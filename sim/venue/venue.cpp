@@ -92,9 +92,12 @@ void Venue::set_directory(DirectoryState directory) {
   directory_ = std::move(directory);
   for (Host* node : simulation_.get_servers()) {
     if (directory_.drain_marks.contains(node->get_name())) history_.record_self_drain(node->get_index());
-    node->schedule_task(simulation_.get_time() + random_.draw_log_uniform(100us, 1s), [this, node] {
-      node->get_program<ServerProgram>().get_server().set_directory(directory_);
-    });
+    const TimePoint time = simulation_.get_time() + random_.draw_log_uniform(100us, 1s);
+    for (Process* process : node->list_processes()) {
+      process->schedule_task(time, [this, process] {
+        dynamic_cast<ServerProgram&>(process->get_program()).get_server().set_directory(directory_);
+      });
+    }
   }
 }
 

@@ -70,6 +70,18 @@ TEST_F(VenueTest, MoveThatJoinedACancelledDrainIsReportedAsARequest) {
   EXPECT_EQ(coverage["venue move by request: committed"], 1U);
 }
 
+TEST_F(VenueTest, ClonedGatewayFollowsADirectoryChangeDuringItsPause) {
+  venue.start_terminal(client, {.account = "account"});
+  simulation.run_for(1s);
+  Host& owner = simulation.get_host(history.sessions.at(0).host);
+  owner.clone_process(10us);
+  DirectoryState directory = venue.get_directory();
+  directory.overrides["account"] = simulation.get_host(owner.get_index() == 1 ? 2 : 1).get_name();
+  venue.set_directory(directory);
+  simulation.run_for(10s);
+  EXPECT_EQ(coverage["venue move by convergence: committed"], 1U);
+}
+
 TEST(CommandCheckerTest, RejectsResultsThatContradictTheSessions) {
   struct TestCase {
     const char* name;
