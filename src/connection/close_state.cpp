@@ -8,7 +8,8 @@ constexpr Duration kCloseTimeout = 3s;
 
 }  // namespace
 
-CloseState::CloseState(EndpointContext& context, const Reason& reason) : context_(context), reason_(reason) {
+CloseState::CloseState(EndpointContext& context, const ConnectionProfile& profile, const Reason& reason)
+    : context_(context), resolves_final_offset_(profile.resolves_final_offset), reason_(reason) {
   timeout_.start(context_.config.liveness_timeout);
 }
 
@@ -65,7 +66,8 @@ void CloseState::enter_phase(Phase phase) {
     // A peer that is paused or cut off must still learn the last ACK and the reason when it returns.
     // Without a store, nothing else can answer its final-offset query.
     const EndpointConfig& config = context_.config;
-    const Duration query_time = config.delivery_store == nullptr ? config.final_offset_timeout : 0s;
+    const Duration query_time =
+        resolves_final_offset_ && config.delivery_store == nullptr ? config.final_offset_timeout : 0s;
     timeout_.start(is_peer_informed() ? kCloseTimeout : config.liveness_timeout + query_time);
   } else if (phase == Phase::kClosing) {
     timeout_.start(kCloseTimeout);

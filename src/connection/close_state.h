@@ -17,7 +17,7 @@ class CloseState {
     kExpired,
   };
 
-  CloseState(EndpointContext& context, const Reason& reason);
+  CloseState(EndpointContext& context, const ConnectionProfile& profile, const Reason& reason);
   ~CloseState() { enter_phase(Phase::kExpired); }
   CloseState(const CloseState&) = delete;
   CloseState& operator=(const CloseState&) = delete;
@@ -46,6 +46,7 @@ class CloseState {
   void enter_phase(Phase phase);
 
   EndpointContext& context_;
+  const bool resolves_final_offset_;
   Phase phase_ = Phase::kFlushing;
   CloseCause cause_ = CloseCause::kClosedLocally;
   bool has_peer_closed_ = false;

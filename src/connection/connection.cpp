@@ -125,7 +125,7 @@ Status Connection::request_end(const EndRequestMessage& request) {
       break;
     case EndKind::kClose:
       if (close_state_) return Status::kClosed;
-      close_state_ = std::make_unique<CloseState>(context_, request.reason);
+      close_state_ = std::make_unique<CloseState>(context_, group_.profile, request.reason);
       break;
     case EndKind::kAbort:
       end_connection(CloseCause::kClosedLocally, request.reason);
@@ -371,7 +371,7 @@ void Connection::update_close_state() {
 
 void Connection::end_connection(CloseCause cause, const Reason& reason) {
   if (has_ended()) return;
-  if (!close_state_) close_state_ = std::make_unique<CloseState>(context_, reason);
+  if (!close_state_) close_state_ = std::make_unique<CloseState>(context_, group_.profile, reason);
   close_state_->await_last_ack(handle_end(cause), reason);
   trace_transition({.epoch = get_info().epoch,
                     .machine = "connection",

@@ -176,6 +176,17 @@ TEST(EventDataTest, ClosedHasTheSentOffsetAfterAHandoff) {
   EXPECT_EQ(closed.sent_offset, StreamOffset{5});
 }
 
+TEST(RecordLifetimeTest, FailedPeerLinkWaitsForNoFinalOffsetQuery) {
+  ScriptedTestbed testbed({.server = {}});
+  Endpoint& source = testbed.source.get_endpoint();
+  source.open_peer_link(testbed.target.get_target());
+  testbed.run_for(1s);
+  ASSERT_EQ(source.get_statistics().record_count, 1U);
+  testbed.target.kill_process();
+  testbed.run_for(2 * EndpointConfig{}.liveness_timeout);
+  EXPECT_EQ(source.get_statistics().record_count, 0U);
+}
+
 TEST(WakeupTest, IdleConnectionBecomesWritableWhenTheSharedBudgetReturns) {
   constexpr std::size_t kMessageSize = 100'000;
   for (const bool is_aborted : {false, true}) {
