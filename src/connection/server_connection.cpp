@@ -165,12 +165,20 @@ void ServerConnection::report_closed(Closed closed) {
   emit_event(std::move(closed));
 }
 
-Status ServerConnection::request_end(const EndRequestMessage& request) {
+Status ServerConnection::apply_end_request(const EndRequestMessage& request, bool is_deferred) {
   SourceHandoff* source = find_machine<Leaving>();
   const bool is_outcome_awaited =
       source != nullptr && source->is_frozen() &&
       (source->get_state() != SourceHandoff::kReleased || has_queued_ownership_event());
-  if (!is_outcome_awaited) return Connection::request_end(request);
+  if (!is_outcome_awaited) {
+    // An application that does not know that it is the owner would not record its state after this FIN.
+    const bool keeps_state = (is_deferred || has_queued_ownership_event()) && ownership_recorder_ &&
+                             ownership_recorder_->is_state_current();
+    const Status status = Connection::request_end(request);
+    if (keeps_state && !ownership_recorder_->is_state_current())
+      ownership_recorder_->record_unchanged_state();
+    return status;
+  }
   if (deferred_end_ && deferred_end_->kind >= request.kind) return Status::kOk;
   deferred_end_ = std::make_unique<EndRequestMessage>(request);
   source->forward_end_request(request);
@@ -183,11 +191,7 @@ void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request
   if (SourceHandoff* source = find_machine<Leaving>();
       source != nullptr && source->get_state() == SourceHandoff::kReleased)
     return source->forward_end_request(request);
-  // The application is not told of this FIN, so it would not record its state again.
-  const bool was_state_current = ownership_recorder_ && ownership_recorder_->is_state_current();
-  request_end(request);
-  if (was_state_current && !ownership_recorder_->is_state_current())
-    ownership_recorder_->record_unchanged_state();
+  apply_end_request(request, /*is_deferred=*/true);
 }
 
 // --- Packets ---

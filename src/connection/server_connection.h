@@ -34,7 +34,9 @@ class ServerConnection final : public Connection {
   void handle_datagram(const SocketAddress& address, ByteView datagram) override;
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
-  Status request_end(const EndRequestMessage& request) override;
+  Status request_end(const EndRequestMessage& request) override {
+    return apply_end_request(request, /*is_deferred=*/false);
+  }
 
   ConnectionEpoch get_ownership() const { return {id_, channel_->get_epoch()}; }
 
@@ -116,6 +118,8 @@ class ServerConnection final : public Connection {
   void confirm_activation();
   void hold_output();
   bool should_request_early_vote() const;
+  // `is_deferred` is set if the application made the request while the connection was frozen.
+  Status apply_end_request(const EndRequestMessage& request, bool is_deferred);
   // Passes `request` on if the connection has left.
   void apply_frozen_end_request(const EndRequestMessage& request);
 

@@ -126,6 +126,26 @@ TEST(FailoverTest, ResumeFailsPromptlyIfItsMemberHasForgottenTheHandshake) {
   EXPECT_TRUE(testbed.take_event<Closed>(testbed.client, resumed_handle));
 }
 
+TEST(FailoverTest, FinishBeforeTheEventOfAnAbortedHandoffKeepsTheStateResumable) {
+  ScriptedTestbed testbed(make_replicated_config());
+  Endpoint& client = testbed.client.get_endpoint();
+  Endpoint& source = testbed.source.get_endpoint();
+  const ConnectionHandle handle =
+      client.connect(testbed.source.get_target().public_address, {}, {kFailoverTimeout});
+  const ConnectionHandle source_handle = testbed.wait_for_event<Accepted>(testbed.source).handle;
+  testbed.run_for(1s);
+  ASSERT_EQ(source.freeze(source_handle, testbed.prepare_handoff(source_handle).epoch, {}), Status::kOk);
+  ASSERT_EQ(source.cancel_handoff(source_handle), Status::kOk);
+  ASSERT_EQ(source.finish(source_handle), Status::kOk);
+  testbed.run_for(1s);
+  testbed.source.kill_process();
+  write_text(testbed.client, handle, "order");
+  client.resume(*testbed.wait_for_event<FinalOffsetResolved>(testbed.client).resume_state);
+  testbed.run_for(3 * kRtt);
+  EXPECT_TRUE(testbed.take_event<HandoffOffered>(testbed.target) ||
+              testbed.take_event<HandoffOffered>(testbed.third_server));
+}
+
 TEST(FailoverTest, LateResumeFollowsTheLogToItsNewMembers) {
   for (const std::size_t killed_slot : {1, 2}) {
     TestbedConfig config = make_replicated_config();
