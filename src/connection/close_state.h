@@ -27,6 +27,10 @@ class CloseState {
   // Leaves kAwaitingLastAck.
   void handle_last_ack(bool can_send);
   void handle_packet(const Packet& packet);
+  // Requires kLingering, which then lasts for at least the liveness timeout.
+  void extend_lingering() {
+    if (is_peer_informed()) timeout_.start(context_.config.liveness_timeout);
+  }
   // Applies the timeout of kClosing or kLingering.
   void apply_timeout();
   void write_frames(const RepeatSchedule& schedule, StreamOffset saved_offset, Capabilities peer_capabilities,

@@ -188,7 +188,10 @@ void Connection::restart_delivery() {
 }
 
 void Connection::handle_polled_event(const Event& event) {
-  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) restart_delivery();
+  if (changes_ownership(event.details) && --queued_ownership_event_count_ == 0) {
+    handle_polled_ownership();
+    restart_delivery();
+  }
   if (std::holds_alternative<Readable>(event.details)) readiness_.handle_polled_readable();
   if (!std::holds_alternative<Closed>(event.details)) return;
   is_handle_valid_ = false;

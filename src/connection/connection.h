@@ -85,6 +85,8 @@ class Connection : public HandoffHost {
   // Ends the side's handoffs and returns the cause to report.
   virtual CloseCause handle_end(CloseCause cause) = 0;
   virtual void report_closed(Closed closed) = 0;
+  // The application has polled every event that changes the ownership.
+  virtual void handle_polled_ownership() {}
   // Whether a completed or flushed connection must stay open, because a handoff is undecided.
   virtual bool defers_close() const = 0;
   // Adds the frames that are piggybacked on a packet of the current channel, but do not cause one.

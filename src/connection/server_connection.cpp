@@ -35,7 +35,8 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
                                              offer)),
       log_reporter_(context, context.find_local_group()),
       resume_secret_hash_(offer.client.resume_secret_hash),
-      last_epoch_(attempt.epoch) {
+      last_epoch_(attempt.epoch),
+      may_receive_end_request_(true) {
   id_ = attempt.connection;
   peer_capabilities_ = offer.client.capabilities;
   const Secret secret =
@@ -160,6 +161,7 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
 
 void ServerConnection::report_closed(Closed closed) {
   if (ownership_recorder_) ownership_recorder_->record_end(closed.cause);
+  if (may_receive_end_request_ && std::get<Ended>(state_).successor) close_state_->extend_lingering();
   if (get_access() == Access::kFrozen) closed.sent_offset = stream_.get_send_buffer().get_written_offset();
   if (!std::get<Ended>(state_).is_announced) return handle_polled_event({handle_, std::move(closed)});
   emit_event(std::move(closed));
@@ -181,17 +183,27 @@ Status ServerConnection::apply_end_request(const EndRequestMessage& request, boo
   }
   if (deferred_end_ && deferred_end_->kind >= request.kind) return Status::kOk;
   deferred_end_ = std::make_unique<EndRequestMessage>(request);
-  source->forward_end_request(request);
+  source->send_to_target(request);
   return Status::kOk;
 }
 
 void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request) {
-  if (const auto* ended = std::get_if<Ended>(&state_); ended != nullptr && ended->successor)
-    return ended->successor->send_message(LinkKind::kControl, request);
-  if (SourceHandoff* source = find_machine<Leaving>();
-      source != nullptr && source->get_state() == SourceHandoff::kReleased)
-    return source->forward_end_request(request);
-  apply_end_request(request, /*is_deferred=*/true);
+  if (!try_send_to_successor(request)) apply_end_request(request, /*is_deferred=*/true);
+}
+
+bool ServerConnection::try_send_to_successor(const PeerMessage::Body& body) {
+  if (const auto* ended = std::get_if<Ended>(&state_); ended != nullptr && ended->successor) {
+    ended->successor->send_message(LinkKind::kControl, body);
+    return true;
+  }
+  SourceHandoff* source = find_machine<Leaving>();
+  if (source == nullptr || source->get_state() != SourceHandoff::kReleased) return false;
+  source->send_to_target(body);
+  return true;
+}
+
+void ServerConnection::finish_end_requests() {
+  if (!may_receive_end_request_ && !has_queued_ownership_event()) try_send_to_successor(ForgottenMessage{});
 }
 
 // --- Packets ---
@@ -423,7 +435,10 @@ Status ServerConnection::refuse_handoff(const Reason& reason) {
 
 void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
   const auto* request = std::get_if<EndRequestMessage>(&body);
-  if (request == nullptr) {
+  if (std::holds_alternative<ForgottenMessage>(body)) {
+    may_receive_end_request_ = false;
+    finish_end_requests();
+  } else if (request == nullptr) {
     apply_input<Arriving>([&](TargetHandoff& target) { target.handle_source_message(body); });
   } else if (std::holds_alternative<Arriving>(state_)) {
     deferred_end_ = std::make_unique<EndRequestMessage>(*request);

@@ -89,6 +89,7 @@ class ServerConnection final : public Connection {
   Access get_access() const override;
   CloseCause handle_end(CloseCause cause) override;
   void report_closed(Closed closed) override;
+  void handle_polled_ownership() override { finish_end_requests(); }
   bool defers_close() const override { return get_access() < Access::kSendOnly; }
   void attach_frames(Writer& frames) override;
   void handle_kept_segment(const Segment& segment, std::size_t size) override;
@@ -122,6 +123,10 @@ class ServerConnection final : public Connection {
   Status apply_end_request(const EndRequestMessage& request, bool is_deferred);
   // Passes `request` on if the connection has left.
   void apply_frozen_end_request(const EndRequestMessage& request);
+  // Returns false unless a handoff from this epoch has committed.
+  bool try_send_to_successor(const PeerMessage::Body& body);
+  // Tells the successor once neither the application nor an earlier owner can request the end any more.
+  void finish_end_requests();
 
   std::variant<Owning, Resuming, Arriving, Leaving, Ended> state_;
   std::unique_ptr<PeerSender> unconfirmed_source_;
@@ -134,7 +139,8 @@ class ServerConnection final : public Connection {
   Duration probe_timestamp_{};  // To be echoed.
   RepeatTimer welcome_timer_;
   BatchNumber last_batch_;
-  Epoch last_epoch_;  // This epoch, or that of the latest attempt to leave it.
+  Epoch last_epoch_;                      // This epoch, or that of the latest attempt to leave it.
+  bool may_receive_end_request_ = false;  // From the previous owner.
 };
 
 }  // namespace hst::core

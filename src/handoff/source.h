@@ -25,10 +25,8 @@ class SourceHandoff {
   // These return whether they applied to the current state.
   bool freeze(ByteView application_state, bool requests_early_vote);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
-  // Requires is_frozen(). The target applies `request` if the handoff commits.
-  void forward_end_request(const EndRequestMessage& request) {
-    peer_->send_message(LinkKind::kControl, request);
-  }
+  // Requires is_frozen(). The target applies an EndRequestMessage if the handoff commits.
+  void send_to_target(const PeerMessage::Body& body) { peer_->send_message(LinkKind::kControl, body); }
   // No other call may follow.
   std::unique_ptr<PeerSender> take_target() {
     peer_->end_attempt();

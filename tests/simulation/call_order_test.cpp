@@ -119,6 +119,15 @@ TEST(CallOrderTest, FinishEndsTheStreamOfAFrozenConnection) {
   }
 }
 
+// Returns the handle at `target`, once it is active.
+ConnectionHandle move_connection(ScriptedTestbed& testbed, const Host& source, ConnectionHandle handle,
+                                 const Host& target) {
+  source.get_endpoint().start_handoff(handle, target.get_target());
+  target.get_endpoint().accept_handoff(testbed.wait_for_event<HandoffOffered>(target).handle);
+  source.get_endpoint().freeze(handle, testbed.wait_for_event<FreezeRequested>(source).epoch, {});
+  return testbed.wait_for_event<HandoffActivated>(target).handle;
+}
+
 TEST(CallOrderTest, DelayedAbortFollowsAFurtherHandoff) {
   ScriptedTestbed testbed;
   const HandlePair handles = testbed.connect_client();
@@ -130,13 +139,36 @@ TEST(CallOrderTest, DelayedAbortFollowsAFurtherHandoff) {
   ASSERT_EQ(testbed.source.get_endpoint().abort(handles.source, "revoked"), Status::kOk);
 
   testbed.wait_for_event<HandoffActivated>(testbed.target);
-  testbed.target.get_endpoint().start_handoff(handoff.target, testbed.third_server.get_target());
-  testbed.third_server.get_endpoint().accept_handoff(
-      testbed.wait_for_event<HandoffOffered>(testbed.third_server).handle);
-  const Epoch epoch = testbed.wait_for_event<FreezeRequested>(testbed.target).epoch;
-  testbed.target.get_endpoint().freeze(handoff.target, epoch, {});
-  testbed.wait_for_event<HandoffActivated>(testbed.third_server);
+  move_connection(testbed, testbed.target, handoff.target, testbed.third_server);
   EXPECT_EQ(testbed.wait_for_event<Closed>(testbed.client).reason, "revoked");
+}
+
+TEST(CallOrderTest, FinishAfterALongPartitionFollowsAChainOfHandoffs) {
+  ScriptedTestbed testbed;
+  const HandlePair handles = testbed.connect_client();
+  const PreparedHandoff handoff = testbed.prepare_handoff(handles.source);
+  testbed.get_network().cut_link(kAnyHost, testbed.source.get_index(), 15s);
+  testbed.source.get_endpoint().freeze(handles.source, handoff.epoch, {});
+  testbed.wait_for_event<HandoffActivated>(testbed.target);
+  testbed.get_network().cut_link(testbed.source.get_index(), kAnyHost, 15s);
+  ASSERT_EQ(testbed.source.get_endpoint().finish(handles.source), Status::kOk);
+
+  const ConnectionHandle handle =
+      move_connection(testbed, testbed.target, handoff.target, testbed.third_server);
+  move_connection(testbed, testbed.third_server, handle, testbed.target);
+  const auto is_finished = [&] { return testbed.client.get_endpoint().is_peer_finished(handles.client); };
+  EXPECT_FALSE(testbed.run_until(is_finished, 10s));
+  EXPECT_TRUE(testbed.run_until(is_finished, 10s));
+}
+
+TEST(RecordLifetimeTest, RecordThatCanReceiveNoEndRequestExpiresSoonAfterItsHandoff) {
+  ScriptedTestbed testbed;
+  const ConnectionHandle handle =
+      move_connection(testbed, testbed.source, testbed.connect_client().source, testbed.target);
+  move_connection(testbed, testbed.target, handle, testbed.third_server);
+  testbed.run_for(4s);
+  const EndpointStatistics& statistics = testbed.target.get_endpoint().get_statistics();
+  EXPECT_EQ(statistics.record_count, statistics.peer_link_count);
 }
 
 TEST(CallOrderTest, ViewSurvivesConsumeAndWrite) {
