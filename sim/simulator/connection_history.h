@@ -119,9 +119,7 @@ class ConnectionHistory {
   void record_activation(const Ownership& owner, const ConnectionInfo& info, ByteView state, TimePoint now);
   void record_outcome(Side side, const HandoffFinished& finished);
   // A frozen source has called finish(), close() or abort().
-  void record_frozen_call() {
-    if (!frozen_call_ownership_count_) frozen_call_ownership_count_ = ownerships_.size();
-  }
+  void record_frozen_call() { has_frozen_call_ = true; }
   void record_frozen_source_closed(Epoch attempt_epoch, const Closed& closed, TimePoint now);
 
   // --- Durability and resume: P2 and P6 ---
@@ -151,12 +149,8 @@ class ConnectionHistory {
   void allow_failure() { may_fail_ = true; }
   void allow_unknown_final_offset() { may_lack_final_offset_ = true; }
 
-  // Whether a fault may have lost the finish(), close() or abort() of a frozen source, or may have
-  // delayed it until the target had handed the connection on.
-  bool may_lose_frozen_call() const {
-    return frozen_call_ownership_count_ &&
-           (may_fail_ || has_source_crashed_ || ownerships_.size() > *frozen_call_ownership_count_ + 1);
-  }
+  // Whether a fault may have lost the finish(), close() or abort() of a frozen source.
+  bool may_lose_frozen_call() const { return has_frozen_call_ && (may_fail_ || has_source_crashed_); }
 
   // Requires that no host has a handle for the connection.
   void verify_termination() const;
@@ -194,7 +188,7 @@ class ConnectionHistory {
   std::vector<std::uint64_t> rolled_back_offsets_;
   bool has_client_crashed_ = false;
   bool has_source_crashed_ = false;
-  std::optional<std::size_t> frozen_call_ownership_count_;
+  bool has_frozen_call_ = false;
   bool has_unrecorded_state_ = false;
   bool has_server_without_log_ = false;
   bool may_fail_ = false;
