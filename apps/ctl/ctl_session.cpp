@@ -162,11 +162,11 @@ int CtlSession::disconnect_account() {
 int CtlSession::set_revocation(bool is_revoked) {
   if (options_.certificate_path.empty() == options_.account.empty())
     throw_invalid_input("give either ACCOUNT or --certificate");
+  const bool is_certificate = options_.account.empty();
+  const PeerIdentity identity =
+      is_certificate ? read_certificate_identity(read_file(options_.certificate_path)) : PeerIdentity{};
   const std::string entry =
-      options_.account.empty()
-          ? make_key_revocation(
-                read_certificate_identity(read_file(options_.certificate_path)).key_fingerprint)
-          : make_account_revocation(get_account());
+      is_certificate ? make_key_revocation(identity.key_fingerprint) : make_account_revocation(get_account());
   if (is_revoked &&
       entry == make_key_revocation(load_operator_credentials(cluster_)->get_identity().key_fingerprint))
     throw_invalid_input("this command uses that certificate; replace operator.pem first");
@@ -174,13 +174,16 @@ int CtlSession::set_revocation(bool is_revoked) {
   controller_.update_directory(change);
   // Unlike other changes, it has failed unless every node confirms it.
   const OperationResult result = query_nodes(controller_.get_node_names(), UpdateDirectoryRequest{change});
+  if (is_revoked && is_certificate) {
+    for (const std::string& name : controller_.mark_certificate_users(identity))
+      fmt::print(stderr, "{} has that certificate, and keeps a drain mark until \"undrain\"\n", name);
+  }
   print_count(format_, "revocation_count", controller_.get_directory().get_state().revocations.size());
   if (!result.failures.empty()) {
-    return finish_command(fmt::format("{} applies the change only when it reads it from the directory: {}",
+    return finish_command(fmt::format("{} did not confirm the change, so repeat the command later: {}",
                                       result.failures.begin()->first, result.failures.begin()->second));
   }
-  if (is_revoked && options_.account.empty() &&
-      is_authority_certificate(read_file(options_.certificate_path))) {
+  if (is_revoked && is_certificate && is_authority_certificate(read_file(options_.certificate_path))) {
     return finish_command(
         "--certificate is an authority, and the certificates that it issues stay valid until authority.pem "
         "rejects it; see docs/access.md");

@@ -75,6 +75,9 @@ class ClusterController {
   // Saves `change`, which blocks, and sends it to every node ahead of later requests, because a node may not
   // share the store. If the store fails, it logs an error and still sends the change.
   void update_directory(const DirectoryChange& change);
+  // Sets the drain marks of the nodes that use the key of `identity`, and returns their names. A node that no
+  // request has reached counts if `identity` has its name.
+  NodeNames mark_certificate_users(const PeerIdentity& identity);
   // Whether the store or a reachable node failed to save a change. Final after close_connections().
   bool has_unsaved_change() const { return has_unsaved_change_; }
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.

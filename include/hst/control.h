@@ -57,6 +57,7 @@ struct StatusRequest {
   std::string account_prefix;       // Restricts connection_count to these accounts.
   std::uint64_t account_limit = 0;  // The maximum size of busiest_accounts.
   Incarnation queried_log;
+  bool lists_key_revocations = false;
 };
 
 // Answered with AccountLocation.
@@ -106,8 +107,9 @@ struct NodeStatus {
   std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
   double order_rate = 0;               // Per second, over the last few seconds.
   std::vector<AccountLoad> busiest_accounts;
-  ReplicationStatus replication;         // Its `log` is zero without replication.
-  std::uint64_t queried_generation = 0;  // ReplicatedLog::get_newest_generation() of `queried_log`.
+  ReplicationStatus replication;             // Its `log` is zero without replication.
+  std::uint64_t queried_generation = 0;      // ReplicatedLog::get_newest_generation() of `queried_log`.
+  std::vector<std::string> key_revocations;  // Entries of the revocation list.
 };
 
 struct LocatedConnection {

@@ -4,22 +4,13 @@
 
 #include "cluster/control_client.h"
 #include "cluster/etcd_store.h"
+#include "cluster/operator_store.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/logging.h"
 
 namespace hst {
 namespace {
-
-DirectoryState load_initial_state(DirectoryStore& store, const ClusterConfig& cluster) {
-  try {
-    return store.load_state();
-  } catch (const Error& error) {
-    if (error.get_kind() == ErrorKind::kInvalidArgument) throw;
-    log_warning("directory is unavailable; using the cluster file", {{"error", error.what()}});
-    return {.members = cluster.nodes};
-  }
-}
 
 DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked) {
   DirectoryChange change;
@@ -78,8 +69,8 @@ MoveProgress OperationResult::sum_progress() const {
 
 ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
     : loop_(loop),
-      store_(open_directory_store(cluster)),
-      directory_(load_initial_state(*store_, cluster)),
+      store_(std::make_unique<OperatorStore>(cluster, reply_timeout)),
+      directory_(store_->load_state()),
       client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
   // The nodes would refuse the requests, but not the changes that a command writes to the store.
   if (directory_.is_key_revoked(load_operator_credentials(cluster)->get_identity().key_fingerprint))
@@ -235,6 +226,17 @@ void ClusterController::update_directory(const DirectoryChange& change) {
   state.apply_change(change);
   directory_ = Directory{std::move(state)};
   for (const std::string& name : get_node_names()) send_change(name, change);
+}
+
+ClusterController::NodeNames ClusterController::mark_certificate_users(const PeerIdentity& identity) {
+  NodeNames nodes = get_node_names();
+  std::erase_if(nodes, [&](const std::string& name) {
+    const std::string fingerprint = client_->get_key_fingerprint(name);
+    if (!fingerprint.empty()) return fingerprint != identity.key_fingerprint;
+    return identity.role != PeerRole::kServer || !identity.has_name(name);
+  });
+  if (!nodes.empty()) update_directory(make_mark_change(nodes, true));
+  return nodes;
 }
 
 // A node that saw its own mark first would drain without `policy`, so the marks are saved only after every

@@ -4,6 +4,7 @@
 
 #include "cluster/etcd_cache.h"
 #include "cluster/file_store.h"
+#include "cluster/operator_store.h"
 #include "support/logging.h"
 
 namespace hst {
@@ -34,7 +35,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
       directory_file_(cluster.etcd ? "" : cluster.directory_file),
       view_file_(std::move(view_file)),
       stored_state_{.members = cluster.nodes},
-      store_(open_directory_store(cluster)) {
+      store_(view_file_.empty() ? std::make_unique<OperatorStore>(cluster) : open_directory_store(cluster)) {
   if (!directory_file_.empty()) {
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
     try {
@@ -69,7 +70,7 @@ void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
   if (!state) return;
   // A node that was removed may have been published again since.
   if (std::ranges::count(state->members, node.name, &ClusterNode::name) == 0) state->members.push_back(node);
-  stored_state_ = *std::move(state);
+  set_stored_state(*std::move(state));
 } catch (const std::exception& error) {
   log_warning("ignoring the saved copy of the directory", {{"error", error.what()}});
 }
@@ -93,10 +94,16 @@ void DirectoryWatcher::handle_stored_state(DirectoryState state) {
     return reload_directory_file();
   }
   stored_state_.members = state.members;
-  if (state != stored_state_) local_changes_ = {};
-  stored_state_ = std::move(state);
+  if (state != stored_state_) local_changes_.remove_marks_and_overrides();
+  set_stored_state(std::move(state));
   update_view();
   update_etcd_cache();
+}
+
+void DirectoryWatcher::set_stored_state(DirectoryState state) {
+  stored_state_ = std::move(state);
+  local_changes_.add_revocations(stored_state_);
+  has_revocation_list_ = true;
 }
 
 // Only the worker's latest read counts, so no older content follows a newer one or a local change.
@@ -111,7 +118,7 @@ void DirectoryWatcher::reload_directory_file() {
 void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state) {
   if (state) {
     state->members = std::move(stored_state_.members);
-    stored_state_ = *std::move(state);
+    set_stored_state(*std::move(state));
     local_changes_.remove_superseded(stored_state_);
   }
   update_view();

@@ -23,14 +23,17 @@ class DirectoryWatcher {
 
   // `change_callback` runs on `loop` after each change of the view, never inside this constructor.
   // `view_file` keeps the local changes across restarts, as the directory file may not be shared. With etcd,
-  // the whole view is saved beside it, and the process of `node` starts from that.
+  // the whole view is saved beside it, and the process of `node` starts from that. It is empty for an
+  // operator's program.
   DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster, std::filesystem::path view_file,
                    std::function<void()> change_callback, const ClusterNode* node = nullptr);
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Directory& get_directory() const { return directory_; }
-  // Adds a local change. With etcd, which every node shares, it lasts only until a mark or override changes
-  // there. `callback` runs later, on the loop, when the view file is synced or has failed.
+  // False while the view is only the cluster file's membership.
+  bool has_revocation_list() const { return has_revocation_list_; }
+  // Adds a local change. With etcd, which every node shares, a mark or override lasts only until the next
+  // change there. `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
   // Resolves the members' host names now, in the background.
   void refresh_addresses() { addresses_.request_refresh(); }
@@ -39,6 +42,7 @@ class DirectoryWatcher {
   // Thread-safe. `task` does not run after this object's destruction.
   void post_to_loop(std::function<void()> task);
   void handle_stored_state(DirectoryState state);
+  void set_stored_state(DirectoryState state);
   void reload_directory_file();
   // `state` is empty if the directory file is invalid.
   void merge_directory_file(std::optional<DirectoryState> state);
@@ -54,6 +58,7 @@ class DirectoryWatcher {
   const std::filesystem::path view_file_;
   std::function<void()> change_callback_;
   DirectoryState stored_state_;
+  bool has_revocation_list_ = false;
   LocalChanges local_changes_;
   LocalChanges saved_changes_;
   std::vector<SaveCallback> save_callbacks_;

@@ -11,6 +11,8 @@ namespace {
 
 // A consumer runs for longer than its certificate is valid, and needs the renewed one only to reconnect.
 constexpr Duration kCredentialsReloadInterval = std::chrono::seconds{10};
+// A directory on the local network answers within a few of these.
+constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds{20};
 
 }  // namespace
 
@@ -31,9 +33,18 @@ class Feed::Implementation {
   ~Implementation() { loop_.cancel_timer(timer_); }
 
   const FeedClient& get_client() const { return client_; }
+  FeedStatus get_status() const {
+    if (directory_.has_revocation_list()) return client_.get_status();
+    return {.blockers = {"the directory's revocation list is unavailable"}};
+  }
 
  private:
   void update_nodes() {
+    if (!directory_.has_revocation_list()) {
+      loop_.cancel_timer(timer_);
+      timer_ = loop_.add_timer(read_clock() + kDirectoryPollInterval, [this] { update_nodes(); });
+      return;
+    }
     std::map<std::string, SocketAddress> addresses;
     for (const ClusterNode& node : directory_.get_directory().get_state().members)
       addresses[node.name] = node.control_address;
@@ -103,6 +114,6 @@ Feed::Feed(EventLoop& loop, const std::filesystem::path& cluster_file, const Fee
 Feed::~Feed() = default;
 
 const FeedCursor& Feed::get_cursor() const { return implementation_->get_client().get_cursor(); }
-FeedStatus Feed::get_status() const { return implementation_->get_client().get_status(); }
+FeedStatus Feed::get_status() const { return implementation_->get_status(); }
 
 }  // namespace hst

@@ -53,9 +53,6 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
     for (const TomlValue& name : root.get(key).as_list())
       (changes.change_.*marks)[name.as_string()] = is_marked;
   }
-  if (const auto entries = root.find("stored_revocations")) {
-    for (const TomlValue& entry : entries->as_list()) changes.stored_revocations_.insert(entry.as_string());
-  }
   read_override_table(root, "overrides", changes.change_.overrides);
   read_override_table(root, "replaced_overrides", changes.replaced_overrides_);
   return changes;
@@ -64,9 +61,7 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
 // Empty changes are written too, because the removal of the file would not be durable.
 void LocalChanges::save_file(const std::filesystem::path& path) const {
   if (path.empty() || (*this == LocalChanges{} && !exists(path))) return;
-  std::string text = "stored_revocations = [\n";
-  for (const std::string& entry : stored_revocations_) text += fmt::format("  {},\n", quote_toml(entry));
-  text += "]\n";
+  std::string text;
   for (const auto& [key, marks, is_listed_if_marked] : kMarkLists) {
     text += fmt::format("{} = [\n", key);
     for (const auto& [name, is_marked] : change_.*marks) {
@@ -78,12 +73,6 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
                                   format_override_table("replaced_overrides", replaced_overrides_));
 }
 
-DirectoryChange LocalChanges::get_change() const {
-  DirectoryChange change = change_;
-  for (const std::string& entry : stored_revocations_) change.revocations.try_emplace(entry, true);
-  return change;
-}
-
 void LocalChanges::add_change(const DirectoryChange& change) {
   for (const auto& [name, is_marked] : change.drain_marks) change_.drain_marks[name] = is_marked;
   for (const auto& [entry, is_revoked] : change.revocations) change_.revocations[entry] = is_revoked;
@@ -93,12 +82,15 @@ void LocalChanges::add_change(const DirectoryChange& change) {
   }
 }
 
+void LocalChanges::add_revocations(const DirectoryState& stored) {
+  std::erase_if(change_.revocations,
+                [&](const auto& mark) { return !mark.second && !stored.revocations.contains(mark.first); });
+  for (const std::string& entry : stored.revocations) change_.revocations.try_emplace(entry, true);
+}
+
 void LocalChanges::remove_superseded(const DirectoryState& stored) {
-  stored_revocations_ = stored.revocations;
   std::erase_if(change_.drain_marks,
                 [&](const auto& mark) { return stored.drain_marks.contains(mark.first) == mark.second; });
-  std::erase_if(change_.revocations,
-                [&](const auto& mark) { return stored.revocations.contains(mark.first) == mark.second; });
   std::erase_if(change_.overrides, [&](const auto& entry) {
     const auto& [account, gateway] = entry;
     const std::string stored_gateway = stored.overrides.contains(account) ? stored.overrides.at(account) : "";

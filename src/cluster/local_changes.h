@@ -7,7 +7,8 @@ namespace hst {
 // The changes that an operator has sent to a node, and that the node's directory store lacks, usually because
 // `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
 // mark or override, so rewriting the store, or changing something else in it, never undoes a command.
-// It also keeps the directory file's revocations, so that a start with an invalid file does not undo them.
+// It also keeps every revocation that it has seen until a command lifts it, because a store that lacks one
+// may have been lost or restored from an old copy.
 class LocalChanges {
  public:
   // An absent file has no changes. A file of version 0.1 is a whole view, which applies if it is newer than
@@ -17,17 +18,18 @@ class LocalChanges {
   // Does nothing if `path` is empty.
   void save_file(const std::filesystem::path& path) const;
 
-  DirectoryChange get_change() const;
+  const DirectoryChange& get_change() const { return change_; }
   void add_change(const DirectoryChange& change);
   // `stored` must have been read after the last add_change().
   void remove_superseded(const DirectoryState& stored);
+  void remove_marks_and_overrides() { change_ = {.revocations = std::move(change_.revocations)}; }
+  void add_revocations(const DirectoryState& stored);
 
   bool operator==(const LocalChanges&) const = default;
 
  private:
   DirectoryChange change_;
   std::map<std::string, std::string> replaced_overrides_;  // The store's values when the changes were made.
-  std::set<std::string, std::less<>> stored_revocations_;
 };
 
 }  // namespace hst

@@ -233,6 +233,11 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
     status.replication = context_.replicated_log->get_status();
     status.queried_generation = context_.replicated_log->get_newest_generation(request.queried_log);
   }
+  if (request.lists_key_revocations) {
+    for (const std::string& entry : context_.directory.get_state().revocations) {
+      if (entry.starts_with(make_key_revocation(""))) status.key_revocations.push_back(entry);
+    }
+  }
   return status;
 }
 

@@ -125,6 +125,18 @@ TEST_F(EtcdStoreTest, ViewRecoversAfterOutageAndAfterDataLoss) {
   EXPECT_THAT(view.get_directory().get_state().drain_marks, testing::ElementsAre("c"));
 }
 
+TEST_F(EtcdStoreTest, RevocationOutlastsDataLoss) {
+  store.save_change({.revocations = {{make_account_revocation("mallory"), true}}});
+  const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  etcd.reset();
+  start_etcd("empty");
+  store.save_change({.drain_marks = {{"a", true}}});
+  store.save_change({.drain_marks = {{"b", true}}});
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark("b"); }));
+  EXPECT_TRUE(view.get_directory().is_account_revoked("mallory"));
+}
+
 TEST_F(EtcdStoreTest, WatchReloadsAfterCompaction) {
   std::stop_source stop;
   std::vector<std::size_t> mark_counts;

@@ -106,6 +106,25 @@ TEST_F(FileStoreTest, StartWithAnInvalidDirectoryFileKeepsItsLastRevocations) {
   }
 }
 
+TEST_F(FileStoreTest, RevocationOutlastsTheLossOfTheDirectoryFileUntilACommandLiftsIt) {
+  const std::string entry = make_account_revocation("mallory");
+  const auto expect_revocation_after = [&](const DirectoryChange& change, bool is_expected) {
+    bool is_saved = false;
+    view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+    ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
+    EXPECT_EQ(view.get_directory().is_account_revoked("mallory"), is_expected);
+    const DirectoryWatcher restarted{loop, cluster, view_file, {}};
+    EXPECT_EQ(restarted.get_directory().is_account_revoked("mallory"), is_expected);
+  };
+  store->save_change({.revocations = {{entry, true}}});
+  expect_revocation_after({}, true);
+  remove(cluster.directory_file);
+  expect_revocation_after({}, true);
+  store->save_change({.revocations = {{make_account_revocation("bob"), true}}});
+  expect_revocation_after({}, true);
+  expect_revocation_after({.revocations = {{entry, false}}}, false);
+}
+
 TEST_F(FileStoreTest, LocalOverrideLastsUntilTheStoreChangesTheSameAccount) {
   const auto get_overrides = [&] { return view.get_directory().get_state().overrides; };
   view.apply_change({.overrides = {{"alice", "gateway-1"}}});

@@ -34,6 +34,10 @@ class DirectoryTest : public NodeFixture {
     wait_for_log_groups();
   }
 
+  std::string get_certificate_path(const std::string& name) const {
+    return cluster_.credentials_directory / "nodes" / (name + ".pem");
+  }
+
   std::optional<ChildProcess> etcd_;
 };
 
@@ -150,6 +154,40 @@ TEST_F(DirectoryTest, RevocationInEtcdReachesTheNodesAndSurvivesAStartWithoutEtc
   EXPECT_EQ(terminal.rejection_reason, "the account is revoked");
   wait_for_log_text("admission-0", "account=alice");
   exchange_order(other_terminal);
+}
+
+TEST_F(DirectoryTest, CtlAndTheFeedRejectARevokedNodeIfTheyStartWithoutEtcd) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  ASSERT_EQ(run_command({"ctl", "revoke", "--certificate", get_certificate_path("gateway-2")}).exit_status,
+            0);
+  etcd_.reset();
+  const ProgramResult status = run_command({"ctl", "status"});
+  EXPECT_THAT(status.output + status.errors,
+              HasSubstr("gateway-2 failed: the node's certificate is revoked"));
+  EXPECT_THAT(run_command({"log"}).errors, testing::ContainsRegex("a node is unreachable.*node=gateway-2"));
+
+  // The revoked node alone cannot supply the list.
+  for (const char* name : {"admission-0", "gateway-0", "gateway-1"}) stop_node(name, SIGKILL);
+  EXPECT_THAT(run_command({"ctl", "status", "--reply-timeout", "100ms"}).errors,
+              HasSubstr("cannot get the revocation list"));
+  const ProgramResult feed = run_command({"log", "--timeout", "100ms"});
+  EXPECT_EQ(feed.exit_status, 1);
+  EXPECT_THAT(feed.errors, HasSubstr("revocation list is unavailable"));
+}
+
+TEST_F(DirectoryTest, GatewayIsNoPlacementWhileItUsesARevokedCertificate) {
+  start_cluster(2);
+  const std::filesystem::path replaced_path = get_path("replaced.pem");
+  const CertifiedKey authority = create_authority("authority", 1h);
+  write_file_atomically(replaced_path,
+                        issue_certificate(authority, {PeerRole::kServer, "gateway-1"}, 1h).certificate_pem);
+  const std::string account = choose_account("gateway-1");
+  for (const auto& [path, expected_text] : {std::pair{replaced_path.string(), "placement=gateway-1"},
+                                            {get_certificate_path("gateway-1"), "placement=gateway-0"}}) {
+    ASSERT_EQ(run_command({"ctl", "revoke", "--certificate", path}).exit_status, 0);
+    EXPECT_THAT(run_command({"ctl", "locate", account}).output, HasSubstr(expected_text));
+  }
+  exchange_order(log_on(account));
 }
 
 }  // namespace

@@ -66,6 +66,7 @@ class RevocationTest(SecuredClusterTestCase):
         self.assertIn("gateway-1 failed: the node's certificate is revoked", await self.run_ctl("status"))
         self.wait_for_feed_warning("the node's certificate is revoked")
         await self.run_ctl("unrevoke --certificate nodes/gateway-1.pem")
+        await self.run_ctl("undrain gateway-1")
         await self.run_ctl("move alice gateway-1")
         await self.check_echo(alice)
 

@@ -1,0 +1,77 @@
+#include "cluster/operator_store.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "cluster/control_client.h"
+#include "hst/error.h"
+#include "support/logging.h"
+
+namespace hst {
+namespace {
+
+struct RevocationReports {
+  std::size_t node_count = 0;
+  std::map<std::string, std::set<std::string>> nodes_by_entry;
+  std::string last_failure;
+};
+
+RevocationReports query_key_revocations(const ClusterConfig& cluster, Duration reply_timeout) {
+  RevocationReports reports;
+  EventLoop loop;
+  ControlClient client{loop, cluster, reply_timeout};
+  for (const ClusterNode& node : cluster.nodes) {
+    const auto add_reply = [&reports, name = node.name](const ControlReply::Body& reply) {
+      if (const auto* status = std::get_if<NodeStatus>(&reply)) {
+        ++reports.node_count;
+        for (const std::string& entry : status->key_revocations) reports.nodes_by_entry[entry].insert(name);
+      } else if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
+        reports.last_failure = name + ": " + failure->reason;
+      }
+    };
+    client.send_request(node, StatusRequest{.lists_key_revocations = true}, add_reply);
+  }
+  while (client.has_pending_requests()) loop.run_once(kNever);
+  for (const ClusterNode& node : cluster.nodes) client.disconnect_node(node.name);
+  loop.run_once(read_clock());
+  return reports;
+}
+
+}  // namespace
+
+DirectoryState OperatorStore::load_state() try { return store_->load_state(); } catch (const Error& error) {
+  if (error.get_kind() == ErrorKind::kInvalidArgument) throw;
+  const RevocationReports reports = query_key_revocations(cluster_, reply_timeout_);
+  if (2 * reports.node_count <= cluster_.nodes.size()) {
+    throw Error(
+        ErrorKind::kSystem,
+        fmt::format(
+            "cannot get the revocation list from the directory ({}) or from a majority of the nodes ({})",
+            error.what(), reports.last_failure));
+  }
+  log_warning("directory is unavailable; using the cluster file and the nodes' revocation lists",
+              {{"error", error.what()}});
+  DirectoryState state{.members = cluster_.nodes};
+  // A revoked node may omit its own key and list those of others.
+  for (const auto& [entry, nodes] : reports.nodes_by_entry) {
+    if (2 * nodes.size() >= reports.node_count) state.revocations.insert(entry);
+  }
+  return state;
+}
+
+void OperatorStore::watch_state(const std::stop_token& stop, const StateCallback& callback) {
+  constexpr Duration kRetryDelay = std::chrono::seconds{1};
+  bool has_failed = false;
+  do {
+    try {
+      callback(load_state());
+      return store_->watch_state(stop, callback);
+    } catch (const std::exception& error) {
+      if (!std::exchange(has_failed, true))
+        log_warning("waiting for the directory", {{"error", error.what()}});
+    }
+  } while (!wait_for_stop(stop, kRetryDelay));
+}
+
+}  // namespace hst
