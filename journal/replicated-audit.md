@@ -41,7 +41,7 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 17 | After two empty disks, a second election before the seal forgot the loss, and gave 501 for 1,000 | Fixed: unknown |
 | 18 | An owner that had missed whole generations called its intact log damaged, and never got them | Fixed: incomplete until the repair |
 | 19 | A half-closed connection was not resumed if its fenced owner completed it late | Fixed |
-| 20 | After a pause of 37 s, a gateway accepted handoffs for the 2.1 s until it learned of its seal. 15 healthy connections failed, with exact final offsets | **Open** on 3a58637; violates P4 |
+| 20 | After a pause of 37 s, a gateway accepted handoffs for the 2.1 s until it learned of its seal. 15 healthy connections failed, with exact final offsets | Fixed: [the owner commits an entry first](sealed-targets.md) |
 
 ## Runs of the first audit
 

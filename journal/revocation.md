@@ -17,6 +17,14 @@ A list that the servers send would be withheld by the very node that it names.
 
 A trial from the documents found that a node which started while etcd was down had no revocations, and that `hst ctl` believed a revoked node. So did the feed.
 
+| Gap | Chosen | Rejected, by reasoning only |
+|---|---|---|
+| A lost directory file or an empty etcd lifted all revocations | A node keeps each one until `unrevoke` | Keeping them only while the file is absent: the next `hst ctl drain` creates it again without them |
+| `hst ctl` and the feed start without etcd | Ask all nodes, require a majority, and reject a key that half of the answers list | Failing, which forbids drains and feed restarts in an outage. A cache, which a new machine lacks. The union of the answers, with which the revoked node could exclude all others |
+| A revoked node stayed the placement | `revoke` sets its drain mark | Each node excluding the peers that it has rejected: nodes would disagree, and `locate` would not know. Clearing the mark at `unrevoke`, which could undo an operator's drain |
+
+With the directory in files, `hst ctl` and the feed know only their own copy. Asking the nodes each time would delay every command by the reply timeout while a node is down.
+
 The work exposed a fault: `Session::close()` on a frozen session was lost if the handoff committed, because the state had left without the reason.
 
 `hst ctl disconnect` asks every node twice, and can miss a connection that is between two nodes both times. `revoke` cannot, because the target checks on arrival.

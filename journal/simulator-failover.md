@@ -49,7 +49,6 @@ combinations. Each frequency is from the sweep that found the fault.
 
 ## Accepted
 
-- A frozen source's `close()` travels on the peer link. In 2 of 100,000 seeds that link was cut until the target had handed the connection on.
 - A corrupted sector in an old segment can go unnoticed, so in 2 of 30,000 seeds a range had two copies while no node said so. There is no scrub.
 - An owner sends WELCOME before the first activation is committed. If it fails then, the final offset is 0 and the client must connect again.
 
@@ -70,6 +69,27 @@ The first run of the 39 mutations missed two, and caught a third for the wrong r
 docs/simulator.md has the counts. All 33 unknown final offsets of the `replication` suite follow a seal that "may lack committed records". Only seed 6183 was traced: the members of a new generation get it by relay
 after a crash of all nodes, and so look like two emptied disks. Trusting the one remaining copy would satisfy P6, but gave a wrong offset in the audit when two disks were really empty.
 The rule stays, because unknown is the safer failure. Two of the three stalls were traced: both have server links below 3 Mbit/s and repeat the same output; in one, the owner is fenced each time before it commits.
+
+## Six failures in 144,000 seeds
+
+Each seed failed with its fix switched off and passed with it, in one binary whose other changes were switched off, so that the run did not shift.
+
+| Seed | Cause | Change |
+|---|---|---|
+| `server` 3017713 | An owner answered a stopping member, and died 4 ms later. The member left after 2 s, before the silence counted, and the log had no quorum | The member stays while an answer is overdue |
+| `server` 3022844 | The move after the undrain was an operator's `move`. It had joined a drain's request, and kept the drain as its cause | The cause follows the plan that is left |
+| `server` 3027304 | The simulator gave a directory change to a clone that ran for 1.4 ms, and not to the original | Each process gets it |
+| `calls` 3025077 | `finish()` came between `cancel_handoff()` and its event. The application took the connection for frozen, and recorded no state after the FIN | The endpoint records that the state is unchanged |
+| `calls` 3035669 | A frozen source's `abort()` arrived over 3 s after the target had handed the connection on | See below |
+| `transport` 3041720 | Replayed packets kept a dead link open for 35 s. It then timed out and lingered for 90 s | A link waits for no final-offset query |
+
+The lost END_REQUEST had been accepted before, and the checker excused it after any further handoff. That excuse is removed. Three designs were considered:
+
+| Design | Result |
+|---|---|
+| Every handed-off record lingers for the liveness timeout | Not built: ten times as many closed records, 300,000 at 10,000 handoffs/s |
+| The source's *committed* vote ends its requests | Not built: the application can still call `finish()` until it has polled the outcome, and a request of an earlier source can pass through later |
+| The source sends FORGOTTEN behind its last possible request | Chosen. It adds a message to each handoff, which shares the vote's packet unless the source decides while it transmits, as after an early vote. Its cost was not measured |
 
 ## A real power loss
 

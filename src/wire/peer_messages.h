@@ -116,6 +116,7 @@ struct VoteMessage {
 };
 
 // The target has voted to commit, but will never activate or confirm. This is not a vote.
+// From the source, it means that no EndRequestMessage follows.
 struct ForgottenMessage {
   static constexpr std::uint8_t kType = 7;
   HST_WIRE_FIELDS()
