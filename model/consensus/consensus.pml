@@ -13,9 +13,10 @@
 #define REPLY_COUNT(minimum) (HAS_REPLY(0, minimum) + HAS_REPLY(1, minimum) + HAS_REPLY(2, minimum))
 #define ORIGINAL_COUNT(minimum) \
   (HAS_ORIGINAL_REPLY(0, minimum) + HAS_ORIGINAL_REPLY(1, minimum) + HAS_ORIGINAL_REPLY(2, minimum))
-/* A majority of originals, or all slots. */
+/* A majority of originals, or all slots that have an original. */
 #define HAS_QUORUM(minimum) \
-  (ORIGINAL_COUNT(minimum) >= 2 || REPLY_COUNT(minimum) >= (IS(MutantMajorityOfAnyProcesses) -> 2 : 3))
+  (HAS_ABSENT_MEMBER -> (HAS_REPLY(0, minimum) && HAS_REPLY(1, minimum)) : \
+    (ORIGINAL_COUNT(minimum) >= 2 || REPLY_COUNT(minimum) >= (IS(MutantMajorityOfAnyProcesses) -> 2 : 3)))
 
 #define RANK_TERM(log) (IS(MutantRankByLastEntry) -> LAST(log, entry_term) : log.log_term)
 #define RANK(log) ((IS(MutantRankByLength) -> 0 : RANK_TERM(log)) * (MAX_LENGTH + 1) + log.length)

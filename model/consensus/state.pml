@@ -12,6 +12,9 @@
 #ifndef HAS_CLONE
 #define HAS_CLONE 0
 #endif
+#ifndef HAS_ABSENT_MEMBER
+#define HAS_ABSENT_MEMBER 0  /* If 1, the last slot has no original: the owner had never heard from its node. */
+#endif
 #ifndef IS_SEQUENTIAL
 #define IS_SEQUENTIAL 0  /* If 1, a leader's messages are lost once the next campaign has begun. */
 #endif

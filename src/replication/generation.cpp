@@ -1,6 +1,7 @@
 #include "replication/generation.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hst::replication {
 
@@ -12,12 +13,14 @@ bool is_quorum(const std::vector<Member>& members, const Supporters& supporters)
   std::size_t supporter_count = 0;
   std::size_t original_count = 0;
   for (std::size_t slot = 0; slot < members.size(); ++slot) {
-    if (supporters[slot] == Incarnation{} || !members[slot].is_voter) continue;
+    if (supporters[slot] == Incarnation{} || !members[slot].is_in_quorums()) continue;
     ++supporter_count;
     if (supporters[slot] == members[slot].original) ++original_count;
   }
   const std::size_t voter_count = count_voters(members);
-  return 2 * original_count > voter_count || supporter_count == voter_count;
+  return 2 * original_count > voter_count ||
+         (2 * supporter_count > voter_count &&
+          std::cmp_equal(supporter_count, std::ranges::count_if(members, &Member::is_in_quorums)));
 }
 
 bool are_members_valid(const std::vector<Member>& members) {

@@ -30,6 +30,7 @@ struct Member {
   bool is_voter = true;  // A silent owner loses its vote. It keeps its slot, so that it can lead again.
   HST_WIRE_FIELDS(name, public_address, original, is_voter)
 
+  bool is_in_quorums() const { return is_voter && original != Incarnation{}; }
   bool operator==(const Member&) const = default;
 };
 
@@ -37,7 +38,8 @@ struct Member {
 using Supporters = std::array<Incarnation, kMaxMemberCount>;
 
 std::size_t count_voters(const std::vector<Member>& members);
-// A quorum is a majority of the voters' originals, or all voters (docs/replication.md, "Quorums").
+// A quorum is a majority of the voters that either consists of originals, or includes every voter that has an
+// original (docs/replication.md, "Quorums").
 bool is_quorum(const std::vector<Member>& members, const Supporters& supporters);
 // Whether there are 1 to kMaxMemberCount members, with distinct names.
 bool are_members_valid(const std::vector<Member>& members);
