@@ -3,16 +3,15 @@
 #include <algorithm>
 
 namespace hst::storage {
-namespace {
-
-// Several syncs of a very slow disk. The next round plans the copy again.
-constexpr Duration kPartTimeout = std::chrono::seconds{5};
-
-}  // namespace
 
 bool CopySender::handle_confirmation(const CopyConfirmation& confirmation, TimePoint now) {
-  if (!part_ || part_->read.valid() || confirmation.copy_id != copy_id_) return false;
+  if (!part_ || part_->read.valid() || confirmation.copy_id != copy_id_) {
+    // The part has timed out, but was not lost. Repeating parts at that rate would fill the link without end.
+    part_timeout_ = std::min(2 * part_timeout_, kMaxPartTimeout);
+    return false;
+  }
   const Duration duration = now - part_->start_time;
+  part_timeout_ = std::clamp(2 * duration, kMinPartTimeout, kMaxPartTimeout);
   const Duration write_duration = std::clamp(confirmation.write_duration, Duration{}, duration);
   pause_end_ = part_->start_time + 2 * std::max(write_duration, duration - write_duration);
   if (is_first_task(*part_)) {
@@ -25,7 +24,7 @@ bool CopySender::handle_confirmation(const CopyConfirmation& confirmation, TimeP
 }
 
 void CopySender::advance_time(TimePoint now) {
-  if (part_ && now >= part_->start_time + kPartTimeout) {
+  if (part_ && now >= part_->start_time + part_timeout_) {
     std::erase_if(tasks_, [&](const CopyTask& task) { return task.target_name == part_->task.target_name; });
     part_.reset();
   }
@@ -35,7 +34,7 @@ void CopySender::advance_time(TimePoint now) {
 }
 
 TimePoint CopySender::get_next_deadline() const {
-  if (part_) return part_->start_time + kPartTimeout;
+  if (part_) return part_->start_time + part_timeout_;
   return tasks_.empty() ? kNever : pause_end_;
 }
 

@@ -30,6 +30,11 @@ class CopySender {
   TimePoint get_next_deadline() const;
 
  private:
+  // Several syncs of a very slow disk. The next round plans the copy again.
+  static constexpr Duration kMinPartTimeout = std::chrono::seconds{5};
+  // A part of 256 KiB at 4 KiB/s.
+  static constexpr Duration kMaxPartTimeout = std::chrono::seconds{64};
+
   struct Part {
     CopyTask task;
     TimePoint start_time;
@@ -49,6 +54,7 @@ class CopySender {
   std::optional<Part> part_;
   std::optional<Part> next_part_;  // Follows the last part that was sent.
   std::uint64_t copy_id_;
+  Duration part_timeout_ = kMinPartTimeout;
   TimePoint pause_end_;
 };
 

@@ -251,6 +251,34 @@ TEST_F(RepairTest, NextPartIsReadAheadAndUsesHalfOfTheSlowerOfLinkAndDisk) {
   }
 }
 
+TEST_F(RepairTest, PartsAreCopiedOverALinkThatNeedsTwelveSecondsForEach) {
+  write_large_entries();
+  run_for(1s);
+  messages.clear();
+  Node& holder = nodes.at("c");
+  storage::CopySender sender(*holder.group, holder);
+  constexpr Duration kTransferDuration = 12s;
+  TimePoint arrival_time = kNever;  // Of the first element of `messages`, which is the link's queue.
+  storage::IndexRange missing_range{kText.size(), kText.size() + 3};
+  for (int second = 0; second < 150 && missing_range.begin < missing_range.end; ++second) {
+    sender.replace_tasks(
+        {{"d", {.generation = {kLog}, .begin_index = missing_range.begin}, missing_range.end}});
+    sender.advance_time(holder.now);
+    if (!messages.empty()) arrival_time = std::min(arrival_time, holder.now + kTransferDuration);
+    holder.advance_time(1s);
+    if (holder.now < arrival_time) continue;
+    ByteView bytes = messages.front().bytes;
+    const auto request =
+        std::get<storage::CopyRequest>(core::decode_tagged_message<storage::RepairMessage>(bytes).value());
+    missing_range.begin = request.copy.begin_index + request.copy.entries.size();
+    sender.handle_confirmation({request.copy_id, 0s}, holder.now);
+    messages.erase(messages.begin());
+    arrival_time = kNever;
+  }
+  EXPECT_EQ(missing_range.begin, missing_range.end);
+  EXPECT_EQ(messages.size(), 0) << "repeated parts still occupy the link";
+}
+
 TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
   nodes.at("a").kill_process();
   nodes.at("a").config.retention_age = 5s;
