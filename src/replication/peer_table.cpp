@@ -119,6 +119,10 @@ void PeerTable::sample_link_input() {
     if (!link.peer.is_ping_unanswered_) continue;
     const std::uint64_t size = network_->get_received_size(id);
     if (std::exchange(link.received_size, size) < size) record_activity(link, now);
+    // The ping may be queued behind a large message, which the peer's transport is acknowledging.
+    const std::size_t backlog_size = link.messages.get_backlog_size();
+    if (std::exchange(link.backlog_size, backlog_size) > backlog_size && backlog_size > 0)
+      record_activity(link, now);
     // If the waits are distributed exponentially, one in 3,000 is longer.
     if (link.peer.link_ == &link.messages)
       link.peer.max_core_wait_ = 4 * network_->get_peer_scheduling_delay(id);

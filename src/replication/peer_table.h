@@ -123,6 +123,7 @@ class PeerTable {
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first Heartbeat.
     std::uint64_t received_size = 0;
+    std::size_t backlog_size = 0;
     bool is_closed = false;
   };
 

@@ -94,6 +94,17 @@ TEST(CommitTest, CarriesABatchThatExceedsTheLinkBacklog) {
   group.workload.check_disks({1, 2});
 }
 
+TEST(CommitTest, MembersThatReceiveOneMessageForTenSecondsAreNotReplaced) {
+  TestCluster cluster({.node_count = 5, .byte_duration = 10us});
+  Workload workload(cluster);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_fully_replicated(); }));
+  const OwnershipId ownership = workload.open_connection(0);
+  workload.deliver_order(ownership, 1'000'000);
+  ASSERT_TRUE(cluster.run_until([&] { return workload.is_acknowledged(ownership); }, 11s));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_log(0).get_status().member_change_count, 0U);
+}
+
 TEST(CommitTest, PausedMemberMissesGenerationsAndIsRepaired) {
   GroupFixture group;
   constexpr std::size_t kOrderSize = 1 << 20;

@@ -33,8 +33,10 @@ void Process::send_message(PeerLinkId link, ByteView message) {
   Duration delay = kOneWayDelay;
   if (cluster.generate_random(10) == 0)
     delay += cluster.options_.max_extra_delay * cluster.generate_random(101) / 100;
+  delay += cluster.options_.byte_duration * (cluster.get_untransferred_size(end) + message.size());
   end.output.emplace_back(cluster.now_ + delay, Bytes(message.begin(), message.end()));
   end.backlog_size += message.size();
+  end.sent_size += message.size();
   ++sent_message_count;
   sent_size += message.size();
   EXPECT_LE(message.size(), kMaxMessageSize);
@@ -42,7 +44,20 @@ void Process::send_message(PeerLinkId link, ByteView message) {
 }
 
 std::size_t Process::get_backlog_size(PeerLinkId link) const {
-  return cluster.links_.at(link).get_end(*this).backlog_size;
+  return cluster.get_untransferred_size(cluster.links_.at(link).get_end(*this));
+}
+
+std::uint64_t Process::get_received_size(PeerLinkId link) const {
+  if (cluster.options_.byte_duration == 0s) return 0;
+  const auto& ends = cluster.links_.at(link).ends;
+  const TestCluster::LinkEnd& sender = ends[ends[0].process == this ? 1 : 0];
+  return sender.sent_size - cluster.get_untransferred_size(sender);
+}
+
+std::size_t TestCluster::get_untransferred_size(const LinkEnd& sender) const {
+  if (options_.byte_duration == 0s || sender.output.empty()) return sender.backlog_size;
+  const Duration remaining_time = std::max<Duration>(sender.output.back().first - now_, 0s);
+  return std::min<std::size_t>(sender.backlog_size, remaining_time / options_.byte_duration);
 }
 
 TestCluster::TestCluster(const ClusterOptions& options)

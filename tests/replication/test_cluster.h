@@ -25,6 +25,7 @@ struct Process final : PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
+  std::uint64_t get_received_size(PeerLinkId link) const override;
 
   bool is_running() const { return log && !is_paused; }
 
@@ -45,6 +46,7 @@ struct ClusterOptions {
   std::size_t replica_count = 3;
   std::uint64_t seed = 1;
   Duration max_extra_delay{};  // Of one message in ten, as after a retransmission.
+  Duration byte_duration{};    // If set, links transfer one byte at a time, and must not be cut or paused.
   Duration answer_retention = 5min;
   std::uint64_t segment_size = DeliveryLogConfig{}.segment_size;
 };
@@ -99,6 +101,7 @@ class TestCluster {
     Process* process = nullptr;  // Null at the target until the handshake, and after the failure is reported.
     std::deque<std::pair<TimePoint, Bytes>> output;  // With the arrival times.
     std::size_t backlog_size = 0;
+    std::uint64_t sent_size = 0;
   };
   struct Link {
     std::array<LinkEnd, 2> ends;
@@ -113,6 +116,7 @@ class TestCluster {
   std::shared_ptr<sim::MemoryDisk> create_disk(std::size_t node_index);
   void publish_directory();
   bool is_reachable(const Link& link) const { return !cuts_.contains(link.node_indexes); }
+  std::size_t get_untransferred_size(const LinkEnd& sender) const;
   bool can_deliver(const Link& link, std::size_t sender_side) const;
   void update_link_state(Link& link);
   void deliver_messages(PeerLinkId id, Link& link);
