@@ -16,7 +16,7 @@ return {
     store_message = { [0] = "OverloadReport",
                       "Heartbeat", "Fragment", "RepairMessage", "SuccessorQuery", "SuccessorReply", "Append",
                       "Acknowledgement", "GapReport", "Rejection", "Poll", "PollReply", "VoteRequest", "Vote",
-                      "Proposal", "Redirect" },
+                      "Proposal", "Redirect", "SealQuery", "SealReply" },
   },
   frames = {
     "PING",

@@ -76,7 +76,7 @@ void add_log_group(Output& output, const char* list_name, const std::string& own
                    const std::vector<LogMemberStatus>& members, bool has_quorum) {
   Json row{{"log", format_id(log)}, {"owner", owner}, {"has_quorum", has_quorum}, {"members", Json::array()}};
   std::string line = fmt::format("{}  {:<15} {:<6}", format_id(log), owner, has_quorum ? "yes" : "no");
-  for (const auto& [name, state, lag_size] : members) {
+  for (const auto& [name, state, lag_size, incarnation] : members) {
     row["members"].push_back({{"name", name}, {"state", to_string(state)}, {"lag_bytes", lag_size}});
     line += fmt::format("  {} ({}, lag {} B)", name, to_string(state), lag_size);
   }
@@ -85,7 +85,7 @@ void add_log_group(Output& output, const char* list_name, const std::string& own
 
 void add_replication_status(Output& output, const OperationResult& result) {
   for (const char* list_name : {"log_groups", "orphaned_logs"}) output.json[list_name] = Json::array();
-  std::set<Incarnation> under_replicated_logs;
+  std::vector<ReplicationStatus> statuses;
   std::map<Incarnation, OrphanedLogStatus> orphaned_logs;
   for (const auto& [name, reply] : result.replies) {
     const ReplicationStatus& status = std::get<NodeStatus>(reply).replication;
@@ -93,16 +93,17 @@ void add_replication_status(Output& output, const OperationResult& result) {
     if (output.json["log_groups"].empty())
       output.text += fmt::format("\n{:<16}  {:<15} QUORUM  MEMBERS\n", "LOG", "OWNER");
     add_log_group(output, "log_groups", name, status.log, status.members, status.can_commit);
-    under_replicated_logs.insert(status.under_replicated_logs.begin(), status.under_replicated_logs.end());
+    statuses.push_back(status);
     for (const OrphanedLogStatus& orphan : status.orphaned_logs)
       orphaned_logs.try_emplace(orphan.log, orphan).first->second.has_quorum |= orphan.has_quorum;
   }
   if (!orphaned_logs.empty()) output.text += "Logs that have lost their owner and are not sealed yet:\n";
   for (const auto& [log, orphan] : orphaned_logs)
     add_log_group(output, "orphaned_logs", orphan.members.at(0).name, log, orphan.members, orphan.has_quorum);
-  output.json["under_replicated_count"] = under_replicated_logs.size();
+  const std::size_t under_replicated_count = count_under_replicated_logs(statuses);
+  output.json["under_replicated_count"] = under_replicated_count;
   if (!output.json["log_groups"].empty())
-    output.text += fmt::format("under-replicated logs: {}\n", under_replicated_logs.size());
+    output.text += fmt::format("under-replicated logs: {}\n", under_replicated_count);
 }
 
 }  // namespace

@@ -60,6 +60,7 @@ struct LogMemberStatus {
   std::string name;
   LogMemberState state = LogMemberState::kCurrent;
   std::uint64_t lag_size = 0;  // Bytes of the open generation that the member has not synced.
+  Incarnation incarnation;     // The member's process that the reporting node has heard last; zero if none.
 };
 
 // A log whose owner has stopped or is unreachable, and that its members have not sealed yet.
@@ -83,6 +84,10 @@ struct ReplicationStatus {
   std::uint64_t election_count = 0;       // Elections that this process has won.
   std::uint64_t member_change_count = 0;  // Of this node's log.
 };
+
+// Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log
+// whose owner has not noticed the restart of a member yet.
+std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& statuses);
 
 // Performs no I/O itself: it uses the Endpoint's peer links and the LogFileSystem's workers, and takes its
 // randomness from the LogFileSystem. Not thread-safe.

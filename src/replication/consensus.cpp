@@ -13,6 +13,12 @@ Consensus::Consensus(Context& context, Replica replica)
       role_(std::in_place_type<Follower>, context, group_,
             replica_.get_promised_term() == kFirstTerm ? group_.get_generation().log : Incarnation{}) {}
 
+bool Consensus::may_lack_entries() const {
+  const auto* follower = std::get_if<Follower>(&role_);
+  return replica_.get_state().integrity != CopyIntegrity::kIntact &&
+         (find_leader() != nullptr || (follower != nullptr && follower->has_accepted_append()));
+}
+
 void Consensus::lead_first_term() { role_.emplace<Leader>(context_, group_, VoterProgress{}); }
 
 void Consensus::become_follower(Term term, Incarnation leader) {
@@ -124,7 +130,28 @@ void Consensus::handle_reconnection(std::size_t slot) {
              role_);
 }
 
+bool Consensus::has_restarted_voter() const {
+  for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot) {
+    const Member& member = group_.get_generation().members[slot];
+    const Incarnation incarnation = group_.get_member(slot).get_incarnation();
+    if (member.is_in_quorums() && incarnation != member.original &&
+        incarnation != campaign_incarnations_[slot])
+      return true;
+  }
+  return false;
+}
+
 void Consensus::update_role(const SyncedState& synced) {
+  advance_election(synced);
+  // Restarted voters may have lost a later term with their disks, and only an election examines their copies.
+  // The owner has every record even then.
+  if (find_leader() && group_.get_generation().log != context_.incarnation && has_restarted_voter()) {
+    become_follower(replica_.get_promised_term() + 1, {});  // The later term releases the followers.
+    context_.schedule.request_update();
+  }
+}
+
+void Consensus::advance_election(const SyncedState& synced) {
   const std::optional<Duration> min_silence = std::exchange(campaign_silence_, std::nullopt);
   if (!min_silence || !find_follower() || !group_.get_local_slot()) {
     pre_vote_.reset();
@@ -134,6 +161,8 @@ void Consensus::update_role(const SyncedState& synced) {
   if (const auto term = pre_vote_ ? pre_vote_->poll_term(context_, group_, *min_silence) : std::nullopt) {
     pre_vote_.reset();
     role_.emplace<Candidate>(context_, group_, *term);
+    for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot)
+      campaign_incarnations_[slot] = group_.get_member(slot).get_incarnation();
   }
 
   auto* candidate = std::get_if<Candidate>(&role_);

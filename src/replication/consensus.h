@@ -22,11 +22,9 @@ class Consensus {
   Leader* find_leader() { return std::get_if<Leader>(&role_); }
   const Leader* find_leader() const { return std::get_if<Leader>(&role_); }
   Follower* find_follower() { return std::get_if<Follower>(&role_); }
-  // Whether this node leads, and so many voters had lost their copies that none may have had some committed
-  // entry.
-  bool may_lack_entries() const {
-    return find_leader() != nullptr && replica_.get_state().integrity != CopyIntegrity::kIntact;
-  }
+  // Whether this node is or follows a leader at whose election so many voters had lost their copies that none
+  // may have had some committed entry.
+  bool may_lack_entries() const;
 
   // Only for the owner's process, when it creates the generation.
   void lead_first_term();
@@ -55,13 +53,17 @@ class Consensus {
  private:
   bool should_grant_pre_vote(std::size_t slot, const Poll& poll);
   void become_follower(Term term, Incarnation leader);
+  void advance_election(const SyncedState& synced);
+  // Whether a voter has restarted since this node's last campaign began.
+  bool has_restarted_voter() const;
 
   Context& context_;
   Group group_;
   Replica& replica_;
   std::variant<Follower, Candidate, Leader> role_;
   std::optional<Duration> campaign_silence_;
-  std::optional<PreVote> pre_vote_;  // Only a follower has one.
+  Supporters campaign_incarnations_{};  // The members' processes when the last campaign began.
+  std::optional<PreVote> pre_vote_;     // Only a follower has one.
 };
 
 }  // namespace hst::replication

@@ -13,6 +13,7 @@ class Follower {
       : context_(context), group_(group), leader_(leader) {}
 
   Incarnation get_leader() const { return leader_; }
+  bool has_accepted_append() const { return stream_id_ != Append::kRelayed; }
   // Null if the leader is unknown.
   Peer* find_leader_peer() const;
   // Also probes the leader, so that a later call can find it silent.

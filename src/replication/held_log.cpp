@@ -34,6 +34,22 @@ bool HeldLog::is_seal_due() const {
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
+bool HeldLog::is_renewal_due() const {
+  if (!table_.is_sealed() || get_replica().get_state().integrity == CopyIntegrity::kIntact ||
+      consensus_->may_lack_entries()) {
+    return false;
+  }
+  const Group& group = get_group();
+  bool is_local_voter = false;
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    if (!get_generation().members[slot].is_in_quorums()) continue;
+    const Peer& peer = group.get_member(slot);
+    if (context_.peers.is_silent(peer) || peer.get_health().is_disk_failed) return false;
+    is_local_voter |= slot == group.get_local_slot();
+  }
+  return is_local_voter;
+}
+
 DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
                                      QueryKind query, Duration failover_timeout) {
   const DeliveryAnswer answer = table_.get_answer(key, positions);
@@ -91,6 +107,19 @@ void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Mess
   }
 }
 
+SealReply HeldLog::answer_seal_query(const SealQuery& query) {
+  if (seal_monitor_) seal_monitor_->handle_query(query);
+  const bool is_seal_synced =
+      writer_.poll_synced_state().end_index >= table_.get_sealed_end_index().value_or(UINT64_MAX);
+  if (is_seal_synced && !is_renewal_due()) return {id_, std::nullopt};
+  return {id_, get_replica().get_progress()};
+}
+
+void HeldLog::handle_seal_reply(const Peer& sender, const SealReply& reply) {
+  const std::optional<std::size_t> slot = get_group().find_slot(sender);
+  if (slot && seal_monitor_) seal_monitor_->handle_reply(*slot, reply);
+}
+
 void HeldLog::request_generation(const Generation& generation) {
   if (generation.number <= std::max(requested_generation_, get_generation().number)) return;
   requested_generation_ = generation.number;
@@ -105,7 +134,7 @@ void HeldLog::handle_reconnection(const Peer& peer) {
   consensus_->handle_reconnection(*slot);
   proposals_.mark_all_unsent();
   inquiry_timer_ = {};
-  has_member_reconnected_ = true;
+  if (seal_monitor_) seal_monitor_->handle_reconnection(*slot);
 }
 
 void HeldLog::run_update(bool is_tick) {
@@ -125,6 +154,7 @@ void HeldLog::run_update(bool is_tick) {
   consensus_->update_role(writer_.poll_synced_state());
   if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
   writer_.write_changes(get_mutable_replica());
+  if (seal_monitor_) seal_monitor_->run_update(*consensus_);
   consensus_->send_messages(writer_.poll_synced_state());
   apply_committed_entries();
 }
@@ -138,15 +168,13 @@ void HeldLog::run_tick() {
   bool is_disturbed = owner_monitor_.is_lost(owner_monitor_.get_min_silence());
   // The links between all members are open in advance, so that an election needs no handshake.
   for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
-    if (!table_.is_sealed() || (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
+    if (!table_.is_sealed() || is_renewal_due() ||
+        (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
       context_.peers.monitor_peer(group.get_member(slot));
     }
     is_disturbed |= !context_.peers.is_usable(group.get_member(slot));
   }
   if (!table_.is_sealed() && inquiry_timer_.poll_due(now, is_disturbed)) send_inquiry();
-  // A sealed log may have no leader. The reply of a member that has lost its copy causes a relay.
-  if (std::exchange(has_member_reconnected_, false) && table_.is_sealed())
-    group.send_to_other_members(make_inquiry());
 }
 
 void HeldLog::send_inquiry() {
@@ -159,7 +187,7 @@ void HeldLog::send_inquiry() {
 
 bool HeldLog::needs_leader() const {
   if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
-  if (table_.is_sealed()) return false;
+  if (table_.is_sealed()) return is_renewal_due();
   // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
   return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
          (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
@@ -173,7 +201,8 @@ void HeldLog::seek_leader() {
   const Duration::rep failed_round_count = terms_since_commit_ / 3;
   const Duration min_silence =
       owner_monitor_.get_min_silence() * (1 + failed_round_count * failed_round_count);
-  if (follower->check_leader_lost(min_silence)) return consensus_->campaign(min_silence);
+  // A working leader refuses the pre-vote, and sends the Append that renews the copy.
+  if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
   // A stopping node has no members to offer.
   if (next_members_ && follower->find_leader_peer()->is_stopping()) return consensus_->campaign(0s);
 
@@ -192,6 +221,7 @@ void HeldLog::seek_leader() {
 void HeldLog::append_proposals(Leader& leader) {
   // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
+  if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
   if (next_members_) leader.append_command(CloseCommand{*next_members_});
 }
@@ -273,13 +303,15 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   table_.apply_seal(index, command);
   next_members_.reset();
   context_.storage.mark_sealed(id_, index + 1);
-  expiry_time_ = context_.schedule.get_time() + context_.config.answer_retention;
   if (index < recovered_commit_index_) {
     // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
-    expiry_time_ -=
-        std::max<Duration>(context_.file_system.get_time() - get_replica().get_entry(index).time, 0s);
+    seal_monitor_.emplace(
+        context_,
+        std::max<Duration>(context_.file_system.get_time() - get_replica().get_entry(index).time, 0s));
     return;
   }
+  seal_monitor_.emplace(context_, 0s);
+  context_.schedule.request_update();
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
                                          command.may_lack_entries ? ", and may lack committed records" : ""));

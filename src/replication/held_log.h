@@ -9,6 +9,7 @@
 #include "replication/owner_monitor.h"
 #include "replication/ownership_table.h"
 #include "replication/proposal_queue.h"
+#include "replication/seal_monitor.h"
 
 namespace hst::replication {
 
@@ -27,7 +28,10 @@ class HeldLog {
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
   // Whether it has been sealed for answer_retention.
-  bool has_expired() const { return context_.schedule.get_time() >= expiry_time_; }
+  bool has_expired() const { return seal_monitor_ && seal_monitor_->has_expired(); }
+  bool is_seal_under_replicated() const {
+    return seal_monitor_ && seal_monitor_->is_under_replicated(get_group());
+  }
 
   // The storage has the replica from an earlier process.
   void mark_recovered();
@@ -50,6 +54,8 @@ class HeldLog {
 
   // `message` has a header with this generation or an earlier one.
   void handle_message(Peer& sender, const GroupHeader& header, const Message& message);
+  SealReply answer_seal_query(const SealQuery& query);
+  void handle_seal_reply(const Peer& sender, const SealReply& reply);
   // This node is a member of `generation`, which it does not have yet.
   void request_generation(const Generation& generation);
   void handle_reconnection(const Peer& peer);
@@ -59,6 +65,8 @@ class HeldLog {
   Replica& get_mutable_replica() { return consensus_->get_group().get_replica(); }
   bool is_own() const { return id_ == context_.incarnation; }
   bool is_seal_due() const;
+  // Whether the log is sealed, and an election can decide whether this voter's copy is intact again.
+  bool is_renewal_due() const;
   Poll make_inquiry() const { return {get_replica().get_header(), get_replica().get_progress(), {}}; }
 
   void add_proposal(ProposalQueue::Item item);
@@ -88,10 +96,9 @@ class HeldLog {
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
   InquiryTimer inquiry_timer_;
-  bool has_member_reconnected_ = false;  // Since the last tick.
   BackoffTimer departure_timer_;
-  std::uint64_t requested_generation_ = 0;  // Since the last tick.
-  TimePoint expiry_time_ = kNever;
+  std::uint64_t requested_generation_ = 0;   // Since the last tick.
+  std::optional<SealMonitor> seal_monitor_;  // Set once the log is sealed.
 };
 
 }  // namespace hst::replication

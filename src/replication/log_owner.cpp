@@ -138,7 +138,7 @@ bool LogOwner::has_joined(const HeldLog& log, std::size_t slot) const {
 
 std::vector<LogMemberStatus> LogOwner::list_members() const {
   const HeldLog* log = find_log();
-  if (!log) return {{context_.config.node_name, LogMemberState::kJoining, 0}};
+  if (!log) return {{context_.config.node_name, LogMemberState::kJoining, 0, context_.incarnation}};
   const Leader* leader = log->get_consensus().find_leader();
   std::vector<LogMemberStatus> members;
   for (std::size_t slot = 0; slot < log->get_group().get_member_count(); ++slot) {
@@ -146,7 +146,8 @@ std::vector<LogMemberStatus> LogOwner::list_members() const {
     if (state == LogMemberState::kCurrent && !has_joined(*log, slot)) state = LogMemberState::kJoining;
     const Replica& replica = log->get_replica();
     const std::uint64_t synced_index = leader ? leader->get_synced_index(slot) : replica.get_commit_index();
-    members.push_back({log->get_generation().members[slot].name, state, replica.get_size_from(synced_index)});
+    members.push_back({log->get_generation().members[slot].name, state, replica.get_size_from(synced_index),
+                       log->get_group().get_member(slot).get_incarnation()});
   }
   return members;
 }

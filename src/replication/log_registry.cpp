@@ -139,6 +139,19 @@ void LogRegistry::report_missing_generation(Peer& sender, const GroupHeader& hea
   }
 }
 
+void LogRegistry::handle_seal_query(Peer& sender, const SealQuery& query) {
+  if (HeldLog* log = find_log(query.log))
+    return context_.peers.send_message(sender, log->answer_seal_query(query));
+  const Tombstone* tombstone = tombstones_.find_tombstone(query.log);
+  const bool has_expired = (tombstone && tombstone->is_sealed()) || tombstones_.is_evicted(query.log);
+  context_.peers.send_message(sender,
+                              SealReply{query.log, has_expired ? std::nullopt : std::optional(Progress{})});
+}
+
+void LogRegistry::handle_seal_reply(const Peer& sender, const SealReply& reply) {
+  if (HeldLog* log = find_log(reply.log)) log->handle_seal_reply(sender, reply);
+}
+
 void LogRegistry::handle_redirect(const Redirect& redirect) {
   const Generation& generation = redirect.generation;
   HeldLog* log = find_log(generation.log);

@@ -30,6 +30,8 @@ class LogRegistry {
                               QueryKind query, Duration failover_timeout);
 
   void handle_group_message(Peer& sender, const GroupHeader& header, const Message& message);
+  void handle_seal_query(Peer& sender, const SealQuery& query);
+  void handle_seal_reply(const Peer& sender, const SealReply& reply);
   void handle_redirect(const Redirect& redirect);
   void run_update(bool is_tick);
 

@@ -197,9 +197,24 @@ struct Redirect {
   HST_WIRE_FIELDS(generation, sealed_end_index)
 };
 
-using Message =
-    std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
-                 GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect>;
+// Asks a member whether it has a sealed log.
+struct SealQuery {
+  static constexpr std::uint8_t kType = 16;
+  Incarnation log;
+  Duration age{};  // The time since the commit of the seal.
+  HST_WIRE_FIELDS(log, age)
+};
+
+struct SealReply {
+  static constexpr std::uint8_t kType = 17;
+  Incarnation log;
+  std::optional<Progress> progress;  // Empty if the sender's copy is restored, or if it will never hold one.
+  HST_WIRE_FIELDS(log, progress)
+};
+
+using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
+                             Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
+                             Proposal, Redirect, SealQuery, SealReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

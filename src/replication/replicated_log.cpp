@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "hst/error.h"
@@ -35,7 +36,8 @@ OrphanedLogStatus get_orphan_status(const HeldLog& log) {
   const Group& group = log.get_group();
   OrphanedLogStatus status{log.get_id(), {}, group.has_usable_quorum()};
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-    status.members.push_back({group.get_member(slot).get_name(), group.get_member_state(slot), 0});
+    status.members.push_back({group.get_member(slot).get_name(), group.get_member_state(slot), 0,
+                              group.get_member(slot).get_incarnation()});
   }
   return status;
 }
@@ -127,6 +129,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     }
     std::visit(Overloaded{
                    [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
+                   [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
+                   [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
                    [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
                    [&](const SuccessorReply& reply) { resumes.handle_reply(reply); },
                    [&](const RepairMessage& repair) {
@@ -168,6 +172,22 @@ std::string_view to_string(LogMemberState state) {
   constexpr std::array<std::string_view, 5> kNames{"current", "joining", "restarted", "disk_failed",
                                                    "unreachable"};
   return kNames.at(static_cast<std::size_t>(state));
+}
+
+std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& statuses) {
+  std::map<std::string_view, Incarnation> incarnations;
+  for (const ReplicationStatus& status : statuses) {
+    if (!status.members.empty()) incarnations[status.members.front().name] = status.log;
+  }
+  std::set<Incarnation> logs;
+  for (const ReplicationStatus& status : statuses) {
+    logs.insert(status.under_replicated_logs.begin(), status.under_replicated_logs.end());
+    for (const LogMemberStatus& member : status.members) {
+      const auto actual = incarnations.find(member.name);
+      if (actual != incarnations.end() && actual->second != member.incarnation) logs.insert(status.log);
+    }
+  }
+  return logs.size();
 }
 
 ReplicatedLog::ReplicatedLog(const std::string& directory, ReplicatedLogConfig config)
@@ -258,6 +278,7 @@ ReplicationStatus ReplicatedLog::get_status() const {
   }
   for (const auto& [id, log] : self.registry.get_logs()) {
     if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;
+    if (log.is_seal_under_replicated()) under_replicated_logs.insert(id);
     if (!log.is_orphaned()) continue;
     status.orphaned_logs.push_back(get_orphan_status(log));
     under_replicated_logs.insert(id);

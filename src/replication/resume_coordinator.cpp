@@ -70,6 +70,7 @@ ResumeResult ResumeCoordinator::claim_ownership(const ResumeRequest& request, At
     if (!*is_replaceable) return ResumeDenied{"an earlier resume may have continued the connection"};
     replaced_epoch = recorded->epoch;
   }
+  if (log.get_consensus().may_lack_entries()) return ResumeDenied{"the log may have lost an earlier resume"};
   if (!owner_.can_commit()) return ResumePending{};
   Successor successor{request.epoch, context_.incarnation, owner_.get_committed_position(), 0, {}};
   update_group(successor, registry_.find_group(context_.incarnation));

@@ -159,6 +159,35 @@ TEST(FenceTest, SealedLogSurvivesTheLossOfEachDiskInTurn) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 
+TEST(FenceTest, LargeSealedLogsAreRestoredWhenTheRepairIsReportedComplete) {
+  GroupFixture group;
+  // The relay of one log fills the link, so the others must wait.
+  constexpr std::size_t kOrderSize = 100'000;
+  std::vector<OwnershipId> ownerships;
+  for (const std::size_t member : {0, 1, 2, 0, 1, 2, 0, 1, 2}) {
+    group.ownership = ownerships.emplace_back(group.workload.open_connection(member));
+    ASSERT_TRUE(group.commit_order(1s, kOrderSize));
+    group.restart_with_empty_disk(member);
+    ASSERT_TRUE(group.wait_for_full_replication());
+    for (const OwnershipId& ownership : ownerships) {
+      ASSERT_EQ(group.workload.query_process(group.cluster.get_process(member), ownership, QueryKind::kProbe),
+                make_delivered(kOrderSize));
+    }
+  }
+}
+
+TEST(FenceTest, RestoredCopyOfASealedLogExpiresWithTheOthers) {
+  GroupFixture group({.answer_retention = 10s});
+  group.cluster.restart_node(0);
+  group.cluster.run_for(8s);
+  group.restart_with_empty_disk(1);
+  Process& process = group.cluster.get_process(1);
+  group.cluster.run_for(1s);
+  EXPECT_EQ(group.workload.query_process(process, group.ownership, QueryKind::kProbe), make_delivered(100));
+  group.cluster.run_for(2s);
+  EXPECT_EQ(group.workload.query_process(process, group.ownership, QueryKind::kProbe), kUnknown);
+}
+
 TEST(FenceTest, ExpiredAnswerIsUnknownAndNeverNothing) {
   GroupFixture group({.answer_retention = 10s});
   const OwnershipId idle = group.workload.open_connection(0);
@@ -255,6 +284,56 @@ TEST(FenceTest, TwoEmptyDisksGiveNoOffsetAfterAFurtherRestartAtAnyStep) {
       group.cluster.run_for(duration);
     }
     EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  }
+}
+
+TEST(FenceTest, DeposedLeaderAndTwoEmptyDisksGiveNoOffset) {
+  for (const Duration second_link_delay : {0s, 1s}) {
+    SCOPED_TRACE(second_link_delay.count());
+    GroupFixture group;
+    Process& leader = group.cluster.get_process(2);
+    group.cluster.get_process(0).is_paused = true;
+    for (int count = 0; count < 20; ++count) {
+      group.workload.query_process(leader, group.ownership, QueryKind::kProbe);
+      group.cluster.run_for(Workload::kQueryInterval);
+    }
+    ASSERT_EQ(leader.log->get_status().election_count, 1U);
+    group.cluster.set_node_isolated(2, true);
+    group.cluster.get_process(0).is_paused = false;
+    ASSERT_TRUE(group.commit_order(100ms));
+
+    for (const std::size_t member : {0, 1}) group.restart_with_empty_disk(member);
+    group.cluster.run_for(40s);  // The old links fail, with the messages of the later term.
+    group.cluster.set_link_cut(1, 2, false);
+    group.cluster.run_for(second_link_delay);
+    group.cluster.set_link_cut(0, 2, false);
+    // The client has not received the acknowledgement of the second order, so it reports no position.
+    const auto query_leader = [&] {
+      return leader.log->answer_query(group.ownership, {}, QueryKind::kFence, {});
+    };
+    query_leader();
+    group.cluster.run_for(3s);
+    EXPECT_EQ(query_leader(), kUnknown);
+  }
+}
+
+TEST(FenceTest, LogThatBeganWithoutOneMemberSurvivesARestartOfEachOther) {
+  for (const std::size_t erased_index : {0, 1}) {
+    SCOPED_TRACE(erased_index);
+    GroupFixture group;
+    group.cluster.kill_node(2);
+    group.cluster.restart_node(0);
+    ASSERT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(0).can_commit(); }));
+    group.ownership = group.workload.open_connection(0);
+    ASSERT_TRUE(group.commit_order());
+
+    group.cluster.kill_node(1 - erased_index);
+    group.restart_with_empty_disk(erased_index);
+    group.cluster.restart_node(2);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending) << "neither has the order";
+    group.cluster.kill_node(2);
+    group.cluster.restart_node(1 - erased_index);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
   }
 }
 

@@ -38,6 +38,11 @@ struct GroupFixture {
   bool is_member(std::size_t node_index) {
     return std::ranges::count(cluster.list_members(0), node_index) > 0;
   }
+  void restart_with_empty_disk(std::size_t node_index) {
+    cluster.kill_node(node_index);
+    cluster.get_disk(node_index).erase_files();
+    cluster.restart_node(node_index);
+  }
   bool stop_node(std::size_t node_index, Duration timeout) {
     ReplicatedLog& log = cluster.get_log(node_index);
     log.start_close();

@@ -94,6 +94,21 @@ TEST(MembershipTest, RestartedMemberBecomesAnOriginalAgain) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
 }
 
+TEST(MembershipTest, LogCountsAsUnderReplicatedBeforeItsOwnerNoticesARestart) {
+  GroupFixture group({.node_count = 6});
+  const auto count_logs = [&] {
+    std::vector<ReplicationStatus> statuses(group.cluster.get_node_count());
+    for (std::size_t index = 0; index < statuses.size(); ++index)
+      statuses[index] = group.cluster.get_log(index).get_status();
+    return count_under_replicated_logs(statuses);
+  };
+  group.cluster.run_for(500ms);  // The owner's next message is a heartbeat.
+  group.restart_with_empty_disk(group.members[2]);
+  ASSERT_TRUE(group.wait_for_full_replication(100ms)) << "no single node knows of a missing copy";
+  EXPECT_EQ(count_logs(), 2U);
+  EXPECT_TRUE(group.cluster.run_until([&] { return count_logs() == 0; }));
+}
+
 TEST(MembershipTest, DrainedMembersRedirectAfterARestart) {
   GroupFixture group({.node_count = 6});
   for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], true);

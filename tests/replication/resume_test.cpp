@@ -78,6 +78,39 @@ TEST(ResumeTest, RetryReplacesOnlyASuccessorThatWasNeverActivated) {
   EXPECT_TRUE(has_resume_result<ResumeDenied>(group, 1));
 }
 
+TEST(ResumeTest, SealedLogGrantsOneResumeWhileEachDiskIsLostInTurn) {
+  GroupFixture group;
+  const auto replace_each_disk = [&] {
+    for (const std::size_t member : {0, 1, 2, 0}) {
+      group.restart_with_empty_disk(member);
+      ASSERT_TRUE(group.wait_for_full_replication());
+    }
+  };
+  replace_each_disk();
+  EXPECT_TRUE(has_resume_result<ResumeGranted>(group, 1));
+  group.cluster.run_for(10ms);
+  replace_each_disk();
+  EXPECT_TRUE(has_resume_result<ResumeDenied>(group, 2));
+}
+
+TEST(ResumeTest, SealedLogThatMayHaveLostAResumeGrantsNoOther) {
+  for (const std::size_t member : {0, 1, 2}) {
+    SCOPED_TRACE(member);
+    GroupFixture group;
+    group.cluster.restart_node(0);
+    ASSERT_TRUE(group.wait_for_full_replication());
+    group.cluster.set_node_isolated(0, true);
+    ASSERT_TRUE(has_resume_result<ResumeGranted>(group, 1));
+    group.cluster.run_for(100ms);
+
+    for (const std::size_t node_index : {1, 2}) group.restart_with_empty_disk(node_index);
+    group.cluster.set_node_isolated(0, false);
+    ASSERT_TRUE(group.wait_for_full_replication());
+    EXPECT_TRUE(has_resume_result<ResumeDenied>(group, member));
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  }
+}
+
 TEST(ResumeTest, DelayedFirstAttemptDoesNotFenceTheSecond) {
   GroupFixture group;
   group.cluster.kill_node(0);
