@@ -41,7 +41,7 @@ Each needs more than one lost disk, or an operator's command.
 
 | Finding | Fix |
 |---|---|
-| An election without every commit used to imply a restarted owner, and thus a seal. With an owner that does not vote, it committed a fence on a short copy | Such a leader appends only the seal. **The audit's case still fails:** its leader had been cut off and deposed, and commits with the two empty disks without any election. Detecting that needs the integrity in acknowledgements, and a seal that commits together with the pending entries |
+| An election without every commit used to imply a restarted owner, and thus a seal. With an owner that does not vote, it committed a fence on a short copy | Such a leader appends only the seal. The audit's case still failed: its leader had been cut off and deposed, and committed with the two empty disks without any election. [sealed-logs.md](sealed-logs.md) has the fix |
 | That leader marked all copies as intact, so a second election before its seal forgot the loss | APPEND carries the leader's integrity |
 | `hst ctl recover` let a running owner continue a log that its new members had sealed, which duplicated records in the feed | The command asks every node for the log's newest generation |
 
@@ -50,4 +50,4 @@ Each needs more than one lost disk, or an operator's command.
 With faster repairs, the exchange test erased ten disks during one keepalive interval of its idle client. Repair copied the sealed log's entries, but not its
 table, so no member could answer. A holder now polls the members after a reconnection, and relays the log. The first version sent that poll at once, ahead of
 the link's first heartbeat, which closed the link again and again. Of three runs with 100 kills since, one passed, one was stopped after 94, and in one the
-idle client's final offset was still unknown. That is not diagnosed. Tombstones are not renewed either, and the relay does not count in `under_replicated_count`.
+idle client's final offset was still unknown. [sealed-logs.md](sealed-logs.md) has the cause.

@@ -37,7 +37,7 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 13 | With the owner destroyed and a corrupt batch on the only other holder, `hst ctl recover` gives a final offset that is too low | Fixed: unknown |
 | 14 | A logon fails at once, instead of being retried, while no admission node can commit. Seed 406 had a similar failure with one of them draining | Fixed: the refusal has a retry delay |
 | 15 | `hst ctl recover` let an isolated owner continue a log that new voters had sealed. The feed had 2,000 of 1,500 bytes | Fixed: the command refuses |
-| 16 | A deposed leader and two voters with empty disks give a final offset of 500 where 1,000 bytes were committed | **Open**; beyond P6, and documented |
+| 16 | A deposed leader and two voters with empty disks give a final offset of 500 where 1,000 bytes were committed | [Fixed](sealed-logs.md): unknown |
 | 17 | After two empty disks, a second election before the seal forgot the loss, and gave 501 for 1,000 | Fixed: unknown |
 | 18 | An owner that had missed whole generations called its intact log damaged, and never got them | Fixed: incomplete until the repair |
 | 19 | A half-closed connection was not resumed if its fenced owner completed it late | Fixed |
