@@ -18,6 +18,8 @@ function(hst_add_module name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
+set(HST_TEST_LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/isolate_network.sh)
+
 # hst_add_test(NAME DEPENDENCY... [SHARD_COUNT COUNT] [PROPERTIES NAME VALUE...]): a GoogleTest program of the
 # current directory's sources. CTest runs it as NAME, or as the shards NAME_1 to NAME_COUNT.
 function(hst_add_test name)
@@ -29,13 +31,13 @@ function(hst_add_test name)
   # Optimizing the assertions takes longer than running them. At this level GCC's flow analysis has false positives.
   target_compile_options(${name} PRIVATE -Og $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   if(NOT test_SHARD_COUNT)
-    add_test(NAME ${name} COMMAND ${name})
+    add_test(NAME ${name} COMMAND ${HST_TEST_LAUNCHER} $<TARGET_FILE:${name}>)
     set_tests_properties(${name} PROPERTIES TIMEOUT 900 ${test_PROPERTIES})
     return()
   endif()
   foreach(shard RANGE 1 ${test_SHARD_COUNT})
     math(EXPR shard_index "${shard} - 1")
-    add_test(NAME ${name}_${shard} COMMAND ${name})
+    add_test(NAME ${name}_${shard} COMMAND ${HST_TEST_LAUNCHER} $<TARGET_FILE:${name}>)
     # COST starts these long tests first.
     set_tests_properties(${name}_${shard} PROPERTIES TIMEOUT 900 COST 100 ${test_PROPERTIES}
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARD_COUNT};GTEST_SHARD_INDEX=${shard_index}")
@@ -50,7 +52,7 @@ set(HST_PYTHON_COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/
 # a program lacks the sanitizers' runtime, so sanitizer builds omit the test.
 function(hst_add_consumer_test name)
   if(NOT "${CMAKE_CXX_FLAGS} ${CMAKE_CXX_FLAGS_RELEASE}" MATCHES -fsanitize)
-    add_test(NAME ${name} COMMAND ${ARGN})
+    add_test(NAME ${name} COMMAND ${HST_TEST_LAUNCHER} ${ARGN})
     set_tests_properties(${name} PROPERTIES TIMEOUT 900
                          ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${PROJECT_BINARY_DIR})
   endif()
