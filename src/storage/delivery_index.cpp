@@ -1,5 +1,7 @@
 #include "storage/delivery_index.h"
 
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace hst::storage {
@@ -53,7 +55,13 @@ void DeliveryIndex::start_eviction() {
     if (std::exchange(delivery.is_idle, true))
       idle_entries.push_back({key.first, key.second, delivery.end_offset, delivery.position});
   }
-  idle_entries.resize(idle_entries.size() - idle_entries.size() % kBlockEntryCount);
+  // The newest entries stay in memory, so the choice does not depend on the map's random order.
+  const auto remainder =
+      idle_entries.end() - static_cast<std::ptrdiff_t>(idle_entries.size() % kBlockEntryCount);
+  std::ranges::nth_element(idle_entries, remainder, {}, [](const IndexFile::Entry& entry) {
+    return std::tuple{entry.position, entry.connection, entry.epoch};
+  });
+  idle_entries.erase(remainder, idle_entries.end());
   if (idle_entries.empty()) return finish_eviction({});
   file_->start_write(std::move(idle_entries));
 }

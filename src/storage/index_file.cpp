@@ -86,6 +86,8 @@ Duration IndexFile::run_jobs() {
 }
 
 void IndexFile::write_blocks() {
+  std::ranges::sort(write_entries_, {},
+                    &Entry::position);  // Retention can then free the first blocks earlier.
   std::size_t written_count = 0;
   for (Block& block : write_blocks_) {
     const auto entries = std::span(write_entries_).subspan(written_count, kBlockEntryCount);
