@@ -49,6 +49,10 @@ void OffsetBuffer::set_size(std::size_t size) {
   size_ = size;
 }
 
+std::size_t OffsetBuffer::get_headroom_size(std::size_t size) const {
+  return headroom_ == Headroom::kFull ? size : std::max(std::min(size, kShrinkThreshold), size / 4);
+}
+
 void OffsetBuffer::write(StreamOffset offset, ByteView data) {
   if (data.empty()) return;
   const std::size_t size = std::max<std::size_t>(size_, offset + data.size() - begin_);
@@ -56,8 +60,7 @@ void OffsetBuffer::write(StreamOffset offset, ByteView data) {
             offset.get_value(), data.size(), begin_.get_value());
   if (capacity_ == 0 && size <= BlockPool::kBlockSize)
     set_storage(budget_.pool.take_block(), BlockPool::kBlockSize);
-  // Half of the storage is free after each move, so a byte is moved once on average.
-  if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, 2 * size));
+  if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, size + get_headroom_size(size)));
   std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
   if (size > size_) is_blocked_ = false;
   set_size(size);

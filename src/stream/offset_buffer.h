@@ -39,7 +39,14 @@ struct BufferBudget {
 // Contiguous storage for a sliding range of stream bytes. It holds no memory while it is empty.
 class OffsetBuffer {
  public:
-  explicit OffsetBuffer(BufferBudget& budget) : budget_(budget) {}
+  // The free storage that a buffer of many megabytes has after it has moved its content.
+  enum class Headroom : std::uint8_t {
+    kFull,     // As much as the content, so a byte is moved once on average.
+    kQuarter,  // A quarter of that, so a byte is moved up to four times.
+  };
+
+  explicit OffsetBuffer(BufferBudget& budget, Headroom headroom = Headroom::kFull)
+      : budget_(budget), headroom_(headroom) {}
   ~OffsetBuffer() { set_size(0); }
   OffsetBuffer(const OffsetBuffer&) = delete;
   OffsetBuffer& operator=(const OffsetBuffer&) = delete;
@@ -80,6 +87,7 @@ class OffsetBuffer {
   // Returns whether `quota` then allows `size`.
   bool request_exemption(BufferQuota& quota, std::size_t size) const;
   void set_size(std::size_t size);
+  std::size_t get_headroom_size(std::size_t size) const;
   // Moves the content to the start of the storage and resizes that.
   void reallocate(std::size_t capacity);
   void set_storage(Block storage, std::size_t capacity);
@@ -92,6 +100,7 @@ class OffsetBuffer {
   std::uint32_t size_ = 0;
   std::uint32_t capacity_ = 0;
   bool is_blocked_ = false;
+  Headroom headroom_;
 };
 
 }  // namespace hst::core

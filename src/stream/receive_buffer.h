@@ -10,7 +10,9 @@ namespace hst::core {
 // Invariant: acknowledged <= consumed <= contiguous offset.
 class ReceiveBuffer {
  public:
-  ReceiveBuffer(std::size_t capacity, BufferBudget& budget) : buffer_(budget), capacity_(capacity) {}
+  // Unlike a send buffer, it stays full only while the application lags, so its peak memory matters most.
+  ReceiveBuffer(std::size_t capacity, BufferBudget& budget)
+      : buffer_(budget, OffsetBuffer::Headroom::kQuarter), capacity_(capacity) {}
 
   // Returns whether the bytes are held now or were consumed before. If not, their packet must not be SACKed.
   [[nodiscard]] bool insert(StreamOffset offset, ByteView data, bool has_fin);
