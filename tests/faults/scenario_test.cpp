@@ -1,4 +1,4 @@
-// Fault scenarios. Those from scenarios/ have less load, and the same events and timing.
+// Fault scenarios. Those from scenarios/ have less load, and the same events at the same times.
 #include <absl/strings/str_replace.h>
 
 #include "support/files.h"
@@ -24,8 +24,10 @@ class FaultScenarioTest : public runner::RunFixture {
         name, {{"count = 1000, order_rate = 6000", "count = 200, order_rate = 400"},
                {"count = 500, order_rate = 2000", "count = 100, order_rate = 200"},
                {"report_rate = 500", "report_rate = 50"},
-               // Leaves about seven handoffs in progress at each gateway, so that every fault meets one.
                {" rate = 1000", " rate = 600"},
+               // That rate leaves about seven handoffs in progress at each gateway. This class adds as many,
+               // which outlast a stall of the machine, so that every fault meets one.
+               {"terminals = [", "terminals = [{ name = 'distant', count = 120, link = { rtt = '300ms' } },"},
                {"established = 1000", "established = 200"},
                {"min = 100 ", "min = 20 "},
                {"min = 500 ", "min = 100 "},
@@ -128,9 +130,14 @@ TEST_F(FaultScenarioTest, SlowDisk) {
 }
 
 TEST_F(FaultScenarioTest, CrashMatrix) {
-  expect_reduced_pass("crash_matrix",
-                      {{"count = 3000, order_rate = 10000", "count = 1200, order_rate = 1000"},
-                       {"\"trading\", rate = 1000", "\"trading\", rate = 600"}});
+  expect_reduced_pass(
+      "crash_matrix",
+      {{"count = 3000, order_rate = 10000", "count = 1200, order_rate = 1000"},
+       {"\"trading\", rate = 1000", "\"trading\", rate = 600"},
+       // A phase is empty after a process has stalled for that phase's longest duration.
+       {R"(server_link = { rtt = "100ms" })", R"(server_link = { rtt = ["100ms", "300ms"] })"},
+       // At the same rate, the logons reach their last phase a second before the first fault.
+       {R"(count = 3000, connect_at = ["1s")", R"(count = 3215, connect_at = ["0s")"}});
 }
 
 TEST_F(FaultScenarioTest, ChainedUpload) { expect_chained_pass("chained_bulk"); }
