@@ -61,8 +61,10 @@ void DirectoryWatcher::apply_change(const DirectoryChange& change, SaveCallback 
   local_changes_.add_change(change);
   update_view();
   if (callback) save_callbacks_.push_back(std::move(callback));
-  if (directory_file_.empty()) return update_etcd_cache();
-  reload_directory_file();
+  if (!directory_file_.empty()) return reload_directory_file();
+  // An unrevoke that etcd has already reported must not hide its next revocation of the same entry.
+  local_changes_.add_revocations(stored_state_);
+  update_etcd_cache();
 }
 
 void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {

@@ -137,6 +137,17 @@ TEST_F(EtcdStoreTest, RevocationOutlastsDataLoss) {
   EXPECT_TRUE(view.get_directory().is_account_revoked("mallory"));
 }
 
+TEST_F(EtcdStoreTest, UnrevokeRequestThatFollowsItsWatchEventHidesNoLaterRevocation) {
+  const std::string entry = make_account_revocation("mallory");
+  DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  view.apply_change({.revocations = {{entry, false}}});
+  store.save_change({.revocations = {{entry, true}}});
+  store.save_change({.drain_marks = {{"a", true}}});
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark("a"); }));
+  EXPECT_TRUE(view.get_directory().is_account_revoked("mallory"));
+}
+
 TEST_F(EtcdStoreTest, WatchReloadsAfterCompaction) {
   std::stop_source stop;
   std::vector<std::size_t> mark_counts;
