@@ -33,7 +33,7 @@ MutableByteView append_header(Bytes& output, const Header& header, MessagePart p
   const auto header_bytes = std::bit_cast<std::array<std::uint8_t, kHeaderSize>>(header);
   const ByteView header_part =
       ByteView{header_bytes}.subspan(part.begin, std::min(kHeaderSize - part.begin, size));
-  std::ranges::copy(header_part, space.begin());
+  std::copy(header_part.begin(), header_part.end(), space.begin());
   return space.subspan(header_part.size());
 }
 

@@ -35,7 +35,7 @@ std::uint64_t compute_header_checksum(ByteView header, std::uint64_t seed = 0) {
 
 template <typename Value>
 void store_value(const Value& value, MutableByteView output) {
-  std::ranges::copy(view_value(value), output.begin());
+  std::copy_n(view_value(value).begin(), sizeof value, output.begin());
 }
 
 }  // namespace

@@ -81,7 +81,7 @@ void OffsetBuffer::release(StreamOffset offset) {
     budget_.pool.release_block(std::move(storage_), capacity_);
     head_ = capacity_ = 0;
     reallocate(std::size_t{2} * size_);
-    std::ranges::copy(content, storage_.get());
+    std::copy(content.begin(), content.end(), storage_.get());
   }
 }
 

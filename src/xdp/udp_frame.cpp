@@ -90,15 +90,16 @@ std::size_t write_frame(const Hop& hop, const SocketAddress& source, const Socke
   store_value(frame.data(), EthernetHeader{hop.remote, hop.local, htons(layout.ether_type)});
   const MutableByteView packet = frame.subspan(FrameLayout::kIpOffset);
   write_ip_header(is_ipv4, udp_size, packet.data());
-  std::ranges::copy(ByteView{source.ip}.last(layout.address_size), &frame[layout.source_offset]);
-  std::ranges::copy(ByteView{destination.ip}.last(layout.address_size),
-                    &frame[layout.get_destination_offset()]);
+  std::copy(source.ip.end() - layout.address_size, source.ip.end(), &frame[layout.source_offset]);
+  std::copy(destination.ip.end() - layout.address_size, destination.ip.end(),
+            &frame[layout.get_destination_offset()]);
   if (is_ipv4) store_value(&packet[offsetof(iphdr, check)], compute_checksum(packet.first(sizeof(iphdr))));
 
   std::uint8_t* udp = &frame[layout.get_udp_offset()];
   store_value(udp,
               std::array<std::uint16_t, 4>{htons(source.port), htons(destination.port), htons(udp_size)});
-  std::ranges::copy(payload, udp + sizeof(udphdr));
+  // In libstdc++ 12, std::ranges::copy copies constant bytes one at a time.
+  std::copy(payload.begin(), payload.end(), udp + sizeof(udphdr));
   // The pseudo-header consists of the addresses, the protocol and the size.
   const std::uint16_t checksum =
       compute_checksum(frame.subspan(layout.source_offset), htons(IPPROTO_UDP) + htons(udp_size));
