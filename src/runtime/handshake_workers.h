@@ -1,6 +1,8 @@
 #pragma once
 
-#include <array>
+#include <sched.h>
+
+#include <vector>
 
 #include "hst/event_loop.h"
 #include "support/background_worker.h"
@@ -33,14 +35,21 @@ class HandshakeWorkers {
  private:
   // Enough to stay busy during one loop iteration. A longer queue belongs in the endpoint, which can shed it.
   static constexpr std::size_t kMaxTaskCount = 4;
+  static constexpr std::size_t kWorkerCount = 3;
 
   struct Worker {
     std::size_t task_count = 0;
     BackgroundWorker thread;
   };
 
+  // On a single CPU, a worker only adds context switches and splits the loop's batches.
+  static bool has_single_cpu() {
+    cpu_set_t cpus;
+    return sched_getaffinity(0, sizeof cpus, &cpus) == 0 && CPU_COUNT(&cpus) == 1;
+  }
+
   EventLoop& loop_;
-  std::array<Worker, 3> workers_;
+  std::vector<Worker> workers_{has_single_cpu() ? 0 : kWorkerCount};
 };
 
 }  // namespace hst::runtime
