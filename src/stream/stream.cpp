@@ -14,6 +14,12 @@ Duration get_answer_timeout(Duration answer_time) {
   return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
 }
 
+// Otherwise the history starts with the first symbol, and the losses before it need a retransmission. On a
+// short path that is no slower than a symbol, which waits for a later packet.
+bool needs_early_history(const LossRecovery& recovery) {
+  return recovery.get_long_term_loss_rate() > 0 && recovery.get_rtt().get_minimum() > kAckDelay;
+}
+
 }  // namespace
 
 Stream::Stream(const RecoveryProfile& profile, const BufferLimits& limits)
@@ -41,7 +47,7 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
   sender_ =
       SegmentSender(sender_.get_profile(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
   sender_.set_peer_queue_delay(peer_queue_delay);
-  if (estimate.loss_counts.lost > 0) receive_buffer_.keep_history();
+  if (needs_early_history(sender_.get_recovery())) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
   window_repeat_count_ = 1;
@@ -78,7 +84,7 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   if (packet.data.size() >= kBaseDatagramSize ||
       (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
     receive_buffer_.discard_history();
-  } else if (!packet.data.empty() && sender_.get_recovery().get_long_term_loss_rate() > 0) {
+  } else if (!packet.data.empty() && needs_early_history(sender_.get_recovery())) {
     receive_buffer_.keep_history();
   }
   sender_.handle_feedback(now, packet, send_buffer_);

@@ -75,6 +75,18 @@ TEST_F(IdleConnectionTest, LossLeavesNoAllocation) {
   EXPECT_LT(mallinfo2().uordblks, initial_size + 24 * kConnectionCount);
 }
 
+TEST_F(IdleConnectionTest, NearbyClientGetsNoRepairHistoryAfterLoss) {
+  constexpr std::size_t kConnectionCount = 400;
+  if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer has replaced malloc";
+  open_connections(kConnectionCount);
+  exchange_orders(/*loses_first_packet=*/true);
+  const std::size_t initial_size = mallinfo2().uordblks;
+  for (const ConnectionHandle handle : client_handles) ASSERT_EQ(client.write(handle, Bytes(500)).size, 500);
+  run_for(10ms);
+  // Each reply keeps one block until its late acknowledgement. A history would hold as much at each side.
+  EXPECT_LT(mallinfo2().uordblks, initial_size + 1000 * kConnectionCount);
+}
+
 TEST_F(IdleConnectionTest, QuotaAboveItsOwnBuffersAppliesOnceAPartnerJoins) {
   constexpr std::size_t kQuota = kSendBufferSize * 3 / 2;
   open_connections(2);
