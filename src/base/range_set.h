@@ -20,8 +20,9 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-// A set of values, stored as ascending ranges that neither overlap nor touch.
-template <typename Value>
+// A set of values, stored as ascending ranges that neither overlap nor touch. Up to `kInlineCount`
+// ranges need no allocation.
+template <typename Value, std::size_t kInlineCount = 1>
 class RangeSet {
  public:
   auto begin() const { return ranges_.begin(); }
@@ -42,6 +43,10 @@ class RangeSet {
   void insert(Range<Value> added) {
     if (added.is_empty()) return;
     if (empty() || ranges_.back().end < added.begin) return ranges_.push_back(added);
+    if (ranges_.back().end == added.begin) {
+      ranges_.back().end = added.end;
+      return;
+    }
     const auto first = std::partition_point(ranges_.begin(), ranges_.end(),
                                             [&](const auto& range) { return range.end < added.begin; });
     auto last = first;
@@ -90,7 +95,7 @@ class RangeSet {
     return std::partition_point(begin(), end(), [&](const auto& range) { return range.end <= value; });
   }
 
-  absl::InlinedVector<Range<Value>, 1> ranges_;
+  absl::InlinedVector<Range<Value>, kInlineCount> ranges_;
 };
 
 using OffsetRange = Range<StreamOffset>;

@@ -86,10 +86,10 @@ OutgoingPacket Channel::start_packet(EndpointContext& context, const Stream& str
   const SendBuffer& buffer = stream.get_send_buffer();
   const bool is_wide = std::max(next_number_ - sacked_end_,
                                 buffer.get_end_offset() - buffer.get_saved_offset()) >= kMaxNarrowSpan;
-  OutgoingPacket packet{.header = {.destination = {peer_route_, get_epoch_tag(epoch_)},
-                                   .is_wide = is_wide,
-                                   .number = next_number_},
-                        .frames = Writer(context.frame_buffer)};
+  OutgoingPacket packet(context.frame_buffer);
+  packet.header.destination = {peer_route_, get_epoch_tag(epoch_)};
+  packet.header.is_wide = is_wide;
+  packet.header.number = next_number_;
   if (path_response_count_ > 0) {
     --path_response_count_;
     packet.frames.write_tagged(PathResponseFrame{path_response_});

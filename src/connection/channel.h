@@ -66,14 +66,14 @@ class Channel {
   SocketAddress peer_address_;
   Side side_;
   bool is_peer_wide_ = true;  // The peer may have too much outstanding to expand a narrow acknowledgement.
-  std::uint8_t path_response_count_ = 0;
   Token path_response_;
   TimePoint last_receive_time_;
   PacketNumber next_number_;
   PacketNumber segment_end_;  // After the last packet sent with a segment.
   PacketNumber sacked_end_;
   PacketNumber received_end_;
-  ReceivedPackets received_;
+  [[no_unique_address]] ReceivedPackets received_;  // The next member uses its padding.
+  std::uint8_t path_response_count_ = 0;
   EpochVotes votes_;
   Secret secret_;
 };

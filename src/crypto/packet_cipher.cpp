@@ -1,8 +1,10 @@
 #include "crypto/packet_cipher.h"
 
+#include <endian.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "crypto/aes_gcm.h"
@@ -35,8 +37,11 @@ class KeyCache {
 
 AesGcm::Nonce make_nonce(const PacketKey& key, std::uint64_t packet_number) {
   AesGcm::Nonce nonce = key.iv;
-  for (std::size_t index = 0; index < sizeof packet_number; ++index)
-    nonce[nonce.size() - 1 - index] ^= static_cast<std::uint8_t>(packet_number >> 8 * index);
+  constexpr std::size_t kOffset = sizeof nonce - sizeof packet_number;
+  std::uint64_t suffix = 0;
+  std::memcpy(&suffix, &key.iv[kOffset], sizeof suffix);
+  suffix ^= htobe64(packet_number);
+  std::memcpy(&nonce[kOffset], &suffix, sizeof suffix);
   return nonce;
 }
 
@@ -55,14 +60,14 @@ void PacketCipher::seal(const PacketKey& key, std::uint64_t packet_number, ByteV
   AesGcm& cipher = context_->encryption.get_cipher(key.key);
   const AesGcm::Tag tag =
       cipher.encrypt_message(make_nonce(key, packet_number), associated_data, plaintext, output);
-  std::ranges::copy(tag, output + plaintext.size());
+  std::copy(tag.begin(), tag.end(), output + plaintext.size());
 }
 
 bool PacketCipher::open(const PacketKey& key, std::uint64_t packet_number, ByteView associated_data,
                         ByteView ciphertext, std::uint8_t* output) {
   HST_CHECK(ciphertext.size() >= kTagSize, "ciphertext size={} is less than the tag size", ciphertext.size());
   AesGcm::Tag tag;
-  std::ranges::copy(ciphertext.last<kTagSize>(), tag.begin());
+  std::copy_n(ciphertext.end() - kTagSize, kTagSize, tag.begin());
   AesGcm& cipher = context_->decryption.get_cipher(key.key);
   return cipher.decrypt_message(make_nonce(key, packet_number), associated_data,
                                 ciphertext.first(ciphertext.size() - kTagSize), tag, output);

@@ -41,7 +41,7 @@ class VoteExchange {
 
  private:
   VoteFrame frame_;
-  RepeatTimer timer_;
+  [[no_unique_address]] RepeatTimer timer_;  // The next member uses its padding.
   ReplyCounter replies_;
 };
 

@@ -74,9 +74,9 @@ class LossRecovery {
   RttEstimator rtt_;
   CongestionController congestion_;
   BlackHoleDetector black_hole_detector_;
-  OverflowDetector overflow_detector_;
   LossHistory loss_history_;
-  std::uint16_t loss_rate_;  // A moving average, in units of 1/65536.
+  [[no_unique_address]] OverflowDetector overflow_detector_;  // The next members use its padding.
+  std::uint16_t loss_rate_;                                   // A moving average, in units of 1/65536.
   bool is_repair_expected_ = false;
 };
 

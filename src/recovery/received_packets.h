@@ -24,7 +24,8 @@ class ReceivedPackets {
  private:
   void forget_oldest_range();
 
-  RangeSet<PacketNumber> numbers_;
+  // An allocation for the gaps of a burst would keep a page of that burst resident.
+  RangeSet<PacketNumber, 3> numbers_;
   PacketNumber forgotten_end_;
   PacketNumber segment_end_;  // One more than the highest number of a packet with a segment.
   TimePoint segment_time_;

@@ -277,6 +277,7 @@ Duration SegmentSender::get_measured_queue_delay() const {
 }
 
 bool SegmentSender::is_below_min_send_rate() const {
+  if (profile_->min_send_rate == 0) return false;
   // Bytes also stay in flight while the peer delays its acknowledgement.
   const Duration rtt =
       std::min(recovery_.get_rtt().get_current() + kAckDelay + get_measured_queue_delay(), kMinSendRateRtt);

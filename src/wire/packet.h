@@ -24,6 +24,9 @@ struct Packet {
 struct OutgoingPacket {
   static constexpr std::size_t kTrailerSize = 16;
 
+  // GCC clears an aggregate of this size with a slow string instruction.
+  explicit OutgoingPacket(MutableByteView frame_buffer) : frames(frame_buffer) {}
+
   PacketHeader header;
   Writer frames;
   ByteView data;

@@ -1,5 +1,7 @@
 #include "wire/packet_header.h"
 
+#include <cstring>
+
 namespace hst::core {
 namespace {
 
@@ -99,14 +101,20 @@ PacketHeader decode_header(Reader& reader, const ExpansionBase& base) {
 }
 
 AssociatedData make_associated_data(const PacketHeader& header) {
-  const Acknowledgement acknowledgement = header.acknowledgement.value_or(Acknowledgement{});
-  return std::bit_cast<AssociatedData>(std::array<std::uint64_t, 4>{
-      make_prefix(header) | std::uint64_t{acknowledgement.run_length} << 32 |
-          encode_delay(acknowledgement.delay) << 40,
-      acknowledgement.saved_offset.get_value(),
-      acknowledgement.run_end.get_value(),
-      header.segment ? header.segment->offset.get_value() : 0,
-  });
+  AssociatedData data{};
+  const auto store_word = [&](std::size_t index, std::uint64_t word) {
+    std::memcpy(&data[index * sizeof word], &word, sizeof word);
+  };
+  std::uint64_t first_word = make_prefix(header);
+  if (const auto& acknowledgement = header.acknowledgement) {
+    first_word |= std::uint64_t{acknowledgement->run_length} << 32 | encode_delay(acknowledgement->delay)
+                                                                         << 40;
+    store_word(1, acknowledgement->saved_offset.get_value());
+    store_word(2, acknowledgement->run_end.get_value());
+  }
+  store_word(0, first_word);
+  if (header.segment) store_word(3, header.segment->offset.get_value());
+  return data;
 }
 
 }  // namespace hst::core
