@@ -41,6 +41,8 @@ int FrameQueue::open_socket(const NetworkInterface& interface, std::uint32_t que
   const std::size_t memory_size = (receive_buffer_count + kSendBufferCount) * kBufferSize;
   void* memory = mmap(nullptr, memory_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return -errno;
+  // The receive buffers are used in turn, so most frames would miss the TLB. A failure only costs speed.
+  madvise(memory, memory_size, MADV_HUGEPAGE);
   memory_ = {static_cast<std::uint8_t*>(memory), Unmapper{memory_size}};
 
   const xsk_umem_config umem_config{
