@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/vector_queue.h"
 #include "connection/load_policy.h"
 #include "hst/events.h"
 #include "recovery/recovery_profile.h"
@@ -34,7 +33,7 @@ struct ConnectionGroup {
   const std::unique_ptr<LoadPolicy> load_policy;
   std::uint64_t& handle_count;
   BufferBudget budget;
-  std::deque<Event> events;
+  VectorQueue<Event> events;
 };
 
 }  // namespace hst::core

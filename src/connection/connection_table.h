@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/prefetch.h"
 #include "connection/client_connection.h"
 #include "connection/early_handshakes.h"
 #include "connection/server_connection.h"
@@ -58,6 +59,10 @@ class ConnectionTable {
   absl::flat_hash_map<ConnectionEpoch, ServerConnection*> ownerships_;
   EarlyHandshakes early_handshakes_{context_, *this};
 };
+
+inline void prefetch_connection(const Connection* connection) {
+  prefetch_memory(connection, sizeof(ServerConnection));
+}
 
 // These return null if `connection` is null or of the other side.
 inline ServerConnection* as_server(Connection* connection) {

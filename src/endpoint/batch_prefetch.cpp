@@ -6,10 +6,6 @@
 
 namespace hst::core {
 
-void prefetch_connection(const Connection* connection) {
-  prefetch_memory(connection, sizeof(ServerConnection));
-}
-
 // Each pass follows one pointer for all datagrams, so that its misses overlap.
 void prefetch_batch(const ConnectionTable& table, const Scheduler& scheduler,
                     std::span<const ReceivedDatagram> datagrams) {

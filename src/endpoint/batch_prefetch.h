@@ -8,7 +8,6 @@ namespace hst::core {
 // The connections of this many datagrams fit into the first-level cache.
 inline constexpr std::size_t kPrefetchBatchSize = 32;
 
-void prefetch_connection(const Connection* connection);
 // Loads what the handling of `datagrams` will read. Requires at most kPrefetchBatchSize of them.
 void prefetch_batch(const ConnectionTable& table, const Scheduler& scheduler,
                     std::span<const ReceivedDatagram> datagrams);

@@ -212,8 +212,7 @@ std::optional<Event> Dispatcher::poll_event() {
     if (!waiter) return std::nullopt;
     table_.find(*waiter)->handle_capacity_growth();
   }
-  std::optional<Event> event = std::move(context_.application.events.front());
-  context_.application.events.pop_front();
+  std::optional<Event> event = context_.application.events.take_front();
   if (Connection* connection = schedule_connection(event->handle)) connection->handle_polled_event(*event);
   return event;
 }

@@ -51,7 +51,7 @@ void Endpoint::handle_queued_datagrams(bool is_socket_backlogged) {
 std::optional<Event> Endpoint::poll_event() { return implementation_->poll_event(); }
 
 ConnectionHandle Endpoint::get_queued_event_handle(std::size_t index) const {
-  const std::deque<Event>& events = implementation_->get_context().application.events;
+  const core::VectorQueue<Event>& events = implementation_->get_context().application.events;
   return index < events.size() ? events[index].handle : ConnectionHandle{};
 }
 
@@ -169,6 +169,7 @@ bool Endpoint::is_checkpoint_due(ConnectionHandle handle) const {
 }
 
 Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& target) {
+  core::prefetch_connection(implementation_->get_table().find(get_index(handle)));
   return implementation_->call_server(handle, [&](ServerConnection& source) {
     if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;
     source.start_handoff(

@@ -219,13 +219,13 @@ void PeerRouter::report_overload() {
 // --- Routing ---
 
 ServerConnection& PeerRouter::schedule_party(ConnectionHandle handle) {
+  prefetch_connection(table_.find(get_index(handle)));
   context_.schedule(handle);
   return *as_server(table_.find(handle));
 }
 
 void PeerRouter::dispatch_all() {
-  for (std::deque<Event>& events = context_.links.events; !events.empty(); events.pop_front())
-    handle_event(events.front());
+  while (!context_.links.events.empty()) handle_event(context_.links.events.take_front());
   for (const auto& [link, bytes] : context_.link_datagrams) {
     const auto peer = peers_by_link_.find(link);
     const std::optional<PeerMessage> message = decode_peer_message(bytes);

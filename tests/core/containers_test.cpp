@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/range_set.h"
+#include "base/vector_queue.h"
 #include "connection/scheduler.h"
 
 namespace hst::core {
@@ -48,6 +49,31 @@ TEST(SchedulerTest, ExpiresEachRouteAtItsCurrentDeadline) {
     }
     RC_ASSERT(scheduler.get_next_deadline() == kNever);
   }));
+}
+
+using LargeValue = std::array<std::size_t, 64>;
+constexpr std::size_t kRetainedCount = VectorQueue<LargeValue>::kMaxRetainedSize / sizeof(LargeValue);
+
+TEST(VectorQueueTest, QueueThatNeverEmptiesKeepsItsOrderInBoundedStorage) {
+  VectorQueue<LargeValue> queue;
+  queue.push_back({0});
+  for (std::size_t index = 0; index < 20 * kRetainedCount; ++index) {
+    queue.push_back({index + 1});
+    ASSERT_EQ(queue.size(), 2);
+    ASSERT_EQ(queue[1].front(), index + 1);
+    ASSERT_EQ(queue.take_front().front(), index);
+  }
+  EXPECT_LE(queue.capacity(), 4 * kRetainedCount);
+}
+
+TEST(VectorQueueTest, FreesOnlyTheStorageOfALargeBurst) {
+  VectorQueue<LargeValue> queue;
+  for (const std::size_t count : {kRetainedCount / 2, 4 * kRetainedCount}) {
+    for (std::size_t index = 0; index < count; ++index) queue.push_back({index});
+    for (std::size_t index = 0; index < count; ++index) ASSERT_EQ(queue.take_front().front(), index);
+    EXPECT_TRUE(queue.empty());
+    EXPECT_EQ(queue.capacity() == 0, count > kRetainedCount);
+  }
 }
 
 }  // namespace
