@@ -46,7 +46,7 @@ class SendQueue {
     check_condition(data.size() <= DatagramBatch::kMaxPayloadSize, "a message exceeds one datagram");
     if (descriptor != descriptor_ || count_ == DatagramBatch::kCapacity) send_datagrams();
     descriptor_ = descriptor;
-    std::ranges::copy(data, batch_.payloads[count_].begin());
+    std::copy(data.begin(), data.end(), batch_.payloads[count_].begin());
     batch_.addresses[count_] = address;
     batch_.vectors[count_++].iov_len = data.size();
   }

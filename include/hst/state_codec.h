@@ -119,6 +119,7 @@ class StateReader {
 template <typename... Fields>
 Bytes encode_state(const Fields&... fields) {
   Bytes output;
+  output.reserve((std::size_t{0} + ... + sizeof(Fields)));
   StateWriter(output).write_fields(fields...);
   return output;
 }

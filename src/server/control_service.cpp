@@ -1,8 +1,9 @@
 #include "server/control_service.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "support/logging.h"
 #include "support/units.h"
@@ -141,11 +142,13 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
   }
   const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
                         std::holds_alternative<LocateRequest>(request.body);
-  const PeerIdentity& client = operators_.at(handle);
-  const auto log_request = is_query ? log_debug : write_audit_log;
-  log_request("control request", {{"operator", client.name},
-                                  {"key", client.key_fingerprint},
-                                  {"request", line.substr(0, kMaxLoggedRequestSize)}});
+  if (!is_query || is_log_enabled(LogLevel::kDebug)) {
+    const PeerIdentity& client = operators_.at(handle);
+    const auto log_request = is_query ? log_debug : write_audit_log;
+    log_request("control request", {{"operator", client.name},
+                                    {"key", client.key_fingerprint},
+                                    {"request", line.substr(0, kMaxLoggedRequestSize)}});
+  }
   const Requester requester{handle, request.id};
   send_reply(requester,
              std::visit([&](const auto& body) { return handle_request(requester, body); }, request.body));
@@ -276,7 +279,7 @@ ControlReply::Body ControlService::handle_request(const Requester& requester, co
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const MoveRequest& request) {
-  const std::set accounts(request.accounts.begin(), request.accounts.end());
+  const absl::flat_hash_set<std::string_view> accounts(request.accounts.begin(), request.accounts.end());
   const auto hosts = context_.sessions.select_hosts([&](const SessionHost& host) {
     return host.is_owned() && (accounts.empty() || accounts.contains(host.state.account));
   });

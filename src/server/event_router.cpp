@@ -6,7 +6,7 @@
 namespace hst::server {
 
 void EventRouter::handle_event(const Event& event) const {
-  context.sessions.prefetch_next_sessions(context.endpoint);
+  context.sessions.prefetch_event_sessions(event.handle, context.endpoint);
   if (SessionHost* host = context.sessions.find_host(event.handle)) {
     return std::visit(
         Overloaded{[&](const Readable&) { serve_host(*host); }, [&](const Writable&) { serve_host(*host); },

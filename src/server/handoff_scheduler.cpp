@@ -7,8 +7,6 @@
 namespace hst::server {
 namespace {
 
-// Bounds the work of one loop iteration.
-constexpr int kMaxStartsPerIteration = 256;
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
 // A node with a core of its own opens its links to 600 gateways in this time.
 constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
@@ -16,8 +14,7 @@ constexpr Duration kMaxDistantLinkWait = std::chrono::seconds{3};  // The same a
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
 
-void run_callbacks(std::vector<HandoffScheduler::Callback>& callbacks, SessionHost& host,
-                   const MoveResult& result) {
+void run_callbacks(HandoffScheduler::Callbacks& callbacks, SessionHost& host, const MoveResult& result) {
   for (const HandoffScheduler::Callback& callback : std::exchange(callbacks, {})) callback(host, result);
 }
 
@@ -167,6 +164,7 @@ void HandoffScheduler::process_first_request(std::deque<ConnectionHandle>& queue
 void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   if (is_expired(request) || (!request.plan->allows_retries() &&
                               (request.is_target_avoided || select_target(host, request) == nullptr))) {
+    if (request.failure_reason.empty()) request.failure_reason = "no attempt started within the timeout";
     return finish_request(
         host, MoveFailed{request.is_cancelled ? "the move was cancelled" : request.failure_reason});
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 #include <map>
 #include <variant>
@@ -29,8 +31,13 @@ using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
 //     +-kWaiting <-+         kWaiting -> finished at the plan's deadline
 class HandoffScheduler {
  public:
+  // A handoff costs its source about 50 us, so these fill one slice of the endpoint. With more, a saturated
+  // source would start attempts faster than it completes them, and each step would miss the cache.
+  static constexpr int kMaxStartsPerIteration = 64;
+
   // It must not call the HandoffScheduler.
   using Callback = std::function<void(SessionHost&, const MoveResult&)>;
+  using Callbacks = absl::InlinedVector<Callback, 1>;
 
   HandoffScheduler(const Context& context, TargetSelector& targets);
 
@@ -67,7 +74,7 @@ class HandoffScheduler {
     Stage stage = Stage::kQueued;
     std::shared_ptr<const MovePlan> plan;
     TimePoint scheduled_time;
-    std::vector<Callback> callbacks;
+    Callbacks callbacks;
     MoveCause cause = MoveCause::kConvergence;  // Of the first requested plan that is not cancelled.
     bool is_cancelled = false;
     TimePoint first_attempt_time = kNever;
@@ -79,7 +86,7 @@ class HandoffScheduler {
     TimePoint freeze_time;
     TimePoint retry_time;
     std::optional<HandoffOutcome> outcome;
-    std::string failure_reason = "no attempt started within the timeout";
+    std::string failure_reason;
   };
 
   bool is_expired(const Request& request) const;

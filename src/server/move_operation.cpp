@@ -1,10 +1,12 @@
 #include "server/move_operation.h"
 
+#include <algorithm>
+#include <ranges>
+#include <span>
+
 namespace hst::server {
 namespace {
 
-// Bounds the work of one loop iteration at any rate.
-constexpr int kMaxStepsPerIteration = 256;
 // Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
 
@@ -68,8 +70,15 @@ void MoveOperation::Results::add_result(const SessionHost& host, const MovePlan&
 }
 
 SessionHost* MoveOperation::take_step() {
+  if (next_step_index_ % SessionTable::kPrefetchCount == 0) {
+    context_.sessions.prefetch_sessions(std::span{steps_}.subspan(next_step_index_) |
+                                        std::views::take(SessionTable::kPrefetchCount) |
+                                        std::views::transform(&MoveStep::handle));
+  }
   SessionHost* host = context_.sessions.find_host(steps_[next_step_index_++].handle);
-  if (host != nullptr) std::erase(host->scheduled_operations, this);
+  if (host == nullptr) return nullptr;
+  auto& operations = host->scheduled_operations;
+  operations.erase(std::remove(operations.begin(), operations.end(), this), operations.end());
   return host;
 }
 
@@ -82,8 +91,8 @@ void MoveOperation::request_due_moves() {
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
     const TimePoint time = steps_[next_step_index_].time;
-    if (time > now || step_count == kMaxStepsPerIteration)
-      return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
+    if (time > now) return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
+    if (step_count == HandoffScheduler::kMaxStartsPerIteration) return timer_.set_deadline(now);
     if (const SessionHost* host = take_step()) {
       ++results_->pending_count;
       scheduler_.request_move(*host, plan_, burst_time_.value_or(time), record_result);

@@ -1,6 +1,7 @@
 #include "server/move_schedule.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -20,9 +21,11 @@ double get_interval_seconds(const MovePolicy& policy, double connection_count) {
   return policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / connection_count;
 }
 
+using HandleGroup = absl::InlinedVector<ConnectionHandle, 2>;
+
 // A connection that is still arriving has no account, and is a group of its own.
-std::vector<std::vector<ConnectionHandle>> group_by_account(const std::vector<SessionHost*>& hosts) {
-  std::vector<std::vector<ConnectionHandle>> groups;
+std::vector<HandleGroup> group_by_account(const std::vector<SessionHost*>& hosts) {
+  std::vector<HandleGroup> groups;
   absl::flat_hash_map<std::string_view, std::size_t> group_indexes;
   for (const SessionHost* host : hosts) {
     std::size_t index = groups.size();
@@ -42,7 +45,7 @@ std::vector<MoveStep> make_move_schedule(const Context& context, const std::vect
   auto groups = group_by_account(hosts);
   std::ranges::shuffle(groups, context.random_generator);
   std::vector<MoveStep> steps;
-  for (const std::vector<ConnectionHandle>& group : groups) {
+  for (const HandleGroup& group : groups) {
     const double delay_seconds = static_cast<double>(steps.size()) * interval_seconds;
     const TimePoint time = context.get_time() + from_seconds(std::min(kMaxScheduleSeconds, delay_seconds));
     for (const ConnectionHandle handle : group) steps.push_back({time, handle});

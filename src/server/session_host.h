@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 
@@ -60,13 +62,13 @@ class SessionHost {
   SessionPhase phase = SessionPhase::kClosing;
   ActivationCause activation_cause = ActivationCause::kLogon;
   TurnFlags flags;
-  AccountKey account_key;
-  std::vector<MoveOperation*> scheduled_operations;  // Those that have yet to request its move.
-  TimePoint activation_time;
-  SessionState state;
   // The size of `state.output` at the freeze, or when the last handler of this turn returned. The later bytes
   // are discarded if the session leaves, or if the running handler throws.
-  std::size_t complete_output_size = 0;
+  std::uint32_t complete_output_size = 0;
+  AccountKey account_key;
+  absl::InlinedVector<MoveOperation*, 2> scheduled_operations;  // Those that have yet to request its move.
+  TimePoint activation_time;
+  SessionState state;
   std::unique_ptr<ChangeEncoder> changes;  // Set while an activated session is resumable.
   SessionRunner* runner = nullptr;
   RateMeter order_rate;

@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <ranges>
+#include <span>
 
 #include "hst/endpoint.h"
 #include "server/session_host.h"
@@ -12,6 +14,9 @@ namespace hst::server {
 // Owns the hosts, whose addresses are stable. Lookup by handle is one array access.
 class SessionTable {
  public:
+  // A core has about this many cache misses in progress.
+  static constexpr std::size_t kPrefetchCount = 16;
+
   SessionHost& add_host(ConnectionHandle handle, const ConnectionInfo& info, SessionPhase phase) {
     if (get_index(handle) >= slots_.size()) slots_.resize(get_index(handle) + 1);
     ++host_count_;
@@ -34,21 +39,28 @@ class SessionTable {
     SessionHost* host = get_index(handle) < slots_.size() ? slots_[get_index(handle)].get() : nullptr;
     return host != nullptr && host->handle == handle ? host : nullptr;
   }
-  // Loads what the next events of `endpoint` need into the cache. A session's address is in its host, so the
-  // host is loaded earlier. An event takes about as long as one miss.
-  void prefetch_next_sessions(const Endpoint& endpoint) const {
-    const auto prefetch_object = [](const void* object) {
-      constexpr std::size_t kCacheLineSize = 64;
-      for (std::size_t offset = 0; object != nullptr && offset < sizeof(SessionHost) + kCacheLineSize;
-           offset += kCacheLineSize)
-        __builtin_prefetch(static_cast<const char*>(object) + offset);
-      asm volatile("");  // GCC would delete a call whose only effects are prefetches.
-    };
-    const std::size_t index = get_index(endpoint.get_queued_event_handle(2));
-    if (index < slots_.size()) prefetch_object(slots_[index].get());
-    if (const SessionHost* host = find_host(endpoint.get_queued_event_handle(0)))
-      prefetch_object(host->session.get());
+  // Loads the hosts and sessions of `handles` into the cache. The misses of each pass overlap.
+  void prefetch_sessions(std::ranges::range auto&& handles) const {
+    for (const ConnectionHandle handle : handles) {
+      if (get_index(handle) < slots_.size()) prefetch_object(slots_[get_index(handle)].get());
+    }
+    for (const ConnectionHandle handle : handles) {
+      if (const SessionHost* host = find_host(handle)) prefetch_object(host->session.get());
+    }
   }
+  // Call it for each event, with its `handle`. It also prefetches for the next events of `endpoint`.
+  void prefetch_event_sessions(ConnectionHandle handle, const Endpoint& endpoint) {
+    if (prefetched_event_count_ == 0) {
+      std::array<ConnectionHandle, kPrefetchCount> handles;
+      while (handle != ConnectionHandle{} && prefetched_event_count_ < handles.size()) {
+        handles[prefetched_event_count_] = handle;
+        handle = endpoint.get_queued_event_handle(prefetched_event_count_++);
+      }
+      prefetch_sessions(std::span{handles}.first(prefetched_event_count_));
+    }
+    --prefetched_event_count_;
+  }
+
   SessionHost* find_first_host(std::string_view account) const {
     const std::vector<SessionHost*> hosts = find_hosts(account, /*max_count=*/1);
     return hosts.empty() ? nullptr : hosts.front();
@@ -79,12 +91,20 @@ class SessionTable {
   }
 
  private:
+  static void prefetch_object(const void* object) {
+    constexpr std::size_t kCacheLineSize = 64;
+    if (object == nullptr) return;
+    for (std::size_t offset = 0; offset < sizeof(SessionHost) + kCacheLineSize; offset += kCacheLineSize)
+      __builtin_prefetch(static_cast<const char*>(object) + offset);
+    asm volatile("");  // GCC would delete a call whose only effects are prefetches.
+  }
   static std::size_t hash_name(std::string_view account) { return std::hash<std::string_view>{}(account); }
 
   std::vector<std::unique_ptr<SessionHost>> slots_;
   // By the hash of the name, because each comparison of names would miss the cache in another host.
   absl::btree_set<std::pair<std::size_t, ConnectionHandle>> accounts_;
   std::size_t host_count_ = 0;
+  std::size_t prefetched_event_count_ = 0;
 };
 
 }  // namespace hst::server

@@ -1,4 +1,5 @@
 // When handoffs start, and what peer links cost.
+#include "server/handoff_scheduler.h"
 #include "tests/server/server_fixture.h"
 
 namespace hst::server {
@@ -32,6 +33,24 @@ TEST_F(PacingTest, SuspendedClientsDoNotDelayLiveOnes) {
   get_gateway(0).server->start_drain({.rate = 1e6});
   run_for(150ms);
   EXPECT_EQ(get_gateway(1).server->get_connection_count(), 25);
+}
+
+TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
+  constexpr std::size_t kBatchSize = HandoffScheduler::kMaxStartsPerIteration;
+  start_cluster(2);
+  for (std::size_t index = 0; index < 3 * kBatchSize; ++index)
+    start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  Server& source = *get_gateway(0).server;
+  source.start_drain({.rate = 1e6});
+  now_ += 10ms;  // Every move is due.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    const std::size_t earlier_count = source.get_pending_move_count();
+    EXPECT_LE(source.get_next_deadline(), now_);
+    source.run_due_work();
+    EXPECT_EQ(source.get_pending_move_count(), earlier_count + kBatchSize);
+  }
+  run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
 }
 
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
