@@ -40,6 +40,11 @@ class RangeSet {
     return range != end() && range->begin <= value;
   }
 
+  bool contains_range(Range<Value> query) const {
+    const auto range = find_first_ending_after(query.begin);
+    return query.is_empty() || (range != end() && range->begin <= query.begin && query.end <= range->end);
+  }
+
   void insert(Range<Value> added) {
     if (added.is_empty()) return;
     if (empty() || ranges_.back().end < added.begin) return ranges_.push_back(added);

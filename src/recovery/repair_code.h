@@ -10,6 +10,28 @@ namespace hst::core {
 inline constexpr std::size_t kSymbolSize = 64;
 // 25 ms of a stream of 2,000 orders/s. The work for each symbol is proportional to it.
 inline constexpr std::size_t kMaxRepairWindow = 8 << 10;
+// An unaligned window touches one block more than it fills.
+inline constexpr std::size_t kMaxBlockCount = kMaxRepairWindow / kSymbolSize + 1;
+
+using RepairBlock = std::array<std::uint8_t, kSymbolSize>;
+
+// A view of at most kMaxRepairWindow stream bytes as whole blocks. The first and last are padded with zeros.
+class SourceBlocks {
+ public:
+  SourceBlocks(StreamOffset offset, ByteView bytes);
+  SourceBlocks(const SourceBlocks&) = delete;
+  SourceBlocks& operator=(const SourceBlocks&) = delete;
+
+  std::uint64_t get_first_index() const { return first_index_; }
+  std::span<const std::uint8_t* const> get_blocks() const { return {blocks_.data(), block_count_}; }
+
+ private:
+  std::uint64_t first_index_;
+  std::size_t block_count_ = 0;
+  RepairBlock first_block_{};
+  RepairBlock last_block_{};
+  std::array<const std::uint8_t*, kMaxBlockCount> blocks_;
+};
 
 // The sum over GF(256) of the blocks in `range`, each times a coefficient. Other bytes count as zero.
 struct RepairSymbol {
@@ -17,13 +39,16 @@ struct RepairSymbol {
 
   // Never zero.
   std::uint8_t get_coefficient(std::uint64_t block_index) const;
-  // Adds the stream bytes `bytes` at `offset`. In this field, adding them again removes them.
-  void add_bytes(StreamOffset offset, ByteView bytes);
+  // In this field, adding the same blocks again removes them.
+  void add_blocks(const SourceBlocks& source);
 
-  std::uint64_t seed;
+  std::size_t rotation;  // Of the coefficient sequence that all symbols share.
   OffsetRange range;
-  std::array<std::uint8_t, kSymbolSize> sum{};
+  RepairBlock sum{};
 };
+
+// Fills `sums` with the symbols of one packet over the stream bytes `window` at `offset`.
+void encode_symbols(PacketNumber packet_number, StreamOffset offset, ByteView window, MutableByteView sums);
 
 // destination += factor * source, for a size that is a multiple of kSymbolSize.
 void add_multiple(std::uint8_t factor, ByteView source, std::uint8_t* destination);

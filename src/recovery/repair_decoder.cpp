@@ -31,6 +31,24 @@ void reduce_rows(std::vector<Row>& rows, std::size_t unknown_count) {
   rows.erase(next_row, rows.end());
 }
 
+// Whether some run of consecutive gaps is no larger than the symbols that cover no other gap. Without one,
+// an elimination is wasted.
+bool has_solvable_run(const OffsetRangeSet& gaps, std::span<const RepairSymbol> symbols) {
+  for (auto first = gaps.begin(); first != gaps.end(); ++first) {
+    std::size_t run_size = 0;
+    for (auto last = first; last != gaps.end(); ++last) {
+      run_size += last->get_size();
+      if (run_size > symbols.size() * kSymbolSize) break;
+      const std::size_t symbol_count = std::ranges::count_if(symbols, [&](const RepairSymbol& symbol) {
+        return (first == gaps.begin() || symbol.range.begin >= std::prev(first)->end) &&
+               (std::next(last) == gaps.end() || symbol.range.end <= std::next(last)->begin);
+      });
+      if (run_size <= symbol_count * kSymbolSize) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void RepairDecoder::add_bytes(StreamOffset offset, ByteView bytes) {
@@ -52,23 +70,25 @@ void RepairDecoder::add_bytes(StreamOffset offset, ByteView bytes) {
   }
 }
 
-void RepairDecoder::add_symbol(RepairSymbol symbol) {
-  if (symbol.range.begin < history_begin_ || symbol.range.end > history_begin_ + history_.size()) return;
-  const OffsetRangeSet missing = find_missing(symbol.range);
-  if (missing.empty()) return;
-  known_.visit_intersection(symbol.range,
-                            [&](OffsetRange part) { symbol.add_bytes(part.begin, get_view(part)); });
-  symbol.range.begin = missing.front().begin;
-  if (symbols_.size() == kMaxSymbolCount) symbols_.erase(symbols_.begin());
-  symbols_.push_back(symbol);
+void RepairDecoder::add_symbols(PacketNumber packet_number, OffsetRange window, ByteView sums) {
+  if (window.begin < history_begin_ || window.end > history_begin_ + history_.size()) return;
+  if (known_.contains_range(window)) return;
+  const SourceBlocks known_blocks(window.begin, get_view(window));
+  const OffsetRange unknown_range{find_missing(window).front().begin, window.end};
+  for (std::size_t index = 0; index < sums.size() / kSymbolSize; ++index) {
+    RepairSymbol& symbol = symbols_.emplace_back(packet_number, index, unknown_range);
+    std::ranges::copy(sums.subspan(index * kSymbolSize, kSymbolSize), symbol.sum.begin());
+    symbol.add_blocks(known_blocks);
+  }
+  if (symbols_.size() > kMaxSymbolCount) symbols_.erase(symbols_.begin(), symbols_.end() - kMaxSymbolCount);
 }
 
 void RepairDecoder::mark_known(OffsetRange range) {
   known_.insert(range);
-  std::erase_if(symbols_, [&](const RepairSymbol& symbol) { return find_missing(symbol.range).empty(); });
+  std::erase_if(symbols_, [&](const RepairSymbol& symbol) { return known_.contains_range(symbol.range); });
   for (RepairSymbol& symbol : symbols_) {
     const OffsetRange part{std::max(range.begin, symbol.range.begin), std::min(range.end, symbol.range.end)};
-    if (!part.is_empty()) symbol.add_bytes(part.begin, get_view(part));
+    if (!part.is_empty()) symbol.add_blocks({part.begin, get_view(part)});
   }
 }
 
@@ -91,10 +111,7 @@ OffsetRangeSet RepairDecoder::decode() {
   }
   // Part of a gap could not be delivered, and would only fragment the known ranges.
   OffsetRangeSet whole_gaps;
-  if (missing.empty() || boundaries.count() > 2 * kMaxGapCount ||
-      symbols_.size() * kSymbolSize < missing.front().get_size()) {
-    return whole_gaps;
-  }
+  if (missing.size() > kMaxGapCount || !has_solvable_run(missing, symbols_)) return whole_gaps;
   OffsetRangeSet recovered;
   for (std::size_t begin = 0, end = 1; end <= kSymbolSize; ++end) {
     if (end == kSymbolSize || boundaries[end])
@@ -102,7 +119,8 @@ OffsetRangeSet RepairDecoder::decode() {
   }
   for (const OffsetRange& gap : missing) {
     recovered.visit_intersection(gap, [&](OffsetRange part) {
-      if (part.get_size() == gap.get_size()) whole_gaps.insert(gap);
+      if (part == gap) return whole_gaps.insert(gap);
+      std::fill_n(&history_[part.begin - history_begin_], part.get_size(), 0);
     });
   }
   for (const OffsetRange& gap : whole_gaps) mark_known(gap);

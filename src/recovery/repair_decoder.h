@@ -8,8 +8,8 @@ namespace hst::core {
 class RepairDecoder {
  public:
   void add_bytes(StreamOffset offset, ByteView bytes);
-  // Ignores a symbol that covers nothing missing, or bytes outside the history.
-  void add_symbol(RepairSymbol symbol);
+  // Adds a frame's symbols, unless `window` has no missing byte or has bytes outside the history.
+  void add_symbols(PacketNumber packet_number, OffsetRange window, ByteView sums);
   // Returns the ranges that this call has recovered.
   OffsetRangeSet decode();
   // Requires that `range` is known.
@@ -25,7 +25,7 @@ class RepairDecoder {
   void solve_columns(Range<std::size_t> columns, const OffsetRangeSet& missing, OffsetRangeSet& recovered);
 
   StreamOffset history_begin_;
-  Bytes history_;
+  Bytes history_;  // Its unknown bytes are zero.
   OffsetRangeSet known_;
   std::vector<RepairSymbol> symbols_;  // Oldest first.
 };

@@ -53,15 +53,10 @@ void RepairEncoder::write_frame(TimePoint now, OutgoingPacket& packet, StreamOff
   if (symbol_count == 0) return;
   due_size_ -= symbol_count * kSymbolSize;
 
-  const OffsetRange range{StreamOffset{end.get_value() - window.size()}, end};
-  std::array<std::uint8_t, kBaseDatagramSize> symbols;
-  for (std::size_t index = 0; index < symbol_count; ++index) {
-    RepairSymbol symbol(packet.header.number, index, range);
-    symbol.add_bytes(range.begin, window);
-    std::ranges::copy(symbol.sum, &symbols[index * kSymbolSize]);
-  }
-  packet.frames.write_tagged(RepairFrame{static_cast<std::uint16_t>(window.size()),
-                                         ByteView(symbols).first(symbol_count * kSymbolSize)});
+  std::array<std::uint8_t, kBaseDatagramSize> buffer;
+  const MutableByteView sums = MutableByteView(buffer).first(symbol_count * kSymbolSize);
+  encode_symbols(packet.header.number, StreamOffset{end.get_value() - window.size()}, window, sums);
+  packet.frames.write_tagged(RepairFrame{static_cast<std::uint16_t>(window.size()), sums});
 }
 
 }  // namespace hst::core

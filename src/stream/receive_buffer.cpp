@@ -48,11 +48,7 @@ void ReceiveBuffer::keep_history() {
 OffsetRangeSet ReceiveBuffer::apply_repair_symbols(PacketNumber packet_number, OffsetRange window,
                                                    ByteView symbols) {
   keep_history();
-  for (std::size_t index = 0; index < symbols.size() / kSymbolSize; ++index) {
-    RepairSymbol symbol(packet_number, index, window);
-    std::ranges::copy(symbols.subspan(index * kSymbolSize, kSymbolSize), symbol.sum.begin());
-    decoder_->add_symbol(symbol);
-  }
+  decoder_->add_symbols(packet_number, window, symbols);
   OffsetRangeSet inserted;
   for (const OffsetRange& range : decoder_->decode()) {
     if (insert(range.begin, decoder_->get_view(range), /*has_fin=*/false)) inserted.insert(range);

@@ -21,11 +21,10 @@ struct CodedStream {
     decoder.add_bytes(segment.begin, get_view(segment));
     const std::uint64_t end = segment.begin.get_value();
     const OffsetRange window{StreamOffset{end - std::min(end, kMaxRepairWindow)}, segment.begin};
-    for (std::size_t index = 0; index < symbol_count; ++index) {
-      RepairSymbol symbol(PacketNumber{end}, index, window);
-      symbol.add_bytes(window.begin, get_view(window));
-      decoder.add_symbol(symbol);
-    }
+    Bytes sums(symbol_count * kSymbolSize);
+    packet_number = packet_number + 1;
+    encode_symbols(packet_number, window.begin, get_view(window), sums);
+    decoder.add_symbols(packet_number, window, sums);
     std::size_t recovered_size = 0;
     for (const OffsetRange& range : decoder.decode()) {
       EXPECT_TRUE(std::ranges::equal(decoder.get_view(range), get_view(range)));
@@ -36,6 +35,7 @@ struct CodedStream {
 
   std::mt19937_64 random;
   Bytes bytes;
+  PacketNumber packet_number;
   RepairDecoder decoder;
 };
 

@@ -31,11 +31,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Bytes bytes = generate_bytes(range);
     const std::size_t symbol_count = arrival.symbol_count % 4;
     if (symbol_count == 0) decoder.add_bytes(begin, bytes);
-    for (std::size_t symbol_index = 0; symbol_index < symbol_count; ++symbol_index) {
-      RepairSymbol symbol(PacketNumber{index}, symbol_index, range);
-      symbol.add_bytes(begin, bytes);
-      decoder.add_symbol(symbol);
-    }
+    Bytes sums(symbol_count * kSymbolSize);
+    encode_symbols(PacketNumber{index}, begin, bytes, sums);
+    decoder.add_symbols(PacketNumber{index}, range, sums);
     for (const OffsetRange& recovered : decoder.decode()) {
       HST_CHECK(std::ranges::equal(decoder.get_view(recovered), generate_bytes(recovered)),
                 "the bytes recovered at offset={} are wrong", recovered.begin.get_value());
