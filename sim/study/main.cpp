@@ -13,8 +13,14 @@ namespace {
 struct NetworkCase {
   const char* name;
   LinkConditions access_link;
-  StoreKind store = StoreKind::kLocal;  // In the order study.
+  // Both apply to the servers of the order study.
+  StoreKind store = StoreKind::kLocal;
+  CpuCosts cpu_costs{};
 };
+
+// Ten times a real gateway's costs, so that one busy connection loads it as ten do.
+constexpr CpuCosts kSlowCpu{.step = 200us, .read = 20us, .datagram = 100us, .transmit = 150us};
+constexpr CpuCosts kSharedCpu{.max_core_wait = 12ms};
 
 // One connection that moves back and forth between two servers.
 class Study : public Simulation {
@@ -87,7 +93,8 @@ void study_orders(const NetworkCase& network, Duration order_interval) {
   const Duration handoff_interval = 5 * rtt + 120ms;
   const std::vector<ScheduledWrite> orders =
       draw_order_schedule(/*seed=*/1, order_interval, 3 * kHandoffCount * handoff_interval);
-  HostConfig config{.store = network.store, .min_sync_delay = 300us, .log = {}};
+  HostConfig config{
+      .store = network.store, .min_sync_delay = 300us, .cpu_costs = network.cpu_costs, .log = {}};
   Study study(network.access_link, make_order_workload(orders), config);
   const double earlier_bytes = study.count_client_bytes();
   const double earlier_datagrams = study.count_client_datagrams();
@@ -177,6 +184,10 @@ void run_studies(bool includes_orders, bool includes_bulk, const std::regex& fil
         lossy,
         {"1% loss, 3 copies", {.delay = 15ms, .loss_probability = 0.01}, StoreKind::kReplicated},
         {"30% loss, 3 copies", lossy.access_link, StoreKind::kReplicated},
+        {"1% loss, slow CPU", {.delay = 15ms, .loss_probability = 0.01}, StoreKind::kLocal, kSlowCpu},
+        {"30% loss, slow CPU", lossy.access_link, StoreKind::kLocal, kSlowCpu},
+        {"1% loss, shared CPU", {.delay = 15ms, .loss_probability = 0.01}, StoreKind::kLocal, kSharedCpu},
+        {"30% loss, shared CPU", lossy.access_link, StoreKind::kLocal, kSharedCpu},
         {"30% loss, 230 ms", {.delay = 115ms, .loss_probability = 0.3}},
         {"4 Mbit/s, 8 kB queue", {.delay = 15ms, .bits_per_second = 4'000'000, .queue_size = 8000}},
         {"5 Mbit/s, 20 kB, 5%",
