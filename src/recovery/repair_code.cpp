@@ -54,7 +54,7 @@ SourceBlocks::SourceBlocks(StreamOffset offset, ByteView bytes)
   HST_CHECK(bytes.size() <= kMaxRepairWindow, "size={} exceeds the repair window", bytes.size());
   const auto add_padded_block = [&](RepairBlock& block, std::size_t column) {
     const ByteView part = bytes.first(std::min(bytes.size(), kSymbolSize - column));
-    std::ranges::copy(part, block.begin() + column);
+    std::copy(part.begin(), part.end(), block.begin() + column);
     blocks_[block_count_++] = block.data();
     bytes = bytes.subspan(part.size());
   };
@@ -86,7 +86,7 @@ void encode_symbols(PacketNumber packet_number, StreamOffset offset, ByteView wi
   for (std::size_t index = 0; index < sums.size() / kSymbolSize; ++index) {
     RepairSymbol symbol(packet_number, index, {offset, offset + window.size()});
     symbol.add_blocks(source);
-    std::ranges::copy(symbol.sum, &sums[index * kSymbolSize]);
+    std::copy_n(symbol.sum.begin(), kSymbolSize, &sums[index * kSymbolSize]);
   }
 }
 

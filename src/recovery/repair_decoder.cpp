@@ -64,8 +64,7 @@ void RepairDecoder::add_bytes(StreamOffset offset, ByteView bytes) {
   if (end <= history_begin_) return;
   history_.resize(std::max(history_.size(), end - history_begin_));
   for (const OffsetRange& range : find_missing({std::max(offset, history_begin_), end})) {
-    std::ranges::copy(bytes.subspan(range.begin - offset, range.get_size()),
-                      &history_[range.begin - history_begin_]);
+    std::copy_n(&bytes[range.begin - offset], range.get_size(), &history_[range.begin - history_begin_]);
     mark_known(range);
   }
 }
@@ -77,7 +76,7 @@ void RepairDecoder::add_symbols(PacketNumber packet_number, OffsetRange window, 
   const OffsetRange unknown_range{find_missing(window).front().begin, window.end};
   for (std::size_t index = 0; index < sums.size() / kSymbolSize; ++index) {
     RepairSymbol& symbol = symbols_.emplace_back(packet_number, index, unknown_range);
-    std::ranges::copy(sums.subspan(index * kSymbolSize, kSymbolSize), symbol.sum.begin());
+    std::copy_n(&sums[index * kSymbolSize], kSymbolSize, symbol.sum.begin());
     symbol.add_blocks(known_blocks);
   }
   if (symbols_.size() > kMaxSymbolCount) symbols_.erase(symbols_.begin(), symbols_.end() - kMaxSymbolCount);
@@ -144,7 +143,7 @@ void RepairDecoder::solve_columns(Range<std::size_t> columns, const OffsetRangeS
       if (unknowns[index] >= symbol.range.begin && unknowns[index] < symbol.range.end)
         rows[row_index][index] = symbol.get_coefficient(unknowns[index].get_value() / kSymbolSize);
     }
-    std::ranges::copy(symbol.sum, rows[row_index].begin() + kSymbolSize);
+    std::copy_n(symbol.sum.begin(), kSymbolSize, rows[row_index].begin() + kSymbolSize);
   }
   reduce_rows(rows, unknowns.size());
   for (const Row& row : rows) {

@@ -7,6 +7,9 @@ namespace hst::core {
 // Keeps the latest stream bytes, also consumed ones, and recovers the missing ones from repair symbols.
 class RepairDecoder {
  public:
+  // Bytes before `begin` are neither kept nor recovered.
+  explicit RepairDecoder(StreamOffset begin = {}) : history_begin_(begin) {}
+
   void add_bytes(StreamOffset offset, ByteView bytes);
   // Adds a frame's symbols, unless `window` has no missing byte or has bytes outside the history.
   void add_symbols(PacketNumber packet_number, OffsetRange window, ByteView sums);

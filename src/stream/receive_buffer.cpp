@@ -41,7 +41,7 @@ bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
 
 void ReceiveBuffer::keep_history() {
   if (decoder_) return;
-  decoder_ = std::make_unique<RepairDecoder>();
+  decoder_ = std::make_unique<RepairDecoder>(get_consumed_offset());
   for (const OffsetRange& range : get_held_ranges()) decoder_->add_bytes(range.begin, get_view(range));
 }
 
