@@ -17,6 +17,7 @@ struct Range {
 
   bool is_empty() const { return begin >= end; }
   std::uint64_t get_size() const { return end - begin; }
+  bool contains_range(const Range& other) const { return begin <= other.begin && other.end <= end; }
   bool operator==(const Range&) const = default;
 };
 
@@ -42,7 +43,7 @@ class RangeSet {
 
   bool contains_range(Range<Value> query) const {
     const auto range = find_first_ending_after(query.begin);
-    return query.is_empty() || (range != end() && range->begin <= query.begin && query.end <= range->end);
+    return query.is_empty() || (range != end() && range->contains_range(query));
   }
 
   void insert(Range<Value> added) {

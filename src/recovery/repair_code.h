@@ -8,8 +8,8 @@ namespace hst::core {
 
 // The stream is cut into blocks of this size at multiples of it. It is the width of the widest SIMD register.
 inline constexpr std::size_t kSymbolSize = 64;
-// 25 ms of a stream of 2,000 orders/s. The work for each symbol is proportional to it.
-inline constexpr std::size_t kMaxRepairWindow = 8 << 10;
+// 50 ms of a stream of 2,000 orders/s. The work for each symbol is proportional to it.
+inline constexpr std::size_t kMaxRepairWindow = 16 << 10;
 // An unaligned window touches one block more than it fills.
 inline constexpr std::size_t kMaxBlockCount = kMaxRepairWindow / kSymbolSize + 1;
 

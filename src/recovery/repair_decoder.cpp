@@ -1,59 +1,44 @@
 #include "recovery/repair_decoder.h"
 
-#include <bitset>
+#include <optional>
+
+#include "recovery/repair_solver.h"
 
 namespace hst::core {
 namespace {
 
 // A symbol's window precedes its packet's segment.
 constexpr std::size_t kMinHistorySize = kMaxRepairWindow + kBaseDatagramSize;
-// Both bound the work for one packet.
-constexpr std::size_t kMaxSymbolCount = kSymbolSize;
-constexpr std::size_t kMaxGapCount = 16;
+// Both bound the work for one packet. The symbols can replace half of a window.
+constexpr std::size_t kMaxSymbolCount = kMaxRepairWindow / 2 / kSymbolSize;
+constexpr std::ptrdiff_t kMaxGapCount = 20;
 
-// The coefficients of the unknown blocks, and then their sum.
-using Row = std::array<std::uint8_t, 2 * kSymbolSize>;
-
-// Gauss-Jordan elimination. Afterwards each remaining row has a leading 1 that no other row shares.
-void reduce_rows(std::vector<Row>& rows, std::size_t unknown_count) {
-  auto next_row = rows.begin();
-  for (std::size_t unknown = 0; unknown < unknown_count; ++unknown) {
-    const auto pivot = std::find_if(next_row, rows.end(), [&](const Row& row) { return row[unknown] != 0; });
-    if (pivot == rows.end()) continue;
-    Row normalized{};
-    add_multiple(invert_factor((*pivot)[unknown]), *pivot, normalized.data());
-    *pivot = std::exchange(*next_row, {});
-    for (Row& row : rows) {
-      if (row[unknown] != 0) add_multiple(row[unknown], normalized, row.data());
-    }
-    *next_row++ = normalized;
-  }
-  rows.erase(next_row, rows.end());
-}
-
-// Whether some run of consecutive gaps is no larger than the symbols that cover no other gap. Without one,
-// an elimination is wasted.
-bool has_solvable_run(const OffsetRangeSet& gaps, std::span<const RepairSymbol> symbols) {
-  for (auto first = gaps.begin(); first != gaps.end(); ++first) {
-    std::size_t run_size = 0;
+// Returns a range within `covered_range` whose gaps are no larger than the symbols within it. Without one, an
+// elimination is wasted. Only the latest gaps count, because further symbols follow for those.
+std::optional<OffsetRange> find_solvable_range(OffsetRange covered_range, const OffsetRangeSet& gaps,
+                                               std::span<const RepairSymbol> symbols) {
+  for (auto first = gaps.end() - std::min(std::ssize(gaps), kMaxGapCount); first != gaps.end(); ++first) {
+    std::optional<OffsetRange> solvable_range;
+    std::size_t missing_size = 0;
     for (auto last = first; last != gaps.end(); ++last) {
-      run_size += last->get_size();
-      if (run_size > symbols.size() * kSymbolSize) break;
-      const std::size_t symbol_count = std::ranges::count_if(symbols, [&](const RepairSymbol& symbol) {
-        return (first == gaps.begin() || symbol.range.begin >= std::prev(first)->end) &&
-               (std::next(last) == gaps.end() || symbol.range.end <= std::next(last)->begin);
-      });
-      if (run_size <= symbol_count * kSymbolSize) return true;
+      missing_size += last->get_size();
+      if (missing_size > symbols.size() * kSymbolSize) break;
+      const OffsetRange range{first == gaps.begin() ? covered_range.begin : std::prev(first)->end,
+                              std::next(last) == gaps.end() ? covered_range.end : std::next(last)->begin};
+      const std::size_t symbol_count = std::ranges::count_if(
+          symbols, [&](const RepairSymbol& symbol) { return range.contains_range(symbol.range); });
+      if (missing_size <= symbol_count * kSymbolSize) solvable_range = range;
     }
+    if (solvable_range) return solvable_range;
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
 
 void RepairDecoder::add_bytes(StreamOffset offset, ByteView bytes) {
   const StreamOffset end = offset + bytes.size();
-  if (end > history_begin_ + (kMinHistorySize + kMinHistorySize / 2)) {
+  if (end > history_begin_ + (kMinHistorySize + kMinHistorySize / 4)) {
     const StreamOffset begin{end.get_value() - kMinHistorySize};
     const auto removed_size = static_cast<std::ptrdiff_t>(std::min(begin - history_begin_, history_.size()));
     history_.erase(history_.begin(), history_.begin() + removed_size);
@@ -99,60 +84,22 @@ OffsetRangeSet RepairDecoder::find_missing(OffsetRange range) const {
 }
 
 OffsetRangeSet RepairDecoder::decode() {
-  OffsetRangeSet missing;
-  // A packet rarely ends with a block, so each run of columns between these has its own unknowns.
-  std::bitset<kSymbolSize> boundaries;
+  if (symbols_.empty()) return {};
+  OffsetRange covered_range = symbols_.front().range;
   for (const RepairSymbol& symbol : symbols_) {
-    for (const OffsetRange& gap : find_missing(symbol.range)) {
-      missing.insert(gap);
-      boundaries.set(gap.begin.get_value() % kSymbolSize).set(gap.end.get_value() % kSymbolSize);
-    }
+    covered_range = {std::min(covered_range.begin, symbol.range.begin),
+                     std::max(covered_range.end, symbol.range.end)};
   }
-  // Part of a gap could not be delivered, and would only fragment the known ranges.
-  OffsetRangeSet whole_gaps;
-  if (missing.size() > kMaxGapCount || !has_solvable_run(missing, symbols_)) return whole_gaps;
-  OffsetRangeSet recovered;
-  for (std::size_t begin = 0, end = 1; end <= kSymbolSize; ++end) {
-    if (end == kSymbolSize || boundaries[end])
-      solve_columns({std::exchange(begin, end), end}, missing, recovered);
-  }
-  for (const OffsetRange& gap : missing) {
-    recovered.visit_intersection(gap, [&](OffsetRange part) {
-      if (part == gap) return whole_gaps.insert(gap);
-      std::fill_n(&history_[part.begin - history_begin_], part.get_size(), 0);
-    });
-  }
-  for (const OffsetRange& gap : whole_gaps) mark_known(gap);
-  return whole_gaps;
-}
-
-void RepairDecoder::solve_columns(Range<std::size_t> columns, const OffsetRangeSet& missing,
-                                  OffsetRangeSet& recovered) {
-  absl::InlinedVector<StreamOffset, kSymbolSize> unknowns;  // Each is the first missing byte in its block.
-  for (const OffsetRange& gap : missing) {
-    const std::size_t distance = (columns.begin - gap.begin.get_value()) % kSymbolSize;
-    for (StreamOffset offset = gap.begin + distance; offset < gap.end; offset += kSymbolSize)
-      unknowns.push_back(offset);
-  }
-  if (unknowns.empty() || unknowns.size() > kSymbolSize) return;
-
-  std::vector<Row> rows(symbols_.size());
-  for (std::size_t row_index = 0; row_index < rows.size(); ++row_index) {
-    const RepairSymbol& symbol = symbols_[row_index];
-    for (std::size_t index = 0; index < unknowns.size(); ++index) {
-      if (unknowns[index] >= symbol.range.begin && unknowns[index] < symbol.range.end)
-        rows[row_index][index] = symbol.get_coefficient(unknowns[index].get_value() / kSymbolSize);
-    }
-    std::copy_n(symbol.sum.begin(), kSymbolSize, rows[row_index].begin() + kSymbolSize);
-  }
-  reduce_rows(rows, unknowns.size());
-  for (const Row& row : rows) {
-    const ByteView coefficients = ByteView(row).first(unknowns.size());
-    if (std::ranges::count(coefficients, 0) + 1 != std::ssize(coefficients)) continue;
-    const StreamOffset offset = unknowns[std::ranges::find(coefficients, 1) - coefficients.begin()];
-    std::copy_n(&row[kSymbolSize + columns.begin], columns.get_size(), &history_[offset - history_begin_]);
-    recovered.insert({offset, offset + columns.get_size()});
-  }
+  const std::optional<OffsetRange> range =
+      find_solvable_range(covered_range, find_missing(covered_range), symbols_);
+  if (!range) return {};
+  std::vector<RepairSymbol> symbols = symbols_;
+  std::erase_if(symbols, [&](const RepairSymbol& symbol) { return !range->contains_range(symbol.range); });
+  const OffsetRangeSet gaps = find_missing(*range);
+  OffsetRangeSet recovered =
+      solve_gaps(gaps, symbols, MutableByteView(history_).subspan(gaps.front().begin - history_begin_));
+  for (const OffsetRange& gap : recovered) mark_known(gap);
+  return recovered;
 }
 
 }  // namespace hst::core

@@ -24,8 +24,6 @@ class RepairDecoder {
   // Removes the new bytes in `range` from the symbols, which then hold only unknown ones.
   void mark_known(OffsetRange range);
   OffsetRangeSet find_missing(OffsetRange range) const;
-  // Solves the columns [begin, end) of the blocks, which have the same bytes missing.
-  void solve_columns(Range<std::size_t> columns, const OffsetRangeSet& missing, OffsetRangeSet& recovered);
 
   StreamOffset history_begin_;
   Bytes history_;  // Its unknown bytes are zero.

@@ -47,6 +47,32 @@ TEST(RepairCodeTest, UnalignedGapNeedsNoMoreSymbolsThanItsSize) {
   EXPECT_EQ(stream.deliver_packet({gap_end + 50, gap_end + 90}, 1), 2 * kSymbolSize);
 }
 
+// A server that has waited 50 ms for a core sends its replies as one burst.
+TEST(RepairCodeTest, RecoversEverySecondFullPacketOfABurst) {
+  constexpr std::size_t kPacketSize = 1150;
+  constexpr std::size_t kLostCount = 6;
+  CodedStream stream(1);
+  StreamOffset end;
+  for (std::size_t index = 0; index <= kLostCount; ++index) {
+    const StreamOffset begin{2 * index * kPacketSize};
+    end = begin + kPacketSize;
+    stream.deliver_packet({begin, end}, 0);
+  }
+  std::size_t recovered_size = 0;
+  for (std::size_t index = 0; index <= kLostCount; ++index)
+    recovered_size += stream.deliver_packet({end, end}, kPacketSize / kSymbolSize);
+  EXPECT_EQ(recovered_size, kLostCount * kPacketSize);
+}
+
+TEST(RepairCodeTest, UsesSymbolsWhoseWindowEndsWithinAGap) {
+  CodedStream stream(1);
+  stream.deliver_packet({StreamOffset{0}, StreamOffset{100}}, 0);
+  const StreamOffset first_end{100 + 3 * kSymbolSize + 10};
+  const StreamOffset gap_end{100 + 5 * kSymbolSize};
+  EXPECT_EQ(stream.deliver_packet({first_end, first_end}, 2), 0U);
+  EXPECT_EQ(stream.deliver_packet({gap_end, gap_end + 50}, 3), 5 * kSymbolSize);
+}
+
 TEST(RepairCodeTest, RecoversExactBytesAtThirtyPercentLoss) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     CodedStream stream(seed);
