@@ -55,10 +55,14 @@ SegmentSender::SegmentSender(const RecoveryProfile& profile, const PathEstimate&
       can_send_repair_symbols_(peer_capabilities.contains(Capability::kRepairSymbols)),
       mtu_(datagram_size_limit) {
   OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
-  if (resent.get_size() > kMaxBlindResendSize) {
+  // The older half of a round trip's bytes has reached the peer, and symbols repair its losses.
+  const bool is_coded =
+      needs_repair_symbols() && resent.get_size() > kMinCodedPacketCount * kBaseDatagramSize;
+  const std::size_t resent_size = std::min(resent.get_size() / (is_coded ? 2 : 1), kMaxBlindResendSize);
+  if (resent.get_size() > resent_size) {
     unreported_ranges_ = std::make_unique<OffsetRangeSet>(buffer.get_unreceived_ranges());
     is_probe_due_ = true;
-    resent.begin += resent.get_size() - kMaxBlindResendSize;
+    resent.begin += resent.get_size() - resent_size;
   }
   buffer.forget_receipts();
   buffer.mark_lost(resent);
@@ -208,7 +212,7 @@ void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, 
   }
   if (range.is_empty()) return;
   encoder_.handle_new_data(now, std::min(range.get_size(), kBaseDatagramSize), get_coded_loss_rate(),
-                           get_repair_interval());
+                           get_repair_interval(buffer));
 }
 
 double SegmentSender::get_coded_loss_rate() const {
@@ -220,10 +224,13 @@ double SegmentSender::get_coded_loss_rate() const {
 }
 
 // The time in which the stream fills a datagram, so that the overhead is the same at any rate.
-Duration SegmentSender::get_repair_interval() const {
+Duration SegmentSender::get_repair_interval(const SendBuffer& buffer) const {
   const Duration rtt = recovery_.get_rtt().get_smoothed();
+  // In an epoch's first round trip, the previous epoch's packets are in flight too.
+  const std::size_t unsaved_size =
+      unreported_ranges_ ? buffer.get_sent_offset() - buffer.get_saved_offset() : 0;
   const std::size_t flight_size =
-      std::max(recovery_.get_bytes_in_flight(), kMinCodedPacketCount * kBaseDatagramSize);
+      std::max({recovery_.get_bytes_in_flight(), unsaved_size, kMinCodedPacketCount * kBaseDatagramSize});
   const Duration interval = rtt * kBaseDatagramSize / flight_size;
   return is_path_lossy() ? std::min(interval, kMaxCopyInterval) : interval;
 }
@@ -252,6 +259,10 @@ bool SegmentSender::should_send_copies() const {
          peer_queue_delay_ == 0s && !recovery_.is_redundancy_suspended();
 }
 
+bool SegmentSender::needs_repair_symbols() const {
+  return can_send_repair_symbols_ && recovery_.get_long_term_loss_rate() >= kMinCodedLossRate;
+}
+
 bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
   // Symbols would only lengthen a backlog, and they do not cover FIN.
   if (buffer.get_unsent_range().get_size() >= kBulkSize || buffer.is_finished()) return false;
@@ -260,8 +271,8 @@ bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
   const RttEstimator& rtt = recovery_.get_rtt();
   // A shorter queue at the peer costs less than the retransmissions would.
   if (peer_queue_delay_ > rtt.get_minimum() / 2) return false;
-  return can_send_repair_symbols_ && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
-         recovery_.get_long_term_loss_rate() >= kMinCodedLossRate && !recovery_.is_redundancy_suspended() &&
+  return needs_repair_symbols() && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
+         !recovery_.is_redundancy_suspended() &&
          std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }
 

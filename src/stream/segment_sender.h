@@ -52,12 +52,14 @@ class SegmentSender {
   bool is_below_min_lossy_window() const;
   bool is_path_lossy() const;
   bool should_send_copies() const;
+  // Whether the path loses enough packets, and the peer can decode symbols.
+  bool needs_repair_symbols() const;
   bool should_send_repair_symbols(const SendBuffer& buffer) const;
   // `range` holds the new bytes that `packet` will carry, if any.
   void write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
                             const SendBuffer& buffer);
   double get_coded_loss_rate() const;
-  Duration get_repair_interval() const;
+  Duration get_repair_interval(const SendBuffer& buffer) const;
   // Returns what to send in place of `required`, which is empty if the packet is only a copy.
   OffsetRange add_copies(TimePoint now, OffsetRange required, std::size_t max_size);
   void write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);

@@ -52,6 +52,7 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
   acknowledgement_deadline_ = kImmediately;
   window_repeat_count_ = 1;
   received_mtu_probe_size_ = 0;
+  range_report_state_ = RangeReportState::kNotRequested;
 }
 
 RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
@@ -90,8 +91,11 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   sender_.handle_feedback(now, packet, send_buffer_);
   if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
   if (packet.find_frame<RangeQueryFrame>()) {
-    is_range_report_due_ = true;
-    acknowledgement_deadline_ = kImmediately;
+    // The query is repeated in every packet for a round trip.
+    const bool is_first_query =
+        std::exchange(range_report_state_, RangeReportState::kDue) == RangeReportState::kNotRequested;
+    acknowledgement_deadline_ =
+        std::min(acknowledgement_deadline_, is_first_query ? kImmediately : now + kAckDelay);
   }
   if (const auto* probe = packet.find_frame<MtuProbeFrame>()) {
     received_mtu_probe_size_ = probe->datagram_size;
@@ -116,8 +120,9 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   const StreamOffset offset = packet.header.segment->offset;
   const StreamOffset contiguous_offset = receive_buffer_.get_contiguous_offset();
   if (offset + packet.data.size() > contiguous_offset) unacknowledged_size_ += packet.data.size();
-  // A lost copy or acknowledgement needs no retransmission.
-  const bool is_data_missing = !is_in_order && offset > contiguous_offset;
+  // A lost copy or acknowledgement needs no retransmission, and a gap under repair rarely does.
+  const bool is_data_missing =
+      !is_in_order && offset > contiguous_offset && packet.find_frame<RepairFrame>() == nullptr;
   Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
   delay = std::max(is_data_missing ? 0s : delay, sender_.get_measured_queue_delay() / 2);
   if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
@@ -151,8 +156,10 @@ void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {
     packet.frames.write_tagged(receive_buffer_.advertise_window());
     if (window_repeat_count_ > 0) --window_repeat_count_;
   }
-  if (std::exchange(is_range_report_due_, false))
+  if (range_report_state_ == RangeReportState::kDue) {
+    range_report_state_ = RangeReportState::kSent;
     packet.frames.write_tagged(receive_buffer_.make_range_report());
+  }
   if (received_mtu_probe_size_ != 0)
     packet.frames.write_tagged(MtuAckFrame{std::exchange(received_mtu_probe_size_, 0)});
   sender_.fill_packet(now, packet, is_reply, send_buffer_);

@@ -70,6 +70,8 @@ class Stream {
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 
  private:
+  enum class RangeReportState : std::uint8_t { kNotRequested, kDue, kSent };
+
   void schedule_acknowledgement(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay);
 
   ReceiveBuffer receive_buffer_;
@@ -80,7 +82,7 @@ class Stream {
   std::uint32_t unacknowledged_size_ = 0;
   std::uint16_t received_mtu_probe_size_ = 0;  // Unless zero, an MtuAckFrame is due.
   std::uint8_t window_repeat_count_ = 0;       // How many more packets carry the window.
-  bool is_range_report_due_ = false;
+  RangeReportState range_report_state_ = RangeReportState::kNotRequested;
   SegmentSender sender_;
 };
 

@@ -53,5 +53,33 @@ TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
   }
 }
 
+TEST(RepairTest, GapUnderRepairCausesNoBareAcknowledgement) {
+  constexpr Duration kOrderInterval = 500us;
+  Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
+  testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+  testbed.run_for(2s);
+  const EndpointStatistics& statistics = testbed.client.get_endpoint().get_statistics();
+  const std::uint64_t earlier_count = statistics.datagrams_sent;
+  testbed.run_for(2s);
+  // A fifth of the replies follow a lost one.
+  EXPECT_LT(statistics.datagrams_sent - earlier_count, 1.1 * (2s / kOrderInterval));
+}
+
+TEST(RepairTest, HandoffResendsHalfOfARoundTrip) {
+  constexpr Duration kOrderInterval = 300us;
+  constexpr int kHandoffCount = 4;
+  Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.005}});
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+  testbed.run_for(1s);
+  const EndpointStatistics& statistics = testbed.client.get_endpoint().get_statistics();
+  const std::uint64_t earlier_size = statistics.stream_bytes_resent;
+  for (int index = 0; index < kHandoffCount; ++index) {
+    testbed.complete_handoff(history, index % 2 == 0 ? testbed.target : testbed.source);
+    testbed.run_for(200ms);
+  }
+  EXPECT_LT(statistics.stream_bytes_resent - earlier_size,
+            0.8 * kHandoffCount * (kRtt / kOrderInterval) * kOrderSize);
+}
+
 }  // namespace
 }  // namespace hst::sim
