@@ -15,7 +15,8 @@ using scenario::Scenario;
 // One socket for each terminal stays within a limit of 20,000 descriptors.
 constexpr double kMaxTerminalsPerProcess = 16'000;
 
-// Among hundreds of runnable nodes, Linux may put most proxies and terminals on one core.
+// Linux moves a thread to the core that wakes it. Hundreds of nodes would gather on one proxy's core, and
+// starve it even at the lowest priority.
 constexpr std::size_t kMaxUnpinnedNodesPerCore = 16;
 
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
@@ -61,10 +62,23 @@ bool is_saturated(const Scenario& scenario, const Host& host, const HostPlan& pl
          round_up(estimate_proxy_process_count(scenario)) > host.core_count;
 }
 
+// The proxies and terminals use about this share of the CPU time in scenarios/wide_drain.toml.
+std::size_t get_max_shard_core_count(const Host& host) { return round_up(host.core_count / 3.0); }
+
+bool needs_core_partition(const Host& host, const HostPlan& plan) {
+  return host.core_count > 1 && plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * host.core_count;
+}
+
+CorePartition partition_cores(const Host& host, const HostPlan& plan) {
+  const std::size_t shard_core_count = std::min(
+      std::max(plan.proxy_shards.size(), plan.terminal_shards.size()), get_max_shard_core_count(host));
+  return {shard_core_count, host.core_count - shard_core_count};
+}
+
 // On a saturated host, proxies and terminals together have one process per core, so they rarely wait for
 // each other.
 std::size_t get_max_shard_count(const Scenario& scenario, const Host& host, const HostPlan& plan) {
-  if (plan.pins_shards) return host.core_count;  // Every core gets the same load.
+  if (needs_core_partition(host, plan)) return get_max_shard_core_count(host);
   return is_saturated(scenario, host, plan) ? (host.core_count + 1) / 2 : host.core_count;
 }
 
@@ -119,10 +133,11 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   assign_nodes(scenario, hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
-  plan.pins_shards = plan.local_nodes.size() > kMaxUnpinnedNodesPerCore * hosts[host_index].core_count;
   assign_proxies(scenario, hosts[host_index], plan);
   assign_terminals(scenario, hosts, plan);
-  if (!is_saturated(scenario, hosts[host_index], plan)) return plan;
+  if (needs_core_partition(hosts[host_index], plan))
+    plan.core_partition = partition_cores(hosts[host_index], plan);
+  if (plan.core_partition || !is_saturated(scenario, hosts[host_index], plan)) return plan;
   // With a third of the weight, the queues form in the nodes, which can report and prioritize them.
   plan.node_nice_increment += 5;
   plan.has_core_per_shard =

@@ -13,13 +13,19 @@ namespace hst::runner {
 using scenario::NodeIndex;
 using scenario::NodeSet;
 
+// Each proxy and terminal process runs on one of the first cores, and the nodes share the others.
+struct CorePartition {
+  std::size_t shard_core_count = 0;
+  std::size_t node_core_count = 0;
+};
+
 struct HostPlan {
   std::size_t host_index = 0;
   std::size_t host_count = 1;
   std::vector<ClusterNode> cluster_nodes;  // Of all hosts, indexed by NodeIndex.
   NodeSet local_nodes;
   int node_nice_increment = 0;
-  bool pins_shards = false;           // Each proxy and terminal process to one core, in turn.
+  std::optional<CorePartition> core_partition;
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.
   std::vector<std::size_t> terminal_shards;
   std::size_t terminal_shard_count = 0;  // Of all hosts.

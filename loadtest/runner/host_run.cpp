@@ -1,5 +1,7 @@
 #include "loadtest/runner/host_run.h"
 
+#include <sched.h>
+
 #include "hst/directory_store.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/shard_group.h"
@@ -22,6 +24,13 @@ constexpr Duration kLogonTimeout = std::chrono::minutes{10};
 constexpr Duration kExitTimeout = std::chrono::minutes{1};
 
 TimePoint to_loop_time(WallTime time) { return read_clock() + (time - std::chrono::system_clock::now()); }
+
+// Child processes inherit the policy. A woken thread then waits for the running one to block, so both handle
+// larger batches with warmer caches. A failure only costs that gain.
+void disable_wakeup_preemption() {
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
+}
 
 class HostRun {
  public:
@@ -254,6 +263,7 @@ class HostRun {
 }  // namespace
 
 report::MachineResult run_host(const RunConfig& config, const DataDirectory& data) {
+  if (config.plan.core_partition) disable_wakeup_preemption();
   return HostRun(config, data).run_scenario();
 }
 

@@ -34,7 +34,8 @@ void ShardGroup::start_shard(std::size_t shard_index, const std::vector<std::str
   shard.process.emplace(context_.loop,
                         SupervisedProcess::Options{name, arguments, context_.data.get_process_log(name),
                                                    handle_line, handle_exit});
-  if (context_.config.plan.pins_shards) shard.process->pin_to_core(shard_index);
+  if (const auto& partition = context_.config.plan.core_partition)
+    shard.process->pin_to_cores(shard_index % partition->shard_core_count, 1);
   if (!start_line_.empty()) shard.process->send_line(start_line_);
 }
 
@@ -44,7 +45,7 @@ void ShardGroup::set_start_time(WallTime start_time) {
 }
 
 void ShardGroup::pin_to_cores(std::size_t first_core_index) {
-  for (const Shard& shard : shards_) shard.process->pin_to_core(first_core_index++);
+  for (const Shard& shard : shards_) shard.process->pin_to_cores(first_core_index++, 1);
 }
 
 void ShardGroup::stop_shards() {

@@ -32,7 +32,9 @@ class SupervisedProcess {
   bool has_exited() const { return state_ == State::kExited; }
   void send_line(const std::string& line);
   void send_signal(int signal) { child_->send_signal(signal); }
-  void pin_to_core(std::size_t core_index) const { child_->pin_to_core(core_index); }
+  void pin_to_cores(std::size_t first_index, std::size_t core_count) const {
+    child_->pin_to_cores(first_index, core_count);
+  }
   // An error message with the process's name, `exit_status`, its last log line and its log file.
   std::string describe_exit(int exit_status) const;
 

@@ -83,7 +83,7 @@ void ChildProcess::send_signal(int signal) {
   if (!exit_status_) kill(pid_, signal);
 }
 
-void ChildProcess::pin_to_core(std::size_t core_index) const {
+void ChildProcess::pin_to_cores(std::size_t first_index, std::size_t core_count) const {
   cpu_set_t cores{};
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_from_errno("cannot read the CPU affinity");
   std::vector<int> core_numbers;
@@ -91,7 +91,8 @@ void ChildProcess::pin_to_core(std::size_t core_index) const {
     if (CPU_ISSET(number, &cores)) core_numbers.push_back(number);
   }
   CPU_ZERO(&cores);
-  CPU_SET(core_numbers[core_index % core_numbers.size()], &cores);
+  for (std::size_t index = first_index; index < first_index + core_count; ++index)
+    CPU_SET(core_numbers[index % core_numbers.size()], &cores);
   if (sched_setaffinity(pid_, sizeof cores, &cores) != 0 && errno != ESRCH)
     throw_from_errno("cannot set the CPU affinity");
 }

@@ -31,8 +31,9 @@ class ChildProcess {
   int get_pid() const { return pid_; }
   // Has no effect once the exit status has been collected.
   void send_signal(int signal);
-  // Restricts the process, and the threads that it starts later, to one of this process's cores.
-  void pin_to_core(std::size_t core_index) const;
+  // Restricts the process, and the threads that it starts later, to a range of this process's cores. The
+  // indexes wrap around.
+  void pin_to_cores(std::size_t first_index, std::size_t core_count) const;
   // Both return the exit status, or nothing while the process runs. On an EventLoop, poll on SIGCHLD.
   std::optional<int> poll_exit();
   std::optional<int> wait_for_exit(Duration timeout);

@@ -59,6 +59,18 @@ TEST(HostPlanTest, LowersThePriorityOnlyOfNodesThatOutnumberTheCores) {
   EXPECT_EQ(make_plan(load_scenario_text(text + "600"), hosts, 0).node_nice_increment, 19);
 }
 
+TEST(HostPlanTest, HundredsOfNodesShareNoCoreWithAProxy) {
+  const auto hosts = load_hosts_text("hosts = [{ address = '127.0.0.1', core_count = 8 }]");
+  const std::string text =
+      "terminals = [{ name = 'a', count = 40000, link = { loss = 0.3 } }]\ngateway_count = ";
+  EXPECT_FALSE(make_plan(load_scenario_text(text + "60"), hosts, 0).core_partition);
+  const HostPlan plan = make_plan(load_scenario_text(text + "600"), hosts, 0);
+  EXPECT_EQ(plan.core_partition.value().shard_core_count, 3);
+  EXPECT_EQ(plan.core_partition.value().node_core_count, 5);
+  EXPECT_EQ(plan.proxy_shards.size(), 3);
+  EXPECT_FALSE(plan.has_core_per_shard);
+}
+
 TEST(HostPlanTest, SaturatedHostHasOneProxyOrTerminalProcessPerCore) {
   const auto scenario = load_scenario_text(R"(gateway_count = 8
 terminals = [{ name = "a", count = 40000, link = { loss = 0.3 } }])");
