@@ -69,11 +69,12 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
   }
   if (delay > 0s) {
     // A handoff passes about eight queues, so a longer wait suggests a loss. These repetitions are so slow
-    // that a loss must not need many.
+    // that a loss must not need many. With longer queues, the copies' load costs more time than they save.
     return {.rtt = get_current_rtt(),
             .min_interval = get_answer_timeout(answer_time) + delay,
             .max_doubled_interval = std::min<Duration>(8 * delay, 2s),
-            .copy_count = kHandoffCopyCount,
+            .copy_count =
+                delay < round_trip_count * kMaxCopiedAnswerTimeout ? kHandoffCopyCount : std::uint8_t{0},
             .is_first_copied = false};
   }
   return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
