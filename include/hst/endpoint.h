@@ -206,6 +206,8 @@ class Endpoint {
   bool is_delivery_stalled() const;
   // How long the datagrams of established connections have recently waited. Zero without overload.
   Duration get_queue_delay() const;
+  // When another server last reported that it waits for a core. TimePoint::min() if none has.
+  TimePoint get_peer_overload_time() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is

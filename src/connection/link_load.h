@@ -34,6 +34,13 @@ class LinkLoad {
                     kSampleLifetime);
   }
 
+  // A queue delays one peer much more than the two that the common RTT compares. Without loss, the intervals
+  // between a new link's repetitions therefore double up to this time.
+  Duration get_max_doubled_interval(TimePoint now) const {
+    return loss_rate == 0 ? std::min(8 * get_peak_rtt(now), kMaxRepeatInterval) : 0s;
+  }
+
+  TimePoint peer_overload_time = kImmediately;  // When a peer last reported a scheduling delay.
   int opening_link_count = 0;
   // Of the link that sent data last, as in PathEstimate. A new link starts with it.
   std::uint16_t loss_rate = 0;

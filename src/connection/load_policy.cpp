@@ -32,6 +32,10 @@ class LinkLoadPolicy final : public LoadPolicy {
     return std::max(stream.get_rtt(), 4 * context_.link_load.get_common_rtt(context_.now));
   }
 
+  Duration get_max_doubled_interval() const override {
+    return context_.link_load.get_max_doubled_interval(context_.now);
+  }
+
   void complete_estimate(PathEstimate& estimate) const override {
     estimate.loss_rate = context_.link_load.loss_rate;
   }
@@ -39,6 +43,7 @@ class LinkLoadPolicy final : public LoadPolicy {
   // The stream measures its latest packet, which misses the time that the earlier ones waited for the peer to
   // run.
   void handle_rtt_sample(Route route, const Stream& stream, Duration answer_time) override {
+    if (stream.get_peer_queue_delay() > 0s) context_.link_load.peer_overload_time = context_.now;
     const bool is_lossless =
         stream.get_long_term_loss_rate() == 0 && stream.get_send_buffer().get_unreceived_ranges().empty();
     context_.link_load.add_rtt_sample(

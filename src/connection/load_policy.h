@@ -23,6 +23,8 @@ class LoadPolicy {
   virtual Duration get_queue_delay() const = 0;
   // For the timers of keepalives, liveness queries and WELCOME.
   virtual Duration get_expected_rtt(const Stream& stream) const = 0;
+  // RepeatSchedule::max_doubled_interval for WELCOME.
+  virtual Duration get_max_doubled_interval() const { return 0s; }
   // Adds the measurements of the group's other connections to the start of an epoch.
   virtual void complete_estimate(PathEstimate& /*estimate*/) const {}
 

@@ -267,9 +267,10 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
     return Transmit{*address, channel_->seal_packet(context_, packet, buffer), handle_.get_value()};
   if (is_activation_committed()) {
     if (welcome_timer_.is_running() &&
-        welcome_timer_.poll_due(context_.now, {.rtt = get_expected_rtt(),
-
-                                               .min_interval = context_.queue_delay}))
+        welcome_timer_.poll_due(context_.now,
+                                {.rtt = get_expected_rtt(),
+                                 .min_interval = context_.queue_delay,
+                                 .max_doubled_interval = group_.load_policy->get_max_doubled_interval()}))
       packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }

@@ -222,6 +222,10 @@ bool Endpoint::is_delivery_stalled() const { return implementation_->get_context
 
 Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }
 
+TimePoint Endpoint::get_peer_overload_time() const {
+  return implementation_->get_context().link_load.peer_overload_time;
+}
+
 void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {

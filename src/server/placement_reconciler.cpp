@@ -34,8 +34,10 @@ void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
   Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
-  if (context_.endpoint.get_queue_delay() > Duration{}) overload_end_time_ = now + delay;
-  if (now < overload_end_time_) delay *= kOverloadDelayFactor;
+  if (context_.endpoint.get_queue_delay() > Duration{}) overload_time_ = now;
+  // A move also loads its target and the members of both logs.
+  if (now < std::max(overload_time_, context_.endpoint.get_peer_overload_time()) + delay)
+    delay *= kOverloadDelayFactor;
   probe_results_.clear();
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
