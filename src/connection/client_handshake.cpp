@@ -50,16 +50,18 @@ void ClientHandshake::handle_packet(const RetryPacket& packet) {
 bool ClientHandshake::handle_packet(const BusyPacket& packet) {
   if (packet.id.token != stream_.get_identity().id.token || stream_.get_identity().received_size > 0)
     return false;
-  // The packet is not authenticated, so its delay is bounded. The random part spreads the deferred clients.
-  const Duration delay = std::min(packet.retry_delay, context_.config.liveness_timeout / 8);
-  timer_.postpone(context_.now + delay + delay * context_.generate_random<Token>().front() / UINT8_MAX);
+  // The packet is not authenticated, so its delay is bounded.
+  timer_.postpone(context_.now + std::min(packet.retry_delay, context_.config.liveness_timeout / 8));
   is_deferred_ = true;
   return true;
 }
 
 bool ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
-  if (!timer_.poll_due(context_.now, get_rtt())) return false;
+  RepeatSchedule schedule{.rtt = get_rtt()};
+  if (profile_.handshake_link_flag)
+    schedule.max_doubled_interval = context_.link_load.get_max_doubled_interval(context_.now);
+  if (!timer_.poll_due(context_.now, schedule)) return false;
   timer_.limit_deadline(context_.now + get_max_interval());
   timer_.postpone(context_.now + std::min(std::max(get_common_rtt(), 2 * context_.scheduling_delay),
                                           context_.config.liveness_timeout / 16));

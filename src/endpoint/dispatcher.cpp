@@ -23,7 +23,7 @@ void Dispatcher::measure_scheduling_delay(TimePoint now) {
   if (!context_.status_secret) return;
   const TimePoint deadline = std::min(context_.scheduler.get_next_deadline(), store_poller_.get_deadline());
   if (deadline <= context_.now || deadline > now) return;
-  scheduling_delay_.add_timer_lateness(now - deadline);
+  scheduling_delay_.add_timer_lateness(now - deadline, now);
 }
 
 void Dispatcher::update_queue_delay() {
@@ -66,10 +66,17 @@ void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, 
   const IngressQueue::Classification classification = classify_datagram(datagram);
   if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
   if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
-  if (is_busy_ && classification.traffic_class == TrafficClass::kNewHandshake)
-    return shed_datagram(source, datagram);
+  if (should_defer_client(classification)) return shed_datagram(source, datagram);
   if (classification.first_flight) report_queued_link(source, datagram);
   if (!ingress_queue_.push({source, datagram}, arrival_time, classification)) shed_datagram(source, datagram);
+}
+
+bool Dispatcher::should_defer_client(const IngressQueue::Classification& classification) const {
+  if (classification.traffic_class != TrafficClass::kNewHandshake) return false;
+  // A client that has not waited yet gets only the time that the deferred ones leave unused.
+  const bool is_overtaking =
+      listener_.has_deferred_clients() && classification.handshake_age < RetrySchedule::kMinDelay;
+  return is_busy_ || (is_overtaking && ingress_queue_.has_handshake_backlog());
 }
 
 void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
@@ -129,7 +136,7 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
         packet->offset == 0 && !(packet->is_from_client && listener_.is_pending(packet->id));
     const bool is_new_client = is_first_flight && packet->is_from_client && !packet->is_peer_link;
     return {is_new_client ? TrafficClass::kNewHandshake : TrafficClass::kInProgress, packet->id.client_route,
-            is_first_flight ? std::optional(packet->id.token) : std::nullopt};
+            is_first_flight ? std::optional(packet->id.token) : std::nullopt, packet->timestamp};
   }
   if (!datagram.empty() &&
       (datagram.front() == GroupQueryPacket::kType || datagram.front() == StatusQueryPacket::kType))

@@ -49,6 +49,7 @@ class Dispatcher {
   // Returns the number of datagrams.
   std::size_t handle_queued_batch();
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
+  bool should_defer_client(const IngressQueue::Classification& classification) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);
   void handle_cleartext_datagram(const SocketAddress& source, ByteView datagram);

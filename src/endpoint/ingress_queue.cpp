@@ -81,6 +81,10 @@ bool IngressQueue::push(const ReceivedDatagram& received, TimePoint arrival_time
   return true;
 }
 
+bool IngressQueue::has_handshake_backlog() const {
+  return std::ssize(handshakes_) * kTlsWork >= kMaxIterationTime;
+}
+
 void IngressQueue::start_slice() {
   slice_ = {};
   if (!is_empty() || !std::exchange(has_excess_memory_, false)) return;

@@ -31,6 +31,7 @@ class IngressQueue {
     TrafficClass traffic_class;
     Route route = 0;                    // For kEstablished.
     std::optional<Token> first_flight;  // Identifies the handshake for which the datagram starts TLS work.
+    Duration handshake_age{};           // Since the sender's first transmission, by its own claim.
   };
   struct Datagram {
     SocketAddress source;
@@ -60,6 +61,8 @@ class IngressQueue {
   void start_slice();
 
   bool is_empty() const { return size_ == 0; }
+  // Whether the waiting new clients last for several iterations.
+  bool has_handshake_backlog() const;
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
   Duration get_delay(TimePoint now) const;
   bool has_recent_socket_backlog(TimePoint now) const { return now <= query_hold_time_; }

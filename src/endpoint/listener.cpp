@@ -8,11 +8,6 @@ namespace {
 constexpr std::size_t kAmplificationLimit = 3;
 // A cookie is valid in the period of its issue and in the next.
 constexpr Duration kCookiePeriod = 30s;
-// The first deferred clients return before the queued handshakes have run out.
-constexpr Duration kMinBusyRetryDelay = 100ms;
-constexpr Duration kMaxBusyRetryDelay = 3s;  // Clients follow it up to an eighth of their liveness_timeout.
-// Half of a TLS handshake, because a client waits for up to twice the delay.
-constexpr Duration kBusyRetrySpacing = 250us;
 // The last quarter of max_pending_handshakes is reserved for hosts that have fewer than this.
 constexpr std::size_t kReservedHandshakesPerHost = 8;
 
@@ -70,11 +65,10 @@ void Listener::send_flight(HandshakeStream& stream, const SocketAddress& destina
 
 void Listener::defer_handshake(const SocketAddress& source, const HandshakePacket& packet) {
   if (!packet.is_from_client || packet.offset != 0 || is_pending(packet.id)) return;
-  // The deferred clients return at a constant rate, so refusing them costs no more when they are many.
-  last_retry_time_ = std::clamp(last_retry_time_ + kBusyRetrySpacing, context_.now + kMinBusyRetryDelay,
-                                context_.now + kMaxBusyRetryDelay);
-  context_.send_cleartext(
-      source, encode_with_mac(kPublicMacKey, BusyPacket{packet.id, last_retry_time_ - context_.now}));
+  // A link does not queue behind the clients, whose handoffs may need it.
+  const Duration delay =
+      packet.is_peer_link ? RetrySchedule::kMinDelay : retry_schedule_.reserve_slot(context_.now);
+  context_.send_cleartext(source, encode_with_mac(kPublicMacKey, BusyPacket{packet.id, delay}));
 }
 
 Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress& source,
@@ -99,6 +93,7 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
     ++host_count;
   }
 
+  if (!packet.is_peer_link) retry_schedule_.count_handshake();
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "connection/connection_table.h"
+#include "endpoint/retry_schedule.h"
 
 namespace hst::core {
 
@@ -16,6 +17,7 @@ class Listener {
   void handle_packet(const SocketAddress& source, const HandshakePacket& packet, std::size_t datagram_size);
   // Tells the client of a new handshake to try again later.
   void defer_handshake(const SocketAddress& source, const HandshakePacket& packet);
+  bool has_deferred_clients() const { return retry_schedule_.has_waiting_clients(context_.now); }
   bool is_pending(const HandshakeId& id) const { return handshakes_by_token_.contains(id.token); }
   void expire_handshakes();
   TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }
@@ -59,7 +61,7 @@ class Listener {
   HandshakeList handshakes_;  // Oldest first.
   absl::flat_hash_map<Token, HandshakeList::iterator> handshakes_by_token_;
   std::map<SocketAddress, std::size_t> handshake_counts_by_host_;
-  TimePoint last_retry_time_;  // Of the client that was deferred last.
+  RetrySchedule retry_schedule_;
 };
 
 }  // namespace hst::core

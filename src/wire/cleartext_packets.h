@@ -120,13 +120,12 @@ using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPa
 
 template <WireMessage PacketType>
 Bytes encode_cleartext_packet(const PacketType& packet) {
-  Bytes datagram(kBaseDatagramSize);
-  Writer writer(datagram);
+  std::array<std::uint8_t, kBaseDatagramSize> buffer{};
+  Writer writer(buffer);
   writer.write_fixed<1>(PacketType::kType);
   writer.write_fixed<1>(kWireVersion);
   writer.write(packet);
-  datagram.resize(writer.get_size());
-  return datagram;
+  return {buffer.data(), buffer.data() + writer.get_size()};
 }
 
 // Bytes after the packet are padding.

@@ -90,9 +90,13 @@ class OverloadedVenue {
     simulation_.run_for(duration);
     return venue_.describe_misplaced_sessions([](const SessionHistory&) { return true; });
   }
-  void end_admission_overload() { simulation_.get_host(0).set_cpu_costs({}); }
+  void end_node_overload(std::size_t node_index) { simulation_.get_host(node_index).set_cpu_costs({}); }
   std::size_t count_sessions(std::size_t node_index) {
     return simulation_.get_host(node_index).get_program<ServerProgram>().get_server().get_connection_count();
+  }
+  std::uint64_t count_refused_handshakes() {
+    Server& server = simulation_.get_host(0).get_program<ServerProgram>().get_server();
+    return server.get_endpoint().get_statistics().get_drop_count(DropReason::kOverload);
   }
   std::uint64_t count_datagrams() { return simulation_.get_network().get_statistics().datagram_count; }
   std::size_t get_abort_count() const { return abort_count_; }
@@ -195,6 +199,17 @@ TEST(OverloadTest, LogonsKeepTheirGoodputAtFourTimesTheCapacity) {
   EXPECT_LT(venue.count_waiting_logons(), 0.02 * kLogonCapacity);
 }
 
+TEST(OverloadTest, ADeferredLogonIsRefusedAboutOnce) {
+  constexpr int kCapacity = kLogonCapacity / 2;
+  OverloadedVenue venue({.cpu_slowdown = 2});
+  venue.run_logons(2 * kCapacity, 2s);
+  venue.run_logons(kCapacity / 10, 3s);
+  EXPECT_LT(venue.count_waiting_logons(), 0.02 * kCapacity);
+  const double refusals_per_logon = venue.count_refused_handshakes() / (4.3 * kCapacity);
+  fmt::print("{:.2f} refusals per logon\n", refusals_per_logon);
+  EXPECT_LT(refusals_per_logon, 1.2);
+}
+
 TEST(OverloadTest, OrdersCollapseAfterAPauseOnlyWithoutTheIngressQueue) {
   constexpr int kOrderRate = kOrderCapacity / 2 * 65 / 100;
   for (const bool queues_datagrams : {false, true}) {
@@ -275,10 +290,26 @@ TEST(OverloadTest, NodesThatWaitForACoreNeitherRepeatNorAbortTheirWork) {
   EXPECT_LT(venue.get_abort_count(), kTerminalCount / 100.0);
 }
 
+TEST(OverloadTest, SessionsDoNotConvergeWhileOtherNodesAreOverloaded) {
+  OverloadedVenue venue({.gateway_count = 40, .max_core_wait = 400ms});
+  venue.run_logons(10, 40s);
+  ASSERT_EQ(venue.drain_half_of_gateways(20s), 0U);
+  std::size_t fullest_index = 0;
+  for (std::size_t index = 1; index <= 40; ++index) {
+    if (venue.count_sessions(index) > venue.count_sessions(fullest_index)) fullest_index = index;
+  }
+  const std::size_t session_count = venue.count_sessions(fullest_index);
+  venue.end_node_overload(fullest_index);
+  venue.run_orders(100, 15s);
+  EXPECT_EQ(venue.count_sessions(fullest_index), session_count);
+  EXPECT_EQ(venue.end_overload(10s), "");
+  EXPECT_LT(venue.count_sessions(fullest_index), session_count);
+}
+
 // Each logon needs a new link, and the links open more slowly than the logons arrive.
 TEST(OverloadTest, LogonsThatWaitForLinksDeferFurtherOnes) {
   OverloadedVenue venue({.gateway_count = 80, .max_core_wait = 400ms});
-  venue.end_admission_overload();
+  venue.end_node_overload(0);
   venue.run_logons(50, 4s);
   EXPECT_LT(venue.count_sessions(0), 100U);
   venue.end_overload(5s);

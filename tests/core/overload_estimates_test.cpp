@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include "endpoint/retry_schedule.h"
+#include "endpoint/scheduling_delay.h"
+
+namespace hst::core {
+namespace {
+
+Duration measure_slot_interval(RetrySchedule& schedule, TimePoint now) {
+  const Duration first_delay = schedule.reserve_slot(now);
+  return schedule.reserve_slot(now) - first_delay;
+}
+
+TEST(RetryScheduleTest, SlotsFollowTheHandshakeRateOfTheCurrentOverload) {
+  RetrySchedule schedule;
+  TimePoint now;
+  for (const Duration interval : std::initializer_list<Duration>{20ms, 200us, 2ms}) {
+    now += 5s;
+    EXPECT_EQ(measure_slot_interval(schedule, now), 500us);
+    for (const TimePoint end_time = now + 15s; now < end_time; now += interval) {
+      schedule.count_handshake();
+      schedule.reserve_slot(now);
+    }
+    EXPECT_NEAR(1.0 * measure_slot_interval(schedule, now) / interval, 1, 0.05);
+  }
+}
+
+TEST(RetryScheduleTest, DelaysAreBoundedWhileNoHandshakeStarts) {
+  RetrySchedule schedule;
+  TimePoint now;
+  EXPECT_FALSE(schedule.has_waiting_clients(now));
+  EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMinDelay);
+  for (; now < TimePoint{1h}; now += 100ms) schedule.reserve_slot(now);
+  EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMaxDelay);
+  EXPECT_TRUE(schedule.has_waiting_clients(now));
+  EXPECT_FALSE(schedule.has_waiting_clients(now + RetrySchedule::kMaxDelay));
+}
+
+TEST(SchedulingDelayTest, OnePauseIsNoDelay) {
+  SchedulingDelay delay;
+  delay.add_timer_lateness(20s, TimePoint{20s});
+  EXPECT_EQ(delay.get_delay(), 0s);
+}
+
+TEST(SchedulingDelayTest, PunctualTimersBetweenWaitsDoNotHideThem) {
+  constexpr Duration kCoreWait = 300ms;
+  SchedulingDelay delay;
+  TimePoint now;
+  const auto run_punctual_timers = [&](Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;)
+      delay.add_timer_lateness(0s, now += 100us);
+  };
+  for (int wait_count = 0; wait_count < 20; ++wait_count) {
+    delay.add_timer_lateness(kCoreWait, now += kCoreWait);
+    run_punctual_timers(3ms);
+  }
+  EXPECT_GT(delay.get_delay(), kCoreWait);
+  run_punctual_timers(2 * kCoreWait);
+  EXPECT_EQ(delay.get_delay(), 0s);
+}
+
+}  // namespace
+}  // namespace hst::core
