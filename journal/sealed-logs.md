@@ -3,7 +3,7 @@
 ## An idle client's final offset was unknown
 
 One run of the exchange test with 100 destroyed gateways ended with an unknown offset, although each kill waited for `under_replicated_count` 0. The run was
-not traced. Reading found three defects that can each cause it, and a test in virtual time reproduces them.
+not traced. Reading found three defects, of which the first two can cause it, and tests in virtual time reproduce them.
 
 | Defect | Fix |
 |---|---|
@@ -15,6 +15,9 @@ Reliable relays exposed a leak: each relayed copy started its own `answer_retent
 seal's age. The entry's wall-clock time was rejected, because a skewed clock would turn an exact answer into *unknown*.
 
 Tombstones and the client's member list were suspected too. Among four nodes that all return, the list always names two members of the sealed group, so neither matters there.
+
+Three runs with 100 kills then passed: two without loss (162,011 and 137,481 orders) and one at 30% loss (126,140). The old code had passed some runs too, so the
+deterministic tests are the stronger evidence. In the first run, on a shared machine, the wait for a repair grew with the history from 0.3 s to 8 s.
 
 ## A deposed leader gave an offset that was too low
 
