@@ -75,7 +75,7 @@ bool Dispatcher::should_defer_client(const IngressQueue::Classification& classif
   if (classification.traffic_class != TrafficClass::kNewHandshake) return false;
   // A client that has not waited yet gets only the time that the deferred ones leave unused.
   const bool is_overtaking =
-      listener_.has_deferred_clients() && classification.handshake_age < RetrySchedule::kMinDelay;
+      listener_.get_retry_backlog_time() > 0s && classification.handshake_age < RetrySchedule::kMinDelay;
   return is_busy_ || (is_overtaking && ingress_queue_.has_handshake_backlog());
 }
 
@@ -105,6 +105,7 @@ Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
 void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   context_.scheduling_delay = scheduling_delay_.get_delay();
   if (context_.has_served_failover_client) ingress_queue_.require_short_iterations();
+  ingress_queue_.set_retry_backlog_time(listener_.get_retry_backlog_time());
   ingress_queue_.observe_socket(context_.now, is_socket_backlogged);
   if (ingress_queue_.has_recent_socket_backlog(context_.now) ||
       ingress_queue_.get_delay(context_.now) >= PeerRouter::kMinReportedOverload)

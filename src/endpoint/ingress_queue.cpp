@@ -82,8 +82,12 @@ bool IngressQueue::push(const ReceivedDatagram& received, TimePoint arrival_time
 }
 
 bool IngressQueue::has_handshake_backlog() const {
-  return std::ssize(handshakes_) * kTlsWork >= kMaxIterationTime;
+  return std::ssize(handshakes_) * kTlsWork >= kMaxIterationTime + extra_slice_work_;
 }
+
+// Larger slices share their commits and wake-ups, which pays for the refusals. A logon takes about eight
+// iterations, so they add 3% to its wait.
+void IngressQueue::set_retry_backlog_time(Duration backlog_time) { extra_slice_work_ = backlog_time / 256; }
 
 void IngressQueue::start_slice() {
   slice_ = {};

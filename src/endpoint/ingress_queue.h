@@ -53,6 +53,8 @@ class IngressQueue {
   void observe_socket(TimePoint now, bool is_backlogged);
   // Small slices prevent needless failovers, but on a shared core their fixed costs prolong the overload.
   void require_short_iterations() { needs_short_iterations_ = true; }
+  // Clients that have been deferred for `backlog_time` can share larger slices.
+  void set_retry_backlog_time(Duration backlog_time);
   // Returns a datagram that has waited too long.
   std::optional<Datagram> pop_expired(TimePoint now);
   // Returns nothing once the slice is used up.
@@ -61,7 +63,7 @@ class IngressQueue {
   void start_slice();
 
   bool is_empty() const { return size_ == 0; }
-  // Whether the waiting new clients last for several iterations.
+  // Whether the waiting new clients more than fill the next slice.
   bool has_handshake_backlog() const;
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
   Duration get_delay(TimePoint now) const;
@@ -91,7 +93,9 @@ class IngressQueue {
     bool has_served_handshake = false;
   };
 
-  Duration get_slice_work() const { return needs_short_iterations_ ? max_slice_work_ : kSliceWork; }
+  Duration get_slice_work() const {
+    return needs_short_iterations_ ? max_slice_work_ : kSliceWork + extra_slice_work_;
+  }
   bool has_time() const { return slice_.work < get_slice_work(); }
   bool has_time_for_queries() const;
   // Call it when a slice has left datagrams waiting.
@@ -114,6 +118,7 @@ class IngressQueue {
   std::size_t size_ = 0;
   Slice slice_;
   Duration max_slice_work_ = kMinSliceWork;
+  Duration extra_slice_work_{};
   std::optional<TimePoint> last_slice_time_;  // Empty if the queue has been empty since.
   TimePoint backlog_start_time_ = kNever;
   TimePoint query_hold_time_ = kImmediately;  // No query is handled up to this time.

@@ -17,7 +17,7 @@ class Listener {
   void handle_packet(const SocketAddress& source, const HandshakePacket& packet, std::size_t datagram_size);
   // Tells the client of a new handshake to try again later.
   void defer_handshake(const SocketAddress& source, const HandshakePacket& packet);
-  bool has_deferred_clients() const { return retry_schedule_.has_waiting_clients(context_.now); }
+  Duration get_retry_backlog_time() const { return retry_schedule_.get_backlog_time(context_.now); }
   bool is_pending(const HandshakeId& id) const { return handshakes_by_token_.contains(id.token); }
   void expire_handshakes();
   TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }

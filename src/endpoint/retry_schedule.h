@@ -28,7 +28,8 @@ class RetrySchedule {
   }
   // Call it for each client whose handshake starts.
   void count_handshake() { ++handshake_count_; }
-  bool has_waiting_clients(TimePoint now) const { return now < last_slot_time_; }
+  // The time until the last deferred client is due.
+  Duration get_backlog_time(TimePoint now) const { return std::max(last_slot_time_, now) - now; }
 
  private:
   // Each overload starts from the rate of one core, with the weight of a full queue of handshakes. A pause of

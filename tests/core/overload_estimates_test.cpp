@@ -28,12 +28,12 @@ TEST(RetryScheduleTest, SlotsFollowTheHandshakeRateOfTheCurrentOverload) {
 TEST(RetryScheduleTest, DelaysAreBoundedWhileNoHandshakeStarts) {
   RetrySchedule schedule;
   TimePoint now;
-  EXPECT_FALSE(schedule.has_waiting_clients(now));
+  EXPECT_EQ(schedule.get_backlog_time(now), 0s);
   EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMinDelay);
   for (; now < TimePoint{1h}; now += 100ms) schedule.reserve_slot(now);
   EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMaxDelay);
-  EXPECT_TRUE(schedule.has_waiting_clients(now));
-  EXPECT_FALSE(schedule.has_waiting_clients(now + RetrySchedule::kMaxDelay));
+  EXPECT_EQ(schedule.get_backlog_time(now), RetrySchedule::kMaxDelay);
+  EXPECT_EQ(schedule.get_backlog_time(now + RetrySchedule::kMaxDelay), 0s);
 }
 
 TEST(SchedulingDelayTest, OnePauseIsNoDelay) {
