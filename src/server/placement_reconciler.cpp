@@ -35,8 +35,9 @@ void PlacementReconciler::move_due_sessions() {
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
   Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
   if (context_.endpoint.get_queue_delay() > Duration{}) overload_time_ = now;
-  // A move also loads its target and the members of both logs.
-  if (now < std::max(overload_time_, context_.endpoint.get_peer_overload_time()) + delay)
+  // A move also loads its target and the members of both logs. The last of several peers reports its recovery
+  // late, so their overload counts for a shorter time.
+  if (now < overload_time_ + delay || now < context_.endpoint.get_peer_overload_time() + delay / 2)
     delay *= kOverloadDelayFactor;
   probe_results_.clear();
   std::vector<SessionHost*> due_hosts;

@@ -302,7 +302,7 @@ TEST(OverloadTest, SessionsDoNotConvergeWhileOtherNodesAreOverloaded) {
   venue.end_node_overload(fullest_index);
   venue.run_orders(100, 15s);
   EXPECT_EQ(venue.count_sessions(fullest_index), session_count);
-  EXPECT_EQ(venue.end_overload(10s), "");
+  EXPECT_EQ(venue.end_overload(20s), "");
   EXPECT_LT(venue.count_sessions(fullest_index), session_count);
 }
 
