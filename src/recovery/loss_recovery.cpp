@@ -13,7 +13,7 @@ constexpr Duration kMinReorderingWindow = 250us;
 void LossRecovery::handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class,
                                TrafficKind kind) {
   const auto size = static_cast<std::uint32_t>(range.get_size());
-  packets_.emplace_back() = {number, now, range.begin, size, size_class, true};
+  packets_.push_back({number, now, range.begin, size, size_class, true});
   bytes_in_flight_ += size + kPacketOverhead;
   congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, kind, rtt_);
 }
