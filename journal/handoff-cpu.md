@@ -1,6 +1,6 @@
 # CPU per handoff, and the other costs against release 0.1.0
 
-**Problem.** `handoff_cpu` must be a fifth of `tcp_tls_reconnect` and no worse than in 0.1.0. It was 193 us against 546. **The target is still missed.**
+**Problem.** `handoff_cpu` must be a fifth of `tcp_tls_reconnect` and no worse than in 0.1.0. It was 193 us against 546. **The target is still missed.** [release-regressions.md](release-regressions.md) has later profiles and changes.
 
 The machine is the noisy 8-vCPU VM of [af-xdp.md](af-xdp.md). Release 0.1.0 was built by GCC 12, and the new code by Clang 19 with frame pointers, both at `-O2`. Each figure is one run, and the versions alternate.
 

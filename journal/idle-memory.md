@@ -33,9 +33,9 @@ Each row adds to the row above. The machine is an 8-vCPU AMD EPYC (Zen 5) VM, an
 The last step gains nothing on the quiet machine. It came from a busy one, where the burst lasts for seconds. There, a `malloc_trim` of this heap takes 40 us, but the one that released the burst took 2.5 ms. That postponed the next call by 12 s, although the replies' blocks were freed only
 250 ms later. The cost of the change is that a node with a burst every few seconds now stalls for such a call after each.
 
-## What remains
+## What remained
 
-**The target of no more than 0.1.0 is still missed, by a sixth.** The live heap is now about 1,850 bytes per connection. A tenth of the connections send no late acknowledgement, or lose it, and keep their history
+At this point the target was missed by a sixth; [release-regressions.md](release-regressions.md#memory) has the later changes. The live heap was about 1,850 bytes per connection. A tenth of the connections send no late acknowledgement, or lose it, and keep their history
 until the next keepalive, and their gaps. Those, and the block pool's 512 blocks, still keep about 4 MiB of the burst's pages resident.
 
 ## Not built
