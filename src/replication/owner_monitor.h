@@ -1,6 +1,8 @@
 // Decides whether the owner of a log has failed, as far as this node can tell.
 #pragma once
 
+#include <algorithm>
+
 #include "replication/group.h"
 
 namespace hst::replication {
@@ -32,14 +34,7 @@ class OwnerMonitor {
     if (!is_tick) return;
     // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
     const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
-    // A member that stops would leave the log without a quorum. An early seal costs a paused owner its
-    // connections, unless it has none, or could not commit anyway because all other members stop.
-    bool has_remaining_member = false;
-    for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-      if (slot != kOwnerSlot && !group.get_member(slot).is_stopping()) has_remaining_member = true;
-    }
-    const bool is_seal_early =
-        !group.has_quorum_after_stops() && (!may_have_connections || !has_remaining_member);
+    const bool is_seal_early = is_orphaned && needs_early_seal(group, may_have_connections);
     const Duration remaining_time =
         is_seal_early ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;
@@ -64,6 +59,17 @@ class OwnerMonitor {
   // Several retransmissions on a lossy link. An unnecessary election only delays commits by two round trips.
   static constexpr Duration kDefaultMinSilence = 100ms;
 
+  // A member that stops would leave the log without a quorum, and no node can replace it. An early seal costs
+  // a paused owner its connections, unless it has none, or could not commit anyway because all other members
+  // stop.
+  bool needs_early_seal(const Group& group, bool may_have_connections) const {
+    return !group.has_quorum_after_stops() &&
+           std::ranges::none_of(context_.config.nodes, [&](const LogNode& node) {
+             const Peer& peer = context_.peers.get_peer(node.name);
+             return &peer != &owner_ && !peer.is_stopping() &&
+                    (may_have_connections || !group.find_slot(peer));
+           });
+  }
   bool has_suspicion() const { return context_.schedule.get_time() < suspicion_end_time_; }
 
   Context& context_;

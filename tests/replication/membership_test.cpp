@@ -296,6 +296,29 @@ TEST(MembershipTest, StoppingMemberWaitsForAPausedOwner) {
   EXPECT_TRUE(group.commit_order());
 }
 
+TEST(MembershipTest, PausedOwnerSurvivesTheStopOfBothMembers) {
+  GroupFixture group({.node_count = 6});
+  group.cluster.get_process(0).is_paused = true;
+  group.cluster.run_for(1ms);
+  for (const std::size_t slot : {1, 2}) group.cluster.get_log(group.members[slot]).start_close();
+  group.cluster.run_for(8s);
+  EXPECT_FALSE(group.cluster.get_log(group.members[1]).is_closed());
+  group.cluster.get_process(0).is_paused = false;
+  group.cluster.run_for(100ms);
+  EXPECT_TRUE(group.commit_order());
+}
+
+// The owner may have a connection whose activation the members have not received.
+TEST(MembershipTest, StoppingMemberDoesNotSealAnEmptyLogThatAnotherNodeCanJoin) {
+  GroupFixture group({.node_count = 6});
+  group.cluster.get_process(0).is_paused = true;
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+  EXPECT_TRUE(group.stop_node(group.members[1], 6s));
+  group.cluster.get_process(0).is_paused = false;
+  group.cluster.run_for(1s);
+  EXPECT_TRUE(group.cluster.get_log(0).can_commit());
+}
+
 TEST(MembershipTest, ForcedRecoveryLetsARunningOwnerContinue) {
   GroupFixture group;
   group.cluster.kill_node(1);
