@@ -84,6 +84,7 @@ class RandomRun {
     if (has_tight_limits_) draw_tight_limits(random_, config.endpoint);
     // Keeps attempts in the focused state for long enough that a timeout or a message can end it.
     if (has_slow_offers()) config.max_offer_delay = 20s;
+    if (has_link_aborts()) config.endpoint.peer_filter = [this](const auto&) { return !is_rejecting_peers_; };
     if (focused_state_ == "freezing") config.max_freeze_delay = 1s;
     if (has_large_transfers()) {
       config.endpoint.send_buffer_size = config.endpoint.receive_buffer_size = 16 << 20;
@@ -94,6 +95,8 @@ class RandomRun {
   }
 
   bool has_slow_offers() const { return focused_state_ == "offering" || focused_state_ == "offered"; }
+  // An unanswered offer expires before its link does, so only an abort makes that link fail first.
+  bool has_link_aborts() const { return has_tight_limits_ && focused_state_ == "offered"; }
   bool has_large_transfers() const { return focused_state_ == "copying" || focused_state_ == "transferring"; }
 
   Host& draw_host(const std::vector<Host*>& hosts) { return *hosts[random_.draw_index(hosts.size())]; }
@@ -135,9 +138,20 @@ class RandomRun {
   void schedule_handoff(ConnectionHistory& history, Duration max_delay) {
     scheduler_.schedule_after(random_.draw_duration(max_delay), [this, &history] {
       if (history.get_attempts().size() >= kMaxAttemptCount) return;
-      simulation_.start_handoff(history, draw_host(servers_));
+      Host& target = draw_host(servers_);
+      simulation_.start_handoff(history, target);
       // No transition enters an initial state.
       if (has_slow_offers()) schedule_fault(history, 1ms);
+      if (has_link_aborts() && random_.draw_bool(0.1)) schedule_link_aborts(target);
+    });
+  }
+
+  void schedule_link_aborts(Host& host) {
+    host.schedule_task(simulation_.get_time() + random_.draw_duration(duration_), [this, &host] {
+      if (is_healed_) return;
+      is_rejecting_peers_ = true;
+      host.get_endpoint().apply_peer_filter();
+      is_rejecting_peers_ = false;
     });
   }
 
@@ -203,6 +217,7 @@ class RandomRun {
   std::vector<Host*> clients_;
   Duration duration_{};  // Of one connection's workload.
   bool is_healed_ = false;
+  bool is_rejecting_peers_ = false;
 };
 
 }  // namespace
