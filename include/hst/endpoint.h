@@ -208,6 +208,9 @@ class Endpoint {
   Duration get_queue_delay() const;
   // When another server last reported that it waits for a core. TimePoint::min() if none has.
   TimePoint get_peer_overload_time() const;
+  // Whether the endpoint has served a client with a failover_timeout. Its driver must then alternate between
+  // reading and sending within milliseconds, even if that leaves a backlog in the socket.
+  bool needs_short_iterations() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is

@@ -287,12 +287,11 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
-      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() ||
-      !ingress_queue_.is_empty())
+      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter())
     return context_.now;
   return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
                    context_.early_handshakes->get_deadline(), store_poller_.get_deadline(),
-                   peer_router_.get_deadline()});
+                   peer_router_.get_deadline(), ingress_queue_.get_deadline(context_.now)});
 }
 
 }  // namespace hst::core

@@ -226,6 +226,10 @@ TimePoint Endpoint::get_peer_overload_time() const {
   return implementation_->get_context().link_load.peer_overload_time;
 }
 
+bool Endpoint::needs_short_iterations() const {
+  return implementation_->get_context().has_served_failover_client;
+}
+
 void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {

@@ -25,6 +25,8 @@ constexpr Duration kMaxQueryHold = 1s;  // The longest probe timeout.
 constexpr Duration kMaxHandshakeWait = 500 * kTlsWork;
 // Every message of this class has been repeated by then.
 constexpr Duration kMaxInProgressWait = 2 * kMaxRepeatInterval;
+// During a drain at 30% loss, a seventh of a target's turns are those of arriving clients.
+constexpr int kInProgressDivisor = 4;
 
 // This many turns take longer than a cache miss.
 constexpr std::size_t kFlowPrefetchDistance = 8;
@@ -118,6 +120,12 @@ void IngressQueue::observe_socket(TimePoint now, bool is_backlogged) {
     query_hold_time_ = std::max(query_hold_time_, now + std::min(now - backlog_start_time_, kMaxQueryHold));
 }
 
+TimePoint IngressQueue::get_deadline(TimePoint now) const {
+  if (is_empty()) return kNever;
+  if (!turns_.empty() || !in_progress_.empty() || !handshakes_.empty()) return now;
+  return std::max(now, std::min(query_hold_time_, queries_.front().arrival_time + kMaxQueryWait) + 1ns);
+}
+
 std::optional<IngressQueue::Datagram> IngressQueue::pop_expired(TimePoint now) {
   if (!handshakes_.empty() && now - handshakes_.front().arrival_time > kMaxHandshakeWait)
     return pop_front(handshakes_);
@@ -133,7 +141,8 @@ std::optional<IngressQueue::Datagram> IngressQueue::pop_next(TimePoint now) {
     datagram = pop_front(queries_);
   } else if (has_time() && !turns_.empty()) {
     datagram = pop_established(now);
-  } else if (!in_progress_.empty() && (slice_.in_progress_work < get_slice_work() / 8 || has_time())) {
+  } else if (!in_progress_.empty() &&
+             (slice_.in_progress_work < get_slice_work() / kInProgressDivisor || has_time())) {
     datagram = pop_front(in_progress_);
   } else if (!handshakes_.empty() && (!std::exchange(slice_.has_served_handshake, true) || has_time())) {
     datagram = pop_front(handshakes_);

@@ -65,6 +65,8 @@ class IngressQueue {
   bool is_empty() const { return size_ == 0; }
   // Whether the waiting new clients more than fill the next slice.
   bool has_handshake_backlog() const;
+  // When pop_expired() or the next slice will return a datagram.
+  TimePoint get_deadline(TimePoint now) const;
   // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
   Duration get_delay(TimePoint now) const;
   bool has_recent_socket_backlog(TimePoint now) const { return now <= query_hold_time_; }

@@ -98,7 +98,7 @@ class UdpDriver::Implementation final : public io::Task {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       const TimePoint now = read_clock();
       deadline = std::min(deadline, now + kMaxIoTime);
-      if (now >= deadline && count >= kMinTimedCount) break;
+      if (now >= deadline && is_time_limited(count)) break;
       endpoint_.advance_time(now);
       const std::size_t batch_size = send_batch();
       if (batch_size < io::SendBatch::kMaxDatagramCount) break;
@@ -111,6 +111,12 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
  private:
+  // On a shared core, the time limit leaves the queue in the socket. The endpoint can neither prioritize nor
+  // report it there.
+  bool is_time_limited(std::size_t datagram_count) const {
+    return datagram_count >= kMinTimedCount && endpoint_.needs_short_iterations();
+  }
+
   // Returns the number of datagrams.
   std::size_t send_batch() {
     DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
@@ -166,7 +172,7 @@ class UdpDriver::Implementation final : public io::Task {
       endpoint_.queue_datagrams(datagrams, now);
       count += datagrams.size();
       is_socket_backlogged_ = may_have_more;
-    } while (is_socket_backlogged_ && count < kReceiveLimit && (now < deadline || count < kMinTimedCount));
+    } while (is_socket_backlogged_ && count < kReceiveLimit && (now < deadline || !is_time_limited(count)));
     endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 
