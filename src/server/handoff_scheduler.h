@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "server/link_opener.h"
+#include "server/standby_links.h"
 
 namespace hst::server {
 
@@ -61,6 +62,7 @@ class HandoffScheduler {
 
   // Call it once in each loop iteration.
   void start_attempts();
+  void handle_arrival() { standby_links_.handle_arrival(); }
   void handle_freeze(const SessionHost& host) { requests_.at(host.handle).freeze_time = context_.get_time(); }
   // Returns the name of the attempt's target.
   std::string handle_outcome(const SessionHost& host, const HandoffFinished& event);
@@ -112,6 +114,7 @@ class HandoffScheduler {
   std::deque<ConnectionHandle> queue_;
   std::deque<ConnectionHandle> handshake_queue_;  // Their targets had no link.
   LinkOpener links_{context_, targets_};
+  StandbyLinks standby_links_{context_, links_};
   Timer check_timer_;
 };
 
