@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFenceDelay = 1s;
 // An overloaded owner's silence rarely means a restart, and the queries would double its input.
 constexpr int kQueueDelaysPerQuery = 8;
+// At 30% loss, half of all keepalives go unanswered, but only one in eight does so three times.
+constexpr int kLostKeepalivesPerQuery = 3;
 
 }  // namespace
 
@@ -371,11 +373,19 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
   if (owner_end_ && has_consented()) {
     candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && is_answer_overdue() &&
-             get_silence() >= kQueueDelaysPerQuery * stream_.get_peer_queue_delay()) {
+  } else if (owner_ && is_liveness_query_due()) {
     owner_->send_liveness_query(context_);
   }
   return transmit;
+}
+
+bool ClientConnection::is_liveness_query_due() const {
+  if (!is_answer_overdue() || get_silence() < kQueueDelaysPerQuery * stream_.get_peer_queue_delay())
+    return false;
+  const bool is_idle = !failover_ && !candidate_ && !group_.profile.repeats_keepalives_early &&
+                       stream_.get_send_buffer().get_unsaved_range().is_empty();
+  return !is_idle || get_silence() >= kLostKeepalivesPerQuery *
+                                          KeepaliveTimer::get_min_interval(context_.config.liveness_timeout);
 }
 
 // The server of a resume denies the ownership until the last handshake flight has reached it.

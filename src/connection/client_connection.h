@@ -87,6 +87,8 @@ class ClientConnection final : public Connection {
     return is_awaiting_activation() ? failover_->get_batch_time() : kImmediately;
   }
   bool is_answer_overdue() const;
+  // Whether a ping also asks if the owner has restarted.
+  bool is_liveness_query_due() const;
   ResumePoint get_resume_point() const;
   void report_final_offset(FinalOffsetResolved result);
   std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);

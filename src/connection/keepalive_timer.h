@@ -28,6 +28,7 @@ class KeepaliveTimer {
     was_dormant_ |= is_dormant;
   }
 
+  bool is_dormant() const { return is_dormant_; }
   // The time since the oldest unanswered request.
   Duration get_silence(TimePoint now) const { return now - std::min(now, silence_start_time_); }
   TimePoint get_silence_start_time() const { return silence_start_time_; }
@@ -42,13 +43,15 @@ class KeepaliveTimer {
   static Duration get_idle_time(Side side, Duration liveness_timeout) {
     return side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
   }
+  // Between unanswered keepalives.
+  static Duration get_min_interval(Duration liveness_timeout) { return liveness_timeout / 64; }
 
   // The time of the next keepalive.
   TimePoint get_deadline(Side side, bool repeats_early, TimePoint last_receive_time, Duration rtt,
                          Duration liveness_timeout) const {
     if (is_dormant_ && silence_start_time_ == kNever) return kNever;
     const Duration idle_time = get_idle_time(side, liveness_timeout);
-    Duration interval = std::clamp(rtt, liveness_timeout / 64, liveness_timeout / 16);
+    Duration interval = std::clamp(rtt, get_min_interval(liveness_timeout), liveness_timeout / 16);
     if (repeats_early && side == Side::kClient)
       interval = std::min(interval, get_repeat_interval(rtt, get_silence(last_ping_time_)));
     const TimePoint deadline = std::max(last_receive_time + idle_time, last_ping_time_ + interval);
