@@ -56,10 +56,12 @@ int compute_node_nice_increment(std::size_t node_count, std::size_t core_count) 
   return static_cast<int>(std::log(nodes_per_core) / std::log(kWeightRatioPerNiceLevel));
 }
 
-// Whether the proxies alone could use every core of a host that also has the nodes and the terminals.
+// Whether the proxies alone, or the proxies and terminals in a drain, could use every core of a host that
+// also has the nodes.
 bool is_saturated(const Scenario& scenario, const Host& host, const HostPlan& plan) {
   return plan.host_count == 1 && (needs_terminal_proxy(scenario) || needs_server_proxy(scenario)) &&
-         round_up(estimate_proxy_process_count(scenario)) > host.core_count;
+         round_up(std::max(estimate_proxy_process_count(scenario), estimate_drain_process_count(scenario))) >
+             host.core_count;
 }
 
 // The proxies and terminals use about this share of the CPU time in scenarios/wide_drain.toml.
@@ -79,7 +81,7 @@ CorePartition partition_cores(const Host& host, const HostPlan& plan) {
 // each other.
 std::size_t get_max_shard_count(const Scenario& scenario, const Host& host, const HostPlan& plan) {
   if (needs_core_partition(host, plan)) return get_max_shard_core_count(host);
-  return is_saturated(scenario, host, plan) ? (host.core_count + 1) / 2 : host.core_count;
+  return is_saturated(scenario, host, plan) ? std::max<std::size_t>(host.core_count / 2, 1) : host.core_count;
 }
 
 void assign_proxies(const Scenario& scenario, const Host& host, HostPlan& plan) {

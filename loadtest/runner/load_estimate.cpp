@@ -131,4 +131,11 @@ double estimate_proxy_process_count(const Scenario& scenario) {
                   scenario.get_terminal_count() / kTerminalsPerProxyProcess);
 }
 
+double estimate_drain_process_count(const Scenario& scenario) {
+  const double terminal_count = scenario.get_terminal_count();
+  // A node has only one proxy process.
+  return terminal_count / kTerminalsPerTerminalProcess +
+         std::min<double>(terminal_count / kTerminalsPerProxyProcess, scenario.get_node_count());
+}
+
 }  // namespace hst::runner

@@ -13,5 +13,7 @@ bool needs_server_proxy(const scenario::Scenario& scenario);
 // Fractional totals over all hosts, at the scenario's peak load.
 double estimate_terminal_process_count(const scenario::Scenario& scenario);
 double estimate_proxy_process_count(const scenario::Scenario& scenario);
+// Of both kinds together, for the handoff packets of all terminals.
+double estimate_drain_process_count(const scenario::Scenario& scenario);
 
 }  // namespace hst::runner
