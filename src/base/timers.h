@@ -77,16 +77,26 @@ class RepeatTimer {
   bool poll_due(TimePoint now, const RepeatSchedule& schedule) {
     if (due_copy_count_ > 0) return due_copy_count_-- > 0;
     if (now < deadline_) return false;
-    if (schedule.is_first_copied || deadline_ != kImmediately) due_copy_count_ = schedule.copy_count;
-    if (deadline_ == kImmediately) start_time_ = now;
+    const bool is_first = deadline_ == kImmediately;
+    if (is_first) start_time_ = now;
+    if ((schedule.is_first_copied || !is_first) && schedule.copy_count > 0 &&
+        copied_count_ < kMaxCopiedCount) {
+      ++copied_count_;
+      due_copy_count_ = schedule.copy_count;
+    }
     deadline_ = now + schedule.get_interval(now - start_time_);
     return true;
   }
 
  private:
+  // At 30% loss, this many exchanges with copies all fail once in ten million times. Further copies would
+  // only sustain a congestion.
+  static constexpr std::uint8_t kMaxCopiedCount = 8;
+
   TimePoint start_time_;
   TimePoint deadline_ = kNever;
   std::uint8_t due_copy_count_ = 0;
+  std::uint8_t copied_count_ = 0;  // Transmissions with copies.
 };
 
 // At 30% loss, a handoff message and its copies are all lost once in 37 times.

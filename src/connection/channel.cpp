@@ -97,6 +97,15 @@ OutgoingPacket Channel::start_packet(EndpointContext& context, const Stream& str
   return packet;
 }
 
+void Channel::skip_packet_number() {
+  next_number_ = next_number_ + 1;
+  update_send_key();
+}
+
+void Channel::update_send_key() {
+  if (next_number_.get_value() % kPacketsPerKey == 0) keys_.send = derive_keys(next_number_).send;
+}
+
 void Channel::add_acknowledgement(TimePoint now, OutgoingPacket& packet) {
   packet.header.acknowledgement = {.is_wide = is_peer_wide_};
   received_.write_sack(packet, now);
@@ -122,7 +131,7 @@ std::size_t Channel::seal_packet(EndpointContext& context, OutgoingPacket& packe
   const ByteView plaintext = packet.header.has_frames ? writer.get_bytes().subspan(header_size) : packet.data;
   context.cipher.seal(keys_.send, packet.header.number.get_value(), make_associated_data(packet.header),
                       plaintext, buffer.data() + header_size);
-  if (next_number_.get_value() % kPacketsPerKey == 0) keys_.send = derive_keys(next_number_).send;
+  update_send_key();
   return header_size + plaintext.size() + kTagSize;
 }
 

@@ -50,6 +50,8 @@ class Channel {
   TimePoint get_last_receive_time() const { return last_receive_time_; }
   EpochVotes& get_votes() { return votes_; }
   const EpochVotes& get_votes() const { return votes_; }
+  // The peer sees the gap as a lost packet.
+  void skip_packet_number();
 
  private:
   struct Keys {
@@ -58,6 +60,7 @@ class Channel {
   };
 
   Keys derive_keys(PacketNumber number) const;
+  void update_send_key();
   bool has_receive_key(PacketNumber number) const;
 
   Keys keys_;  // For the packets numbered received_end_ and next_number_.

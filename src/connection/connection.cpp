@@ -324,6 +324,16 @@ void Connection::write_stream(OutgoingPacket& packet) {
 
 // --- Timers ---
 
+void Connection::set_dormant(bool is_dormant) {
+  if (keepalive_.is_dormant() && !is_dormant) {
+    // The path may have become lossy while this connection sent nothing.
+    PathEstimate estimate;
+    group_.load_policy->complete_estimate(estimate);
+    stream_.raise_loss_rate(estimate.loss_rate);
+  }
+  keepalive_.set_dormant(is_dormant);
+}
+
 TimePoint Connection::get_liveness_deadline() const {
   if (!channel_ || has_ended()) return kNever;
   return keepalive_.get_liveness_deadline(side_, channel_->get_last_receive_time(),

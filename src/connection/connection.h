@@ -29,7 +29,7 @@ class Connection : public HandoffHost {
   void restart_delivery();
   void handle_capacity_growth();
   // A dormant connection sends no keepalive and outlasts the liveness timeout, unless it waits for an answer.
-  void set_dormant(bool is_dormant) { keepalive_.set_dormant(is_dormant); }
+  void set_dormant(bool is_dormant);
 
   ConnectionHandle get_handle() const final { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
@@ -61,7 +61,7 @@ class Connection : public HandoffHost {
   void send_datagram(ByteView message);
 
   const EndpointConfig& get_config() const final { return context_.config; }
-  Duration get_scheduling_delay() const final { return context_.scheduling_delay; }
+  Duration get_endpoint_queue_delay() const final { return context_.queue_delay; }
   Stream& get_stream() final { return stream_; }
   EpochVotes& get_votes() final { return channel_->get_votes(); }
   bool can_commit() const final { return context_.recorder.can_commit(); }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/timers.h"
+#include "recovery/loss_history.h"
 #include "wire/packet_header.h"
 
 namespace hst::core {
@@ -33,6 +34,11 @@ class LinkLoad {
     return std::min(kRttsPerAnswer * std::max({link_rtt, get_common_rtt(now), get_peak_rtt(now)}),
                     kSampleLifetime);
   }
+  // Call it for each sent packet. A link that rarely sends has an outdated rate, and little weight.
+  void add_loss_sample(std::uint16_t link_loss_rate) {
+    loss_rate = (loss_rate * (kLossAverageLength - 1) + link_loss_rate) / kLossAverageLength;
+  }
+  bool has_heavy_loss() const { return loss_rate > kHeavyLossRate * UINT16_MAX; }
 
   // A queue delays one peer much more than the two that the common RTT compares. Without loss, the intervals
   // between a new link's repetitions therefore double up to this time.
@@ -42,7 +48,7 @@ class LinkLoad {
 
   TimePoint peer_overload_time = kImmediately;  // When a peer last reported a scheduling delay.
   int opening_link_count = 0;
-  // Of the link that sent data last, as in PathEstimate. A new link starts with it.
+  // The average over the recent packets of all links, as in PathEstimate. A new link starts with it.
   std::uint16_t loss_rate = 0;
 
  private:
@@ -55,6 +61,7 @@ class LinkLoad {
   static constexpr Duration kSampleLifetime = 10s;
   // At 30% loss one exchange in a hundred needs seven attempts, and each takes about two RTTs.
   static constexpr int kRttsPerAnswer = 14;
+  static constexpr int kLossAverageLength = 16;  // Four messages with their copies.
   static constexpr Duration kPeakHalfLife = 1s;  // An idle node samples two links in this time.
 
   Route latest_link_ = 0;

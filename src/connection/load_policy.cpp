@@ -59,11 +59,12 @@ class LinkLoadPolicy final : public LoadPolicy {
   }
 
   void handle_sent_packet(Route route, Stream& stream, SentPacket packet) override {
-    if (packet.has_segment) context_.link_load.loss_rate = stream.estimate_path(stream.get_rtt()).loss_rate;
+    if (packet.has_segment)
+      context_.link_load.add_loss_sample(stream.estimate_path(stream.get_rtt()).loss_rate);
     // Many late links mean overload rather than loss, so they share one rate of probes.
     if (packet.is_probe || (packet.has_segment && late_links_.contains(route))) {
       stream.postpone_probe(context_.now, static_cast<int>(std::min(late_links_.size(), kMaxLateLinkCount)),
-                            context_.config.liveness_timeout / 8);
+                            get_max_probe_interval(stream));
     }
     if (packet.has_segment && stream.get_long_term_loss_rate() == 0)
       stream.delay_probe_until(context_.now + context_.link_load.get_peak_rtt(context_.now));
@@ -72,6 +73,11 @@ class LinkLoadPolicy final : public LoadPolicy {
  private:
   // However many peers are dead, a link with an RTT of 1 ms still sends eight probes within vote_timeout.
   static constexpr std::size_t kMaxLateLinkCount = 12;
+
+  // Heavy loss makes several links late without any overload, and only a probe repairs their last packets.
+  Duration get_max_probe_interval(const Stream& stream) const {
+    return (stream.has_heavy_loss() ? context_.config.vote_timeout : context_.config.liveness_timeout) / 8;
+  }
 
   EndpointContext& context_;
   absl::btree_set<Route> late_links_;

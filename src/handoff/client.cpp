@@ -51,14 +51,19 @@ void ClientHandoff::handle_vote(const VoteFrame& frame) {
   }
 }
 
-void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
-  RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
+RepeatSchedule ClientHandoff::get_ready_schedule() const {
+  const Stream& stream = host_.get_stream();
   // The probe has measured any current queue, which an idle stream has not.
+  RepeatSchedule schedule =
+      stream.get_one_way_repeat_schedule(/*round_trip_count=*/1, consent_.target_rtt - stream.get_rtt());
   schedule.rtt = std::max(schedule.rtt, consent_.target_rtt);
   // The answer follows a commit and the vote, which meet the same queues.
-  if (!host_.get_stream().has_recent_loss())
-    schedule.min_interval += host_.get_stream().get_handoff_queue_delay();
-  if (ready_timer_.poll_due(now, schedule)) frames.write_tagged(consent_);
+  if (!stream.has_recent_loss()) schedule.min_interval += stream.get_handoff_queue_delay();
+  return schedule;
+}
+
+void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
+  if (ready_timer_.poll_due(now, get_ready_schedule())) frames.write_tagged(consent_);
 }
 
 void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writer& frames) {
@@ -72,6 +77,7 @@ RepeatSchedule ClientHandoff::get_probe_schedule() const {
   // The commit is due one round trip after READY.
   return {.rtt = kConsentedProbeRtt,
           .answer_timeout = 2 * (consent_.target_rtt + host_.get_stream().get_handoff_queue_delay()),
+          .min_interval = schedule.copy_count > 0 ? get_ready_schedule().min_interval : 0s,
           .max_doubled_interval = schedule.max_doubled_interval};
 }
 

@@ -32,6 +32,7 @@ class ClientHandoff {
 
  private:
   RepeatSchedule get_probe_schedule() const;
+  RepeatSchedule get_ready_schedule() const;
   bool apply_trigger(Trigger trigger);
 
   HandoffHost& host_;

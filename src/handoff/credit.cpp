@@ -21,6 +21,10 @@ Duration HandoffCredit::get_queue_delay() const {
   return queue_delay_ > kAnswerMargin / 2 ? queue_delay_ : 0s;
 }
 
+bool HandoffCredit::is_path_congested(Duration local_queue_delay) const {
+  return queue_delay_ - local_queue_delay > kMaxQueueDelay;
+}
+
 void HandoffCredit::advance_time(TimePoint now) {
   now_ = now;
   while (get_deadline() <= now) {
@@ -34,12 +38,14 @@ void HandoffCredit::advance_time(TimePoint now) {
   }
 }
 
-void HandoffCredit::grant_credit(ConnectionHandle handle, Duration client_rtt) {
-  if (now_ >= reset_time_) {
+void HandoffCredit::grant_credit(ConnectionHandle handle, Duration client_rtt, Duration local_queue_delay) {
+  if (now_ >= reset_time_ && holders_.empty()) {
     limit_ = kInitialLimit;
     answer_lateness_ = queue_delay_ = 0s;
     reset_time_ = kNever;
   }
+  // ACCEPT and PROBE each pass such a queue, even before any late client has shown it.
+  answer_lateness_ = std::max(answer_lateness_, 2 * local_queue_delay);
   const Duration rtt = std::clamp<Duration>(client_rtt, 0s, 1s);
   Grant& grant = grants_[handle] = {now_, rtt, 1.0 * 1s / (2 * rtt + kServerTime)};
   hold_credit(handle, grant, rtt + kServerTime);
@@ -52,7 +58,7 @@ void HandoffCredit::handle_client_packet(ConnectionHandle handle) {
   Grant& grant = entry->second;
   add_sample(answer_lateness_, now_ - grant.time - grant.client_rtt);
   return_credit(handle, grant);
-  hold_credit(handle, grant, grant.client_rtt + kStallTimeout);
+  hold_credit(handle, grant, grant.client_rtt + kStallTimeout + 2 * std::max<Duration>(answer_lateness_, 0s));
 }
 
 void HandoffCredit::complete_handoff(ConnectionHandle handle, Duration probe_rtt) {

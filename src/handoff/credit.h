@@ -23,11 +23,14 @@ class HandoffCredit {
   bool is_available() const { return held_credit_ < limit_; }
   // What queues have recently added to the RTT of arriving clients. Zero if it is negligible.
   Duration get_queue_delay() const;
+  // Whether that exceeds the tolerated delay even without `local_queue_delay`, this endpoint's own part.
+  bool is_path_congested(Duration local_queue_delay) const;
   // The next time at which advance_time() returns credit.
   TimePoint get_deadline() const { return holders_.empty() ? kNever : holders_.begin()->first; }
 
   void advance_time(TimePoint now);
-  void grant_credit(ConnectionHandle handle, Duration client_rtt);
+  // `local_queue_delay` is how long packets wait at this endpoint.
+  void grant_credit(ConnectionHandle handle, Duration client_rtt, Duration local_queue_delay = {});
   // These ignore a `handle` without a grant.
   void handle_client_packet(ConnectionHandle handle);
   // STATE has arrived. `probe_rtt` is the client's measurement of its path to this server.

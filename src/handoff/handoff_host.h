@@ -24,8 +24,8 @@ class HandoffHost {
   virtual ~HandoffHost() = default;
   virtual const EndpointConfig& get_config() const = 0;
   virtual ConnectionHandle get_handle() const = 0;
-  // How long this process has recently waited for a core.
-  virtual Duration get_scheduling_delay() const = 0;
+  // See Endpoint::get_queue_delay().
+  virtual Duration get_endpoint_queue_delay() const = 0;
   virtual Stream& get_stream() = 0;
   virtual EpochVotes& get_votes() = 0;
   virtual void emit_event(Event::Details details) = 0;

@@ -24,8 +24,8 @@ class PeerSender {
   // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and
   // the connection is updated whenever the backlog shrinks.
   virtual OffsetRange get_bulk_backlog() = 0;
-  // How long the other server has recently waited for a core.
-  virtual Duration get_scheduling_delay() const = 0;
+  // What overload has recently added to an exchange with the other server.
+  virtual Duration get_overload_delay() const = 0;
   // Whether the target has accepted offers ahead of this attempt's since the last call.
   virtual bool poll_offer_progress() = 0;
   // Ends the attempt, which receives nothing afterwards. send_message() still works on the control link.

@@ -32,7 +32,7 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
     if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
       target_group_ = {prepare_.epoch,
                        select_member_addresses(host_.get_config(), accept->target_group, client_address_)};
-    host_.get_stream().set_handoff_queue_delay(std::max(accept->queue_delay, host_.get_scheduling_delay()));
+    host_.get_stream().set_handoff_queue_delay(accept->queue_delay);
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
@@ -108,9 +108,13 @@ void SourceHandoff::transfer_state() {
 }
 
 void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
-  const Stream& stream = host_.get_stream();
+  if (now < prepare_timer_.get_deadline()) return;
+  Stream& stream = host_.get_stream();
+  // In a drain, the queue forms after the first attempts have started.
+  stream.set_handoff_queue_delay(
+      std::max(stream.get_handoff_queue_delay(), host_.get_endpoint_queue_delay()));
   // The client probes the target before it answers.
-  if (!prepare_timer_.poll_due(now, stream.get_repeat_schedule(/*round_trip_count=*/2))) return;
+  prepare_timer_.poll_due(now, stream.get_one_way_repeat_schedule(/*round_trip_count=*/2));
   frames.write_tagged(prepare_);
   if (target_group_) frames.write_tagged(*target_group_);
   if (stream.get_handoff_queue_delay() > 0s && client_capabilities_.contains(Capability::kQueueDelay))
@@ -144,9 +148,8 @@ void SourceHandoff::enter_state() {
       timeout_.start(host_.get_config().freeze_timeout);
       return host_.emit_event(FreezeRequested{machine_.get_epoch()});
     case kTransferring:
-      // Where processes wait for a core, an abort would only add a retry to the load.
-      return timeout_.start(host_.get_config().vote_timeout +
-                            4 * (host_.get_scheduling_delay() + peer_->get_scheduling_delay()));
+      // Under overload, an abort would only add a retry to the load.
+      return timeout_.start(host_.get_config().vote_timeout + 4 * peer_->get_overload_delay());
     case kVotedAbort:
       timeout_.stop();
       return announce_vote(Vote::kAbortVote);

@@ -16,9 +16,9 @@ TargetHandoff::TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer
       handle_(host.get_handle()),
       machine_(epoch),
       activation_{.state_version = offer.state_version} {
-  credit_.grant_credit(handle_, offer.client_rtt);
+  credit_.grant_credit(handle_, offer.client_rtt, host_.get_endpoint_queue_delay());
   host_.get_stream().set_handoff_queue_delay(
-      std::max(credit_.get_queue_delay(), host_.get_scheduling_delay()));
+      std::max(credit_.get_queue_delay(), host_.get_endpoint_queue_delay()));
 }
 
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {

@@ -69,8 +69,13 @@ class PeerRouter::Sender final : public PeerSender {
     return link->get_backlog();
   }
 
-  Duration get_scheduling_delay() const override {
-    return peer_->control_link ? peer_->control_link->get_peer_queue_delay() : 0s;
+  Duration get_overload_delay() const override {
+    const EndpointContext& context = router_.context_;
+    // Without loss, a longer RTT may be a changed path, and does not multiply by retransmissions.
+    const Duration retransmission_delay =
+        context.link_load.has_heavy_loss() ? context.link_load.get_peak_rtt(context.now) : 0s;
+    return context.scheduling_delay + retransmission_delay +
+           (peer_->control_link ? peer_->control_link->get_peer_queue_delay() : 0s);
   }
 
   bool poll_offer_progress() override {
@@ -305,7 +310,18 @@ void PeerRouter::queue_offer(OfferQueue::Entry entry) {
   if (refuse_unacceptable_offer(entry)) return;
   // The equal text in the link's buffer does not outlive this call.
   entry.offer.application_protocol = context_.config.application_protocol;
+  if (offers_.is_empty()) backlog_timer_.start(context_.now);
   offers_.push_offer(entry);
+}
+
+void PeerRouter::start_due_arrivals() {
+  // No server can prioritize or report a queue in the network, so only credit limits it.
+  if (context_.handoff_credit.is_path_congested(context_.queue_delay)) backlog_timer_.start(context_.now);
+  while (!offers_.is_empty() &&
+         (context_.handoff_credit.is_available() || context_.now >= backlog_timer_.get_deadline())) {
+    backlog_timer_.handle_accepted_offer(context_.now);
+    start_arrival(offers_.pop_offer());
+  }
 }
 
 void PeerRouter::start_arrival(const OfferQueue::Entry& entry) {

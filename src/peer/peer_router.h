@@ -33,10 +33,12 @@ class PeerRouter final : public PeerNetwork {
   // Handles the context's link events and link datagrams, and the offers that have credit.
   void dispatch_pending() {
     if (!context_.links.events.empty() || !context_.link_datagrams.empty()) dispatch_all();
-    while (!offers_.is_empty() && context_.handoff_credit.is_available()) start_arrival(offers_.pop_offer());
+    if (!offers_.is_empty()) start_due_arrivals();
   }
   TimePoint get_deadline() const {
-    return offers_.is_empty() ? kNever : context_.handoff_credit.get_deadline();
+    return offers_.is_empty()
+               ? kNever
+               : std::min(context_.handoff_credit.get_deadline(), backlog_timer_.get_deadline());
   }
 
   PeerLinkId open_link(const std::string& name, const SocketAddress& peer_address) override;
@@ -69,6 +71,7 @@ class PeerRouter final : public PeerNetwork {
   void handle_event(const Event& event);
   void dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer, const PeerMessage& message);
   void queue_offer(OfferQueue::Entry entry);
+  void start_due_arrivals();
   void start_arrival(const OfferQueue::Entry& entry);
   // Returns whether it has refused the offer.
   bool refuse_unacceptable_offer(const OfferQueue::Entry& entry);
@@ -82,6 +85,7 @@ class PeerRouter final : public PeerNetwork {
   absl::btree_set<ConnectionHandle> store_links_;  // Those that have brought a message for the store.
   TimePoint next_overload_report_time_ = kImmediately;
   OfferQueue offers_;
+  BacklogTimer backlog_timer_;  // Valid while an offer is queued.
 };
 
 }  // namespace hst::core

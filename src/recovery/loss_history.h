@@ -4,6 +4,8 @@
 
 namespace hst::core {
 
+inline constexpr double kHeavyLossRate = 0.1;
+
 // The loss rate over a connection's last few thousand packets in both directions, keepalives included. It
 // resolves rates that are too low for LossRecovery's moving average.
 class LossHistory {

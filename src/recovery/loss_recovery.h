@@ -12,6 +12,9 @@ namespace hst::core {
 // Follows one epoch's packets in flight until each is SACKed or lost, and measures the path from them.
 class LossRecovery {
  public:
+  // As in PathEstimate. It suffices for has_recent_loss(), but not for copies of stream data.
+  static constexpr std::uint16_t kSuspectedLossRate = 512;
+
   explicit LossRecovery(const PathEstimate& estimate)
       : rtt_(estimate.rtt),
         congestion_(estimate.congestion_window),
@@ -29,6 +32,8 @@ class LossRecovery {
     if (!is_in_order) loss_rate_ = std::max(loss_rate_, kSuspectedLossRate);
     loss_history_.add_packet(/*is_lost=*/!is_in_order);
   }
+  // `loss_rate` is as in PathEstimate.
+  void raise_loss_rate(std::uint16_t loss_rate) { loss_rate_ = std::max(loss_rate_, loss_rate); }
   // While repair symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
   void set_repair_expected(bool is_expected) { is_repair_expected_ = is_expected; }
   bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
@@ -48,8 +53,6 @@ class LossRecovery {
   PathEstimate estimate_path(Duration rtt) const;
 
  private:
-  static constexpr std::uint16_t kSuspectedLossRate = 512;
-
   struct SentPacket {
     PacketNumber number;
     TimePoint time;

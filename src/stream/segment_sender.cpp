@@ -29,7 +29,6 @@ constexpr double kMinCodedLossRate = 0.0003;
 // The most that P5 covers. More redundancy could feed a queue that overflows.
 constexpr double kMaxCodedLossRate = 0.3;
 
-constexpr double kHeavyLossRate = 0.1;
 // A higher rate is more likely queue overflow.
 constexpr double kOverflowLossRate = 0.5;
 
@@ -296,8 +295,11 @@ bool SegmentSender::is_below_min_send_rate() const {
 }
 
 bool SegmentSender::is_below_min_lossy_window() const {
-  return recovery_.get_bytes_in_flight() < profile_->min_lossy_window &&
-         recovery_.get_long_term_loss_rate() > kHeavyLossRate &&
+  return recovery_.get_bytes_in_flight() < profile_->min_lossy_window && has_heavy_loss();
+}
+
+bool SegmentSender::has_heavy_loss() const {
+  return recovery_.get_long_term_loss_rate() > kHeavyLossRate &&
          recovery_.get_long_term_loss_rate() <= kOverflowLossRate;
 }
 

@@ -23,6 +23,7 @@ class SegmentSender {
   // Applies the packet's ACK, SACK, window and reports.
   void handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer);
   void handle_incoming_packet(bool is_in_order) { recovery_.handle_incoming_packet(is_in_order); }
+  void raise_loss_rate(std::uint16_t loss_rate) { recovery_.raise_loss_rate(loss_rate); }
   // Applies the loss and probe deadlines.
   void handle_timeout(TimePoint now, SendBuffer& buffer);
   TimePoint get_timeout_deadline() const { return std::min(probe_deadline_, recovery_.get_loss_deadline()); }
@@ -31,6 +32,8 @@ class SegmentSender {
   TimePoint get_send_time(const SendBuffer& buffer) const;
   // Zero unless the profile measures it.
   Duration get_measured_queue_delay() const;
+  // Whether the long-term loss rate is high, but too low to suggest queue overflow.
+  bool has_heavy_loss() const;
   // Whether a probe has gone unanswered.
   bool is_peer_late() const { return probe_count_ > 1; }
   // Multiplies the time until the next probe.

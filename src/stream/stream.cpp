@@ -9,6 +9,8 @@ constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
 constexpr Duration kMaxAnswerTimeout = 80ms;
 // Likewise for a burst that loses a message with its copies. It is half of the longest RTT that P5 covers.
 constexpr Duration kMaxCopiedAnswerTimeout = 120ms;
+// A message that needs no reply is lost with its copies once in 37 times, so P5 has room for this wait.
+constexpr Duration kMaxOneWayQueueWait = 360ms;
 
 Duration get_answer_timeout(Duration answer_time) {
   return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
@@ -18,6 +20,10 @@ Duration get_answer_timeout(Duration answer_time) {
 // short path that is no slower than a symbol, which waits for a later packet.
 bool needs_early_history(const LossRecovery& recovery) {
   return recovery.get_long_term_loss_rate() > 0 && recovery.get_rtt().get_minimum() > kAckDelay;
+}
+
+Duration get_copied_answer_timeout(Duration answer_time) {
+  return std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout);
 }
 
 }  // namespace
@@ -50,7 +56,8 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
   if (needs_early_history(sender_.get_recovery())) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
-  window_repeat_count_ = 1;
+  // Copies of equal size share one segmentation-offload send.
+  window_repeat_count_ = has_recent_loss() ? 1 + kHandoffCopyCount : 1;
   received_mtu_probe_size_ = 0;
   range_report_state_ = RangeReportState::kNotRequested;
 }
@@ -62,8 +69,7 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
     // Random loss rarely explains two unanswered transmissions with copies. A longer interval than the
     // doubled one would leave too few of them within P5.
     return {.rtt = get_current_rtt(),
-            .min_interval = std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout) +
-                            std::min(delay, kMaxCopiedAnswerTimeout),
+            .min_interval = get_copied_answer_timeout(answer_time) + std::min(delay, kMaxCopiedAnswerTimeout),
             .max_doubled_interval = 2 * kMaxCopiedAnswerTimeout,
             .copy_count = kHandoffCopyCount};
   }
@@ -78,6 +84,17 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
             .is_first_copied = false};
   }
   return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
+}
+
+RepeatSchedule Stream::get_one_way_repeat_schedule(int round_trip_count, Duration measured_delay) const {
+  // The next step passes about four queues. Repeating earlier would only lengthen them.
+  constexpr int kQueueCount = 4;
+  RepeatSchedule schedule = get_repeat_schedule(round_trip_count);
+  if (!has_recent_loss()) return schedule;
+  const Duration delay = std::max({handoff_queue_delay_, get_peer_queue_delay(), measured_delay});
+  schedule.min_interval = get_copied_answer_timeout(round_trip_count * get_rtt()) +
+                          std::min(kQueueCount * delay, kMaxOneWayQueueWait);
+  return schedule;
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {

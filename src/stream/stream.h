@@ -23,6 +23,7 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   double get_long_term_loss_rate() const { return sender_.get_recovery().get_long_term_loss_rate(); }
   bool has_recent_loss() const { return sender_.get_recovery().has_recent_loss(); }
+  bool has_heavy_loss() const { return sender_.has_heavy_loss(); }
   // Since the oldest packet in flight.
   std::size_t get_sent_packet_count() const { return sender_.get_recovery().get_sent_packet_count(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
@@ -33,6 +34,9 @@ class Stream {
   Duration get_measured_queue_delay() const { return sender_.get_measured_queue_delay(); }
   // For a handoff message whose answer takes `round_trip_count` (protocol.md, "Repetition").
   RepeatSchedule get_repeat_schedule(int round_trip_count = 1) const;
+  // For PREPARE and READY, which have their effect even if no reply arrives. `measured_delay` is a queue
+  // delay that the caller has observed.
+  RepeatSchedule get_one_way_repeat_schedule(int round_trip_count, Duration measured_delay = {}) const;
   // The congestion that the target of the latest handoff attempt has reported.
   Duration get_handoff_queue_delay() const { return handoff_queue_delay_; }
   void set_handoff_queue_delay(Duration delay) { handoff_queue_delay_ = std::min(delay, kMaxRepeatInterval); }
@@ -62,6 +66,7 @@ class Stream {
   bool is_probe_due() const { return sender_.is_probe_due(); }
   // See SegmentSender.
   bool is_peer_late() const { return sender_.is_peer_late(); }
+  void raise_loss_rate(std::uint16_t loss_rate) { sender_.raise_loss_rate(loss_rate); }
   void delay_probe_until(TimePoint time) { sender_.delay_probe_until(time); }
   void postpone_probe(TimePoint now, int factor, Duration max_timeout) {
     sender_.postpone_probe(now, factor, max_timeout);

@@ -66,6 +66,15 @@ TEST_F(HandoffCreditTest, ClientIsNotSilentWhileOthersAnswerAsLate) {
   EXPECT_FALSE(credit_.is_available());
 }
 
+TEST_F(HandoffCreditTest, ClientIsNotSilentWhileTheTargetIsOverloaded) {
+  while (credit_.is_available())
+    credit_.grant_credit(ConnectionHandle{++last_handle_value_}, kClientRtt, /*local_queue_delay=*/50ms);
+  advance_time(200ms);
+  EXPECT_FALSE(credit_.is_available());
+  advance_time(50ms);
+  EXPECT_TRUE(credit_.is_available());
+}
+
 TEST_F(HandoffCreditTest, PausedSourceReturnsItsCredit) {
   grant_available_credit(kClientRtt);
   for (const ConnectionHandle handle : handles_) credit_.handle_client_packet(handle);
@@ -107,6 +116,23 @@ TEST(OfferQueueTest, LinksTakeTurnsAndRemovedOffersAreSkipped) {
   std::vector<std::uint64_t> ids;
   while (!queue.is_empty()) ids.push_back(queue.pop_offer().attempt.connection.get_value());
   EXPECT_THAT(ids, testing::ElementsAre(11, 21, 13, 14));
+}
+
+// In the first second of a backlog, at a target without credit whose loop runs once per `iteration_interval`.
+int count_accepted_offers(Duration iteration_interval) {
+  BacklogTimer timer;
+  timer.start({});
+  int offer_count = 0;
+  for (TimePoint now; now <= TimePoint{1s}; now += iteration_interval) {
+    for (; now >= timer.get_deadline(); ++offer_count) timer.handle_accepted_offer(now);
+  }
+  return offer_count;
+}
+
+TEST(BacklogTimerTest, MinimumRateFallsOnlyWhileTheTargetWaitsForACore) {
+  EXPECT_NEAR(count_accepted_offers(100us), 750, 1);
+  EXPECT_NEAR(count_accepted_offers(10ms), 750, 1);
+  EXPECT_NEAR(count_accepted_offers(100ms), 160, 10);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "sim/simulator/measurement.h"
 #include "tests/simulation/testbed.h"
+#include "wire/cleartext_packets.h"
 
 namespace hst::sim {
 namespace {
@@ -82,6 +83,56 @@ TEST(HeavyLossTest, ServerRepeatsALostReplyOnlyForTheClientsProbes) {
   EXPECT_EQ(server_datagram_count, 2);
   testbed.get_network().set_filter([](const Datagram&) { return true; });
   testbed.expect_exact_streams(history);
+}
+
+// No READY arrives, so each handoff holds its credit for 500 ms. Credit alone starts about 100 in a second.
+TEST(HeavyLossTest, BacklogOfOffersAdvancesWhileSlowHandoffsHoldAllCredit) {
+  constexpr std::size_t kConnectionCount = 300;
+  Testbed testbed({.access_link = {}});
+  std::vector<ConnectionHistory*> histories;
+  while (histories.size() < kConnectionCount)
+    histories.push_back(&testbed.establish_connection(make_order_workload(1000, 5s)));
+  testbed.run_for(1s);
+  testbed.get_network().cut_link(testbed.client.get_index(), testbed.source.get_index(), 1s);
+  for (ConnectionHistory* history : histories) testbed.start_handoff(*history, testbed.target);
+  testbed.run_for(200ms);
+  EXPECT_LT(testbed.target.get_endpoint().get_statistics().connection_count, kConnectionCount / 4);
+  testbed.run_for(400ms);
+  EXPECT_EQ(testbed.target.get_endpoint().get_statistics().connection_count, kConnectionCount);
+}
+
+TEST(HeavyLossTest, LossOnPeerLinksMakesAnIdleClientCopyItsProbes) {
+  for (const double loss_probability : {0.0, kLossProbability}) {
+    Testbed testbed(
+        {.server = {.store = StoreKind::kReplicated}, .server_link = {.loss_probability = loss_probability}});
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 1h));
+    testbed.establish_connection(make_order_workload(1'000'000, 1ms));
+    testbed.run_for(1s);
+    std::vector<TimePoint> probe_times;
+    testbed.get_network().set_filter([&](const Datagram& datagram) {
+      if (datagram.sender == testbed.client.get_index() && datagram.receiver == testbed.target.get_index())
+        probe_times.push_back(testbed.get_time());
+      return true;
+    });
+    testbed.complete_handoff(history, testbed.target);
+    EXPECT_EQ(std::ranges::count(probe_times, probe_times.at(0)), loss_probability > 0 ? 3 : 1);
+  }
+}
+
+TEST(HeavyLossTest, LostPingsRarelyCauseStatusQueries) {
+  Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = kLossProbability}});
+  testbed.establish_connection(make_order_workload(1000, 1h));
+  int datagram_count = 0;
+  int query_count = 0;
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    if (datagram.sender != testbed.client.get_index()) return true;
+    ++(datagram.bytes.front() == core::StatusQueryPacket::kType ? query_count : datagram_count);
+    return true;
+  });
+  testbed.run_for(1h);
+  fmt::print("{} status queries and {} other datagrams\n", query_count, datagram_count);
+  EXPECT_GT(query_count, 0);
+  EXPECT_LT(query_count, datagram_count / 4);
 }
 
 }  // namespace
