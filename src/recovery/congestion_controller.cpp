@@ -33,6 +33,8 @@ constexpr unsigned kMaxInternalDelayedRoundCount = 3;
 constexpr double kGrowthGain = 1.25;
 constexpr double kNegligibleLossRate = 0.02;
 constexpr double kMaxRandomLossRate = 0.5;
+// At 30% random loss, one in 300 rounds of this size loses nothing.
+constexpr double kMinMeasurableWindow = 16 * kBaseDatagramSize;
 // Delivery that has not grown for this many rounds has reached the path's capacity.
 constexpr unsigned kPlateauRoundCount = 3;
 // At capacity, the low rounds show how much loss remains without overflow, and the high rounds probe for
@@ -78,6 +80,9 @@ struct CongestionController::Model {
   double plateau_size = 0;
   unsigned plateau_round_count = 0;
   unsigned delayed_round_count = 0;  // Consecutive window-limited rounds above the queue threshold.
+  // A window that delay has reduced grows back to this size while the path has no queue. Its rounds are too
+  // small to measure random loss: one of them loses nothing by chance.
+  double recovery_window = 0;
   TcpCompetition competition;
   bool is_at_min_rate = false;
   // Of a bulk sender's latest measurement of the path's RTT.
@@ -104,6 +109,7 @@ void CongestionController::handle_sent(TimePoint now, std::size_t size, std::siz
       // An earlier epoch's window is near the capacity, so doubling it would overflow the queue.
       model_ = std::make_unique<Model>(
           Model{.is_starting = get_measured_window() == 0, .round = {.start_time = now}});
+      if (!model_->is_starting) model_->recovery_window = kMinMeasurableWindow;
     }
     model_->round.is_window_limited = true;
     model_->round.is_bulk |= kind == TrafficKind::kBulk;
@@ -188,11 +194,13 @@ void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
     model.competition = {};
   }
 
+  if (window_ >= model.recovery_window) model.recovery_window = 0;
+  const bool is_recovering = model.recovery_window > 0 && !rtt.has_queue(round.min_rtt);
   if (model.delayed_round_count > 0 && (!model.competition.ignores_delay(now) || window_ == kMinWindow)) {
     handle_delayed_round(loss_rate, rtt);
   } else if (model.is_starting) {
     return;
-  } else if (loss_rate < kNegligibleLossRate) {
+  } else if (loss_rate < kNegligibleLossRate || is_recovering) {
     window_ = clamp_window(window_ * kGrowthGain);
   } else {
     // Only the loss that remains at the lowest rate is compensated, so overflow cannot raise the window.
@@ -238,6 +246,7 @@ void CongestionController::start_due_measurement(const RttEstimator& rtt) {
 void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& rtt) {
   Model& model = *model_;
   model.is_starting = false;
+  model.recovery_window = std::clamp<double>(window_, model.recovery_window, kDelayTolerantWindow);
   const bool is_lossless = loss_rate < kNegligibleLossRate;
   if (model.is_internal && is_lossless && model.delayed_round_count > kMaxInternalDelayedRoundCount) {
     model.delayed_round_count = 0;

@@ -46,7 +46,7 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
     rtt_.add_sample(now - latest->time - acknowledgement.delay);
   }
   if (had_queue || rtt_.has_queue()) mark_queued_packets(*latest);
-  overflow_detector_.handle_rtt_sample(rtt_.has_queue());
+  overflow_detector_.handle_rtt_sample(now, rtt_);
   sacked_end_ = std::max(sacked_end_, latest->number + 1);
   congestion_.handle_delivered(now, earlier_bytes_in_flight - bytes_in_flight_, latest->time, rtt_);
   detect_losses(now, ranges);

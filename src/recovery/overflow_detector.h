@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/timers.h"
+#include "recovery/rtt_estimator.h"
 
 namespace hst::core {
 
@@ -10,8 +10,10 @@ class OverflowDetector {
  public:
   bool is_redundancy_suspended() const { return state_ == State::kSuspended; }
 
-  void handle_rtt_sample(bool has_queue) {
-    if (has_queue) {
+  void handle_rtt_sample(TimePoint now, const RttEstimator& rtt) {
+    if (rtt.has_steady_queue()) {
+      // A busy stream has kSampleCount samples in one round trip, and their jitter is not independent.
+      if (sample_count_ == 0 && state_ == State::kWatching) transition_time_ = now + rtt.get_minimum();
       if (sample_count_ < kSampleCount) ++sample_count_;
       return;
     }

@@ -33,8 +33,13 @@ class RttEstimator {
   Duration get_current() const { return std::max(smoothed_, std::min<Duration>(latest_, 400ms)); }
   // A longer round trip indicates a queue.
   Duration get_queue_threshold() const { return minimum_ + std::max<Duration>(minimum_ / 4, 2ms); }
-  // Whether the latest sample has met even a shallow queue, which get_queue_threshold() tolerates.
-  bool has_queue() const { return latest_ - minimum_ > std::max<Duration>(minimum_ / 32, 500us); }
+  // Whether `sample` has met even a shallow queue, which get_queue_threshold() tolerates.
+  bool has_queue(Duration sample) const {
+    return sample - minimum_ > std::max<Duration>(minimum_ / 32, 500us);
+  }
+  bool has_queue() const { return has_queue(latest_); }
+  // An overflowing queue stays nearly full, whereas a busy host's delay often falls to half of its mean.
+  bool has_steady_queue() const { return has_queue() && 2 * (latest_ - minimum_) > smoothed_ - minimum_; }
 
  private:
   Duration smoothed_;

@@ -194,6 +194,7 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
+  update_repair_window_limit(range, buffer);
   buffer.mark_sent(range);
   recovery_.handle_sent(now, packet.header.number, range, mtu_.classify_size(packet.get_size()),
                         classify_traffic(*profile_, buffer));
@@ -202,7 +203,8 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
 void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
                                          const SendBuffer& buffer) {
   if (const OffsetRangeSet& unreceived = buffer.get_unreceived_ranges(); !unreceived.empty()) {
-    const std::size_t size = std::min(range.begin - unreceived.front().begin, kMaxRepairWindow);
+    const std::size_t size =
+        std::min<std::size_t>(range.begin - unreceived.front().begin, repair_window_limit_);
     const OffsetRange window{StreamOffset{range.begin.get_value() - size}, range.begin};
     copies_.remove_from(window.begin);
     encoder_.write_frame(
@@ -212,6 +214,18 @@ void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, 
   if (range.is_empty()) return;
   encoder_.handle_new_data(now, std::min(range.get_size(), kBaseDatagramSize), get_coded_loss_rate(),
                            get_repair_interval(buffer));
+}
+
+// A retransmission means that the repair has failed. If the window has more gaps than the decoder can solve,
+// that would never end, so the window starts again from its latest half.
+void SegmentSender::update_repair_window_limit(OffsetRange range, const SendBuffer& buffer) {
+  const StreamOffset sent_offset = buffer.get_sent_offset();
+  const bool was_covered =
+      repair_window_limit_ == kMaxRepairWindow || sent_offset - range.begin <= repair_window_limit_;
+  if (was_covered && !unreported_ranges_ && !buffer.get_lost_ranges().empty())
+    repair_window_limit_ = kMaxRepairWindow / 2;
+  repair_window_limit_ =
+      std::min(repair_window_limit_ + (std::max(range.end, sent_offset) - sent_offset), kMaxRepairWindow);
 }
 
 double SegmentSender::get_coded_loss_rate() const {

@@ -61,6 +61,8 @@ class SegmentSender {
   // `range` holds the new bytes that `packet` will carry, if any.
   void write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
                             const SendBuffer& buffer);
+  // Call it before `range` is marked as sent.
+  void update_repair_window_limit(OffsetRange range, const SendBuffer& buffer);
   double get_coded_loss_rate() const;
   Duration get_repair_interval(const SendBuffer& buffer) const;
   // Returns what to send in place of `required`, which is empty if the packet is only a copy.
@@ -82,6 +84,7 @@ class SegmentSender {
   bool is_ack_late_ = false;        // Every packet in flight allows a late acknowledgement.
   bool is_reply_repeated_ = false;  // By the next segment.
   bool can_send_repair_symbols_;
+  std::uint16_t repair_window_limit_ = kMaxRepairWindow;
   RepairEncoder encoder_;
   MtuSearch mtu_;
 };

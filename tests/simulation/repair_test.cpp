@@ -81,5 +81,50 @@ TEST(RepairTest, HandoffResendsHalfOfARoundTrip) {
             0.8 * kHandoffCount * (kRtt / kOrderInterval) * kOrderSize);
 }
 
+// The orders that are written and not yet answered.
+std::uint64_t count_outstanding_orders(const ConnectionHistory& history) {
+  return (history.get_stream(Side::kClient).written_offset -
+          history.get_stream(Side::kServer).consumed_offset) /
+         kOrderSize;
+}
+
+TEST(RepairTest, VaryingDelayDoesNotSuspendTheRedundancy) {
+  constexpr Duration kOrderInterval = 500us;
+  Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
+  const ConnectionHistory& history =
+      testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+  testbed.run_for(2s);
+  LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
+  int late_step_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    link.delay = kRtt / 2 + 500us + std::abs(step % 16 - 8) * 400us;
+    testbed.run_for(1ms);
+    if (count_outstanding_orders(history) * kOrderInterval > 2 * kRtt) ++late_step_count;
+  }
+  EXPECT_LT(late_step_count, 150);
+}
+
+TEST(RepairTest, WindowRecoversAfterCongestionDespiteRandomLoss) {
+  constexpr Duration kOrderInterval = 300us;
+  std::vector<Duration> recovery_times;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Testbed testbed(
+        {.seed = seed, .access_link = {.delay = kRtt / 2, .loss_probability = 0.3, .queue_size = 8000}});
+    const ConnectionHistory& history =
+        testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
+    testbed.run_for(1s);
+    LinkConditions& link = testbed.get_network().get_access_link(testbed.client.get_index());
+    link.bits_per_second = 1'000'000;
+    testbed.run_for(2s);
+    link.bits_per_second = 1'000'000'000;
+    link.queue_size = 1 << 20;
+    const TimePoint start_time = testbed.get_time();
+    testbed.wait_until([&] { return count_outstanding_orders(history) * kOrderInterval < 2 * kRtt; });
+    recovery_times.push_back(testbed.get_time() - start_time);
+    fmt::print("seed={}: the backlog ends after {:.2f} s\n", seed, to_seconds(recovery_times.back()));
+  }
+  EXPECT_LT(to_seconds(compute_percentile(recovery_times, 50)), 2.5);
+}
+
 }  // namespace
 }  // namespace hst::sim
