@@ -21,7 +21,7 @@ TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
       {"30%", 0.3, 0us, kRtt, 4.5},
       {"30%, batched", 0.3, 1500us, kRtt, 4.5},
   };
-  const std::vector<ScheduledWrite> orders = draw_order_schedule(/*seed=*/1, 500us, 4s);
+  const std::vector<ScheduledWrite> orders = draw_order_schedule(/*seed=*/1, 500us, 4500ms);
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
     Testbed testbed({.server = {.store = StoreKind::kLocal,
@@ -32,7 +32,8 @@ TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
     Duration handoff_time = 1500ms;  // The backlog of the handshake has ended by then.
     std::vector<Duration> delays;    // The largest excess latency around each handoff.
     for (const ScheduledWrite& order : orders) {
-      if (order.time > handoff_time) {
+      // At 30% loss, the previous handoff may take longer than the interval.
+      if (order.time > handoff_time && history.get_ownerships().size() > delays.size() && delays.size() < 5) {
         testbed.start_handoff(history,
                               history.get_ownerships().size() % 2 == 1 ? testbed.target : testbed.source);
         handoff_time += 500ms;
