@@ -131,8 +131,9 @@ bool ClusterView::covers_log(Incarnation log) const {
   return has_all_holders;
 }
 
+// A log that began while a member was down is known only to a majority of its group.
 bool ClusterView::knows_all_logs(std::size_t replica_count) const {
-  return list_unreachable_nodes().size() < std::min(replica_count, nodes_.size());
+  return list_unreachable_nodes().size() <= std::min(replica_count, nodes_.size()) / 2;
 }
 
 bool ClusterView::is_unreachable(const Node& node) const {

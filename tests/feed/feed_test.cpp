@@ -204,6 +204,17 @@ TEST(ReplicatedFeedTest, RestartedMemberIsNoPartOfMajority) {
   EXPECT_TRUE(harness.reader->get_status().is_caught_up);
 }
 
+TEST(ClusterViewTest, MajorityOfAGroupMayBeAloneInKnowingALog) {
+  TimePoint now;
+  feed::ClusterView view({});
+  view.set_nodes({"a", "b", "c", "d", "e"}, now);
+  for (const TimePoint end_time = now + 5s; now < end_time;) view.advance_time(now += 100ms);
+  for (const char* name : {"a", "b", "c"}) view.record_reply(name, now);
+  EXPECT_FALSE(view.knows_all_logs(/*replica_count=*/3));
+  view.record_reply("d", now);
+  EXPECT_TRUE(view.knows_all_logs(/*replica_count=*/3));
+}
+
 TEST(FeedSessionTest, RejectsInvalidRequests) {
   const std::pair<const char*, std::function<void(feed::FrameChannel&)>> test_cases[] = {
       {"no share", [](auto& channel) { channel.write_message(feed::Subscription{0, 0}); }},
