@@ -27,3 +27,10 @@ connections had moved 600 after 18 s, and afterwards 17,500. The runner's schedu
 Logons do not use that fallback: their convergence would need links between gateways, of which there are more. An admission node answers BUSY instead. In the simulator that keeps its waiting logons below 100, against 176.
 
 **Wrong guess.** At first a retry did not use the fallback, and opened a link of its own. The last tenth of the drain then moved at 160 connections/s.
+
+## The datagrams of a link
+
+A link for handoffs needs three handshake datagrams and WELCOME. It then sends no keepalive, and ends after a day without use, so its opening is its whole cost. During the logons of `wide_drain` it cost about ten datagrams, because the common RTT
+is the lower of two links' and a busy admission node answers much later. The intervals of both repetitions now double up to eight times the peak RTT, unless the links have loss. WELCOME fell from 3.3 to 2.0 datagrams per link.
+
+TLS remains most of the cost. From OpenSSL's share of the profile, we estimate 2.5 ms per link with cold caches. We found no way to lower that which keeps per-node authentication, and did not measure a rebalance on many machines again.

@@ -62,6 +62,29 @@ With a logon capacity of 2,400/s, two later runs kept 93% and 88%. A profile con
 We then limited a shedding node to one commit in 4 ms. Three runs kept 86%, 76% and 53% while the measured capacity varied from 2,300 to 3,200/s, which shows no gain, so the change was not committed.
 The last attempt to run the benchmark ended with an error, because one logon was deferred for its whole timeout of 30 s. Deferred clients are not served in order.
 
+## Retry slots
+
+On 32 cores, logons kept 78% of their peak at twice the capacity, and 66% at four times it. Deferred clients returned at a fixed rate, with a random factor, and competed with new ones. Where links limited the admission
+nodes of [`wide_drain`](wide-cluster.md), each logon was refused about ten times.
+
+| Change | Result |
+|---|---|
+| Slots at the measured rate of handshakes, without a random factor | Simulator, twice the capacity: 1.05 refusals per logon, against 2.87 at a fixed 4,000 slots/s. `wide_drain`: 850 instead of 4,000 BUSY/s, and a p99 logon time of 6.0 instead of 14.2 s, together with the reserved cores |
+| New clients do not overtake deferred ones | Simulator: after 2 s, 127 instead of 242 of the first 1,237 logons still wait. Refusals rise from 0.97 to 1.05 |
+| Both, in the benchmark | 73%, 84%, 95% and 97% of the peak |
+| Cleartext packets are encoded without allocations of 1,200 bytes | 64% to 89% in seven runs, so no gain that the noise lets us see |
+| Handshakes run on the loop of a node with one CPU | Goodput at four times the capacity is 83%, 85% and 94% of that at twice it |
+| Slices grow by 1/256 of the backlog, alternating with the row before | 100%, 116% and 222%, where the last shows only the noise |
+
+With all of them, the benchmark kept 84%, 100% and 99% of the peak, at capacities of 3,658, 1,911 and 2,065 logons/s. The state before these changes, in alternate runs, kept 92%, 88% and 67% at 3,218, 1,891 and 2,196. The p99 logon time at four times
+the capacity was 8.3, 4.8 and 6.2 s against 13.6, 8.1 and 8.0 s. Three more runs at `f828a5e` kept 71%, 73% and 99%, at 3,278, 2,520 and 2,376 logons/s.
+All ran on an 8-vCPU AMD EPYC VM with `-O2`. **Its speed changed by up to a factor of two within a run, and these runs show neither the target of 90% nor a gain in goodput.**
+
+**Limit.** At four times the capacity, a node sends four refusals for each logon that it serves. At an estimated 10 µs each, mostly the kernel's on loopback, a core that needs 280 µs for a logon keeps 87%, and one that needs 500 µs keeps 93%.
+Holding a first flight without an answer would cost more, because its client repeats it every 100 ms. A backlog above 3 s is refused again, and loses its order.
+
+**Wrong guess.** We suspected idle gaps from the random delays. We profiled only the slots, with which the admission node's core was never idle at four times the capacity, and the goodput still fell.
+
 ## One token
 
 Fair turns by account were considered for the ingress queue too, and rejected by calculation: with one turn per account and a round of 100 ms, each of a broker's
