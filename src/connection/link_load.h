@@ -35,10 +35,13 @@ class LinkLoad {
                     kSampleLifetime);
   }
   // Call it for each sent packet. A link that rarely sends has an outdated rate, and little weight.
-  void add_loss_sample(std::uint16_t link_loss_rate) {
+  void add_loss_sample(std::uint16_t link_loss_rate, TimePoint now) {
     loss_rate = (loss_rate * (kLossAverageLength - 1) + link_loss_rate) / kLossAverageLength;
+    if (has_heavy_loss()) heavy_loss_time_ = now;
   }
   bool has_heavy_loss() const { return loss_rate > kHeavyLossRate * UINT16_MAX; }
+  // A link that has suspended its redundancy reports no loss, so the average can be low for a while.
+  bool had_heavy_loss(TimePoint now) const { return heavy_loss_time_ > now - kSampleLifetime; }
 
   // A queue delays one peer much more than the two that the common RTT compares. Without loss, the intervals
   // between a new link's repetitions therefore double up to this time.
@@ -64,6 +67,7 @@ class LinkLoad {
   static constexpr int kLossAverageLength = 16;  // Four messages with their copies.
   static constexpr Duration kPeakHalfLife = 1s;  // An idle node samples two links in this time.
 
+  TimePoint heavy_loss_time_ = TimePoint::min();
   Route latest_link_ = 0;
   Sample latest_sample_;
   Sample earlier_sample_;  // Of another link.

@@ -60,7 +60,7 @@ class LinkLoadPolicy final : public LoadPolicy {
 
   void handle_sent_packet(Route route, Stream& stream, SentPacket packet) override {
     if (packet.has_segment)
-      context_.link_load.add_loss_sample(stream.estimate_path(stream.get_rtt()).loss_rate);
+      context_.link_load.add_loss_sample(stream.estimate_path(stream.get_rtt()).loss_rate, context_.now);
     // Many late links mean overload rather than loss, so they share one rate of probes.
     if (packet.is_probe || (packet.has_segment && late_links_.contains(route))) {
       stream.postpone_probe(context_.now, static_cast<int>(std::min(late_links_.size(), kMaxLateLinkCount)),

@@ -378,7 +378,7 @@ Status ServerConnection::check_handoff_start() const {
 void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address) {
   last_epoch_ = get_next_attempt().epoch;
   // An idle connection has too few packets to show a loss that the busy peer links have measured.
-  if (context_.link_load.has_heavy_loss()) {
+  if (context_.link_load.had_heavy_loss(context_.now)) {
     stream_.raise_loss_rate(LossRecovery::kSuspectedLossRate);
     channel_->skip_packet_number();
   }

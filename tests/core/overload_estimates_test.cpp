@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "connection/link_load.h"
 #include "endpoint/retry_schedule.h"
 #include "endpoint/scheduling_delay.h"
 
@@ -57,6 +58,17 @@ TEST(SchedulingDelayTest, PunctualTimersBetweenWaitsDoNotHideThem) {
   EXPECT_GT(delay.get_delay(), kCoreWait);
   run_punctual_timers(2 * kCoreWait);
   EXPECT_EQ(delay.get_delay(), 0s);
+}
+
+TEST(LinkLoadTest, HeavyLossIsRememberedForTenSeconds) {
+  LinkLoad load;
+  const TimePoint now{1h};
+  EXPECT_FALSE(load.had_heavy_loss(now));
+  for (int index = 0; index < 100; ++index) load.add_loss_sample(UINT16_MAX / 3, now);
+  for (int index = 0; index < 100; ++index) load.add_loss_sample(0, now);
+  EXPECT_FALSE(load.has_heavy_loss());
+  EXPECT_TRUE(load.had_heavy_loss(now + 9s));
+  EXPECT_FALSE(load.had_heavy_loss(now + 10s));
 }
 
 }  // namespace
