@@ -58,6 +58,8 @@ A burst of losses takes a message with its copies. With a repetition after 240 m
 | `distant_drain` | p99 duration 1.44 s |
 | `owner_failures_lossy`, `group_failures_lossy` | Passed two of two and three of three complete runs |
 
+[A later entry](drain-tail.md) traces the slowest handoffs.
+
 **Limits.** Orders and keepalives need about 70,000 of the 125,000 sends per second that this machine manages, so we estimate 9 s as its least for `unpaced_drain`. Its tail is link handshakes, and
 repair rounds that each open one. Scaling the rounds' timeout with their reply time gained nothing that the noise let us see. Snapshots and repair still share a stream with APPEND.
 In `group_failures_handoffs` and `group_failures_lossy`, the `move` that follows the restart of all nodes runs at up to four times its rate.
