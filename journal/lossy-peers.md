@@ -54,8 +54,7 @@ On a VM with 32 vCPUs, built by GCC 12, `handoff_delay_loss_30` had a median of 
 **Wrong guesses.** We suspected a recent change of the congestion controller, then the overflow detector, and then the cost of waking the relay. None of these changes was kept.
 
 All eight connections move to the same gateway. Their 16,000 orders/s leave it 62 us for each, and the gateways' loops were 86% to 92% busy. In a profile with three copies, `RepairSymbol::add_bytes` had 27% of the
-nodes' samples and `RepairDecoder::solve_columns` 7%. The former calls ISA-L once for each 64-byte block of a window of up to 8 KiB. One dot product for each symbol, or a shorter window for a busy
-sender, should be cheaper; neither was tried. The case keeps its eight connections, and the suite also measures two.
+nodes' samples and `RepairDecoder::solve_columns` 7%. The former calls ISA-L once for each 64-byte block of a window of up to 8 KiB. [The cost of loss repair](repair-cost.md) continues from here.
 
 ## Valkey and etcd
 

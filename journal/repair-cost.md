@@ -67,3 +67,28 @@ and a sudden onset of 30% loss. With eight connections, the cheaper code still h
 | 64 gaps in the decoder instead of halving the window | It works too, with 1.6 s, but multiplies the work that one packet can cause |
 | A quarter of the window instead of half | The p99 at 30% rose from 15.7 to 19.7 ms |
 | A window that a handoff has carried grows to 64 KiB | The median delay on a full 4 Mbit/s link rose from 0.33 to 0.47 s |
+
+## Results
+
+One valid run of each case on six of the eight vCPUs, with the unchanged eight connections. Cells are the p99 and p50 handoff delay in ms, and IP bytes per payload byte. The peers ran for 7 s instead of 14.
+
+| Case | Three copies | One copy | `quic_x3` | `quic` |
+|---|---|---|---|---|
+| `handoff_delay_loss_1` | 13.6, 7.2, 2.03 | 8.3, 4.5, 1.98 | 16.0, 3.5, 4.16 | 72.4, 35.4, 1.47 |
+| `handoff_delay_loss_30` | 20.6, 11.8, 4.15 | 20.3, 10.2, 4.03 | 137, 67.6, 4.19 | |
+| `handoff_delay_loss_30_all` | 21.5, 13.1, 4.18 | 18.9, 9.9, 4.02 | 190, 66.3, 4.19 | |
+
+Before the last three changes, valid runs of 7 s had 10.0 and 14.2 ms at 1% with one copy. Invalid runs on a busy host had up to 27 ms at 1% and 62 ms at 30%.
+At 1%, three copies miss 8 ms: their batched commits had a p99 of 6.8 ms without any loss.
+
+## Limit
+
+Once the single core of the overload experiment is saturated, HST is still slower than the release in three pairs of runs out of four. The first run of each cell preceded two small adjustments.
+
+| Connections | p99 handoff delay, ms | Release 0.1.0 | p50, ms | Release 0.1.0 |
+|---|---|---|---|---|
+| 8 | 19 and 93 | 102 and 83 | 13 and 19 | 65 and 51 |
+| 14 | 1,540 and 2,190 | 499 and 1,300 | 638 and 438 | 195 and 451 |
+| 20 | 1,680 and 3,050 | 2,860 and 660 | 851 and 663 | 533 and 348 |
+
+That profile is flat, with 7% in ISA-L. Symbols start again whenever one RTT sample is low, and the congestion window does not count them. We suspect both, and changed neither.
