@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import cutover_cases, silent_owner_cases
+from . import cutover_cases, revocation_cases, seal_cases, silent_owner_cases, unheard_member_cases
 from .disk_faults import back_up_log, erase_log, find_active_segment, restore_as_new_files
-from .lagging_group import BLOCK_SIZE, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
+from .lagging_group import BLOCK_SIZE, CLIENT_OPTIONS, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import send_signal, stop_process
 from .relay import CLIENTS
 
@@ -26,6 +26,7 @@ class Case:
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
     is_in_ci: bool = True  # False if reaching the intended state depends on timing.
+    completing_accounts: tuple[str, ...] = ("resuming",)  # Within the budget, these must exit with status 0.
 
 
 async def restart_with_bad_disk(group: LaggingGroup, role: str, variant: str, is_power_loss: bool) -> None:
@@ -205,16 +206,14 @@ async def remove_members_from_directory(group: LaggingGroup) -> None:
 
 async def replace_group_during_suspension(group: LaggingGroup, delay_s: float, returns_empty: bool) -> None:
     """While the clients are suspended, each node that they know loses its disk, one repair after another."""
-    for client in group.clients.values():
-        send_signal(client, signal.SIGSTOP)
+    group.signal_clients(signal.SIGSTOP)
     for node in (group.owner, group.holder, group.laggard):
         await group.kill_nodes({node: "empty" if returns_empty else "keep"})
         await group.start_nodes(node)
         await group.cluster.expect_repair()
     await asyncio.sleep(delay_s)
     await group.check_feed("plain")
-    for client in group.clients.values():
-        send_signal(client, signal.SIGCONT)
+    group.signal_clients(signal.SIGCONT)
 
 
 async def destroy_drained_members(group: LaggingGroup) -> None:
@@ -326,11 +325,47 @@ CASES = {
     },
     **{
         name: Case(apply_faults, node_count=6, starts_with_laggard=False, is_in_ci=False)
-        for name, apply_faults in cutover_cases.PROVISIONAL_FAULTS.items()
+        for name, apply_faults in (cutover_cases.PROVISIONAL_FAULTS | cutover_cases.HALF_CLOSE_FAULTS).items()
     },
     **{
         name: Case(apply_faults, is_in_ci=False) for name, apply_faults in cutover_cases.RESUME_FAULTS.items()
     },
+    **{
+        name: Case(
+            apply_faults,
+            node_count=6,
+            starts_with_laggard=False,
+            is_in_ci=False,
+            completing_accounts=tuple(CLIENT_OPTIONS),
+        )
+        for name, apply_faults in seal_cases.SURVIVABLE_FAULTS.items()
+    },
+    **{
+        f"sealed_log_{name}": Case(apply_faults, node_count=6, is_in_ci=False)
+        for name, apply_faults in seal_cases.SEALED_LOG_FAULTS.items()
+    },
+    **{  # A limit in docs/replication.md: the log has no quorum for a resume.
+        f"sealed_log_{'drained' if is_drained else 'destroyed'}_member": Case(
+            partial(seal_cases.remove_member_of_sealed_log, is_drained=is_drained),
+            node_count=6,
+            is_in_ci=False,
+            completing_accounts=(),
+        )
+        for is_drained in (False, True)
+    },
+    "sealed_log_two_empty_disks": Case(
+        partial(seal_cases.damage_sealed_log, steps=[{"owner": "empty", "holder": "empty"}]),
+        is_in_ci=False,
+        completing_accounts=(),
+    ),
+    **{
+        f"unheard_member_{name}": Case(apply_faults, starts_with_laggard=False, is_in_ci=False)
+        for name, apply_faults in unheard_member_cases.FAULTS.items()
+    },
+    **{name: Case(apply_faults, is_in_ci=False) for name, apply_faults in revocation_cases.FAULTS.items()},
+    "revocation_before_resume": Case(
+        revocation_cases.resume_revoked_account, is_in_ci=False, completing_accounts=()
+    ),
     "query_after_answer_retention": Case(
         partial(replace_group_during_suspension, delay_s=ANSWER_RETENTION_S + 30, returns_empty=True),
         is_within_budget=False,

@@ -29,7 +29,10 @@ async def run_case(cluster: Cluster, case: Case) -> list[str]:
             if case.starts_with_laggard:
                 await group.commit_without_laggard()
             await case.apply_faults(group)
-            checks = (group.check_client(account, case.is_within_budget) for account in group.clients)
+            checks = (
+                group.check_client(account, case.is_within_budget, account in case.completing_accounts)
+                for account in group.clients
+            )
             return [*await asyncio.gather(*checks), *group.coverage_notes]
     except Exception:  # The other cases continue.
         cluster.report_incident(traceback.format_exc())

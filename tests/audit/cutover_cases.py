@@ -5,7 +5,7 @@ import signal
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from .lagging_group import COMMITTED_SIZE, ELECTION_DELAY_S, LaggingGroup
+from .lagging_group import COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import pause_process
 from .relay import CLIENTS
 
@@ -18,34 +18,45 @@ def count_transitions(group: LaggingGroup, node: str, state: str) -> int:
     return (group.cluster.directory / f"{node}.trace").read_text().count(f'"to":"{state}"')
 
 
+async def prepare_moves(group: LaggingGroup, target: str) -> asyncio.Task[None]:
+    """The relay holds the target's answers to the clients' probes, so that they do not send READY."""
+    relay = group.relay
+    relay.held_links[target, CLIENTS] = []
+    moves = asyncio.create_task(group.move_clients(target))
+    while not relay.held_links[target, CLIENTS]:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(PREPARE_DELAY_S)
+    return moves
+
+
+async def write_with_ready(group: LaggingGroup, target: str, end_offset: int) -> None:
+    """The input and READY arrive together, so the connection is busy at the freeze."""
+    relay, source = group.relay, group.owner
+    relay.held_links[CLIENTS, source] = []
+    group.write_input(end_offset)
+    await asyncio.sleep(CLIENT_DELAY_S)
+    relay.release_link((target, CLIENTS))
+    await asyncio.sleep(CLIENT_DELAY_S)
+    relay.release_link((CLIENTS, source))
+
+
 async def interrupt_provisional_state(group: LaggingGroup, fault: str, is_batch_replicated: bool) -> None:
     """The target has voted, and the source has no acknowledgement of the batch with the second block."""
     relay, source = group.relay, group.owner
-    members = (group.holder, group.laggard)
-    target = next(node for node in reversed(group.cluster.nodes) if node not in (source, *members))
+    target = group.find_non_member()
 
     def count_unseconded_votes() -> int:
         return count_transitions(group, target, "voted_commit") - count_transitions(
             group, source, "awaiting_vote"
         )
 
-    relay.held_links[target, CLIENTS] = []
-    moves = asyncio.gather(*(group.cluster.run_control("move", account, target) for account in group.clients))
-    while not relay.held_links[target, CLIENTS]:
-        await asyncio.sleep(0.01)
-    await asyncio.sleep(PREPARE_DELAY_S)
+    moves = await prepare_moves(group, target)
     initial_count = count_unseconded_votes()
     relay.cut_links |= {
         (source, group.laggard),
         (group.holder, source) if is_batch_replicated else (source, group.holder),
     }
-    # The block and READY arrive together, so the connection is busy at the freeze.
-    relay.held_links[CLIENTS, source] = []
-    group.write_input(COMMITTED_SIZE)
-    await asyncio.sleep(CLIENT_DELAY_S)
-    relay.release_link((target, CLIENTS))
-    await asyncio.sleep(CLIENT_DELAY_S)
-    relay.release_link((CLIENTS, source))
+    await write_with_ready(group, target, COMMITTED_SIZE)
     await asyncio.sleep(VOTE_DELAY_S)
     group.coverage_notes.append(f"provisional_count={count_unseconded_votes() - initial_count}")
     if fault == "source_destroyed":
@@ -59,6 +70,23 @@ async def interrupt_provisional_state(group: LaggingGroup, fault: str, is_batch_
         await group.kill_nodes(variants)
         await group.start_nodes(*variants)
     relay.cut_links.clear()
+    await moves
+
+
+async def half_close_at_freeze(group: LaggingGroup, fault: str) -> None:
+    """The last block and the FIN arrive with READY, and the source fails after its STATE."""
+    relay, source, target = group.relay, group.owner, group.find_non_member()
+    moves = await prepare_moves(group, target)
+    relay.cut_links.add((source, CLIENTS))
+    await write_with_ready(group, target, len(INPUT))
+    relay.cut_links |= {(target, source), (target, CLIENTS)}
+    await asyncio.sleep(VOTE_DELAY_S)
+    group.coverage_notes.append(f"vote_count={count_transitions(group, target, 'voted_commit')}")
+    if fault == "destroyed":
+        await group.kill_nodes({source: "empty"})
+    else:
+        relay.cut_links.clear()
+        await pause_process(group.cluster.processes[source], 2 * ELECTION_DELAY_S)
     await moves
 
 
@@ -82,6 +110,10 @@ PROVISIONAL_FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
     )
     for is_batch_replicated in (False, True)
     for fault in ("source_destroyed", "source_paused", "source_cut", "target_restarted", "both_restarted")
+}
+HALF_CLOSE_FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
+    f"half_close_source_{fault}": partial(half_close_at_freeze, fault=fault)
+    for fault in ("destroyed", "paused")
 }
 RESUME_FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
     f"resume_while_{fault}": partial(interrupt_resume, fault=fault)

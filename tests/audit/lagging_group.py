@@ -39,9 +39,17 @@ class LaggingGroup:
         self.written_size = 0
         self.committed_size = 0  # A lower bound for each client's final offset.
 
-    async def get_members(self, list_name: str = "log_groups") -> list[str]:
+    async def get_members(self, list_name: str = "log_groups", owner: str | None = None) -> list[str]:
+        owner = owner or self.owner
         groups = json.loads((await self.cluster.run_control("status")).stdout)[list_name]
-        return [each["name"] for group in groups if group["owner"] == self.owner for each in group["members"]]
+        return [each["name"] for group in groups if group["owner"] == owner for each in group["members"]]
+
+    def find_non_member(self) -> str:
+        members = (self.owner, self.holder, self.laggard)
+        return next(node for node in reversed(self.cluster.nodes) if node not in members)
+
+    async def move_clients(self, target: str) -> None:
+        await asyncio.gather(*(self.cluster.run_control("move", account, target) for account in self.clients))
 
     async def read_feed(self, account: str, *options: str) -> Result:
         return await self.cluster.program.run(
@@ -52,6 +60,8 @@ class LaggingGroup:
         for client in self.clients.values():
             assert client.stdin
             client.stdin.write(INPUT[self.written_size : end_offset])
+            if end_offset == len(INPUT):
+                client.stdin.close()
         self.written_size = end_offset
 
     async def start_clients(self) -> None:
@@ -100,6 +110,10 @@ class LaggingGroup:
     def signal_node(self, node: str, number: signal.Signals) -> None:
         send_signal(self.cluster.processes[node], number)
 
+    def signal_clients(self, number: signal.Signals) -> None:
+        for client in self.clients.values():
+            send_signal(client, number)
+
     async def start_clone(self, node: str) -> Process:
         """A process with the backup of the paused `node` takes its addresses. Returns the original."""
         cluster = self.cluster
@@ -132,10 +146,10 @@ class LaggingGroup:
             )
         return feed
 
-    async def check_client(self, account: str, is_within_budget: bool) -> str:
-        """Sends the last block, reports a wrong result as an incident, and returns the outcome."""
+    async def check_client(self, account: str, is_within_budget: bool, must_complete: bool) -> str:
+        """Sends the remaining input, reports a wrong result as an incident, and returns the outcome."""
         client = self.clients[account]
-        stdout, stderr = await client.communicate(INPUT[COMMITTED_SIZE:])
+        stdout, stderr = await client.communicate(INPUT[self.written_size :])
         offsets = parse_offsets(stderr.decode())
         final_offset = len(INPUT) if client.returncode == 0 else offsets.final if offsets else -1
         reported_offsets = [*parse_resume_offsets(stderr.decode()), final_offset]
@@ -144,7 +158,7 @@ class LaggingGroup:
         if is_within_budget:
             feed = await self.check_feed(account, "--timeout=30s")
             is_correct &= feed.exit_status == 0 and final_offset == len(feed.stdout)
-            is_correct &= account == "plain" or client.returncode == 0
+            is_correct &= client.returncode == 0 or not must_complete
             stderr += f"feed: size={len(feed.stdout)} status={feed.exit_status} {feed.stderr}".encode()
         if not is_correct:
             self.cluster.report_incident(f"{account}: {self.committed_size} bytes were committed: {stderr!r}")

@@ -21,6 +21,7 @@ class Relay:
         self.cut_links: set[Link] = set()
         self.held_links: dict[Link, list[Callable[[], None]]] = {}  # The sends that await release_link().
         self.delay_s = 0.0  # In each direction of every link.
+        self.extra_delays_s: dict[Link, float] = {}
         self.sockets: list[socket.socket] = []
         self.aliases: dict[tuple[socket.socket, Address], socket.socket] = {}
         for node in cluster.nodes:
@@ -65,8 +66,8 @@ class Relay:
             return
         if link in self.held_links:
             self.held_links[link].append(send_datagram)
-        elif self.delay_s:
-            asyncio.get_running_loop().call_later(self.delay_s, send_datagram)
+        elif delay_s := self.delay_s + self.extra_delays_s.get(link, 0):
+            asyncio.get_running_loop().call_later(delay_s, send_datagram)
         else:
             send_datagram()
 

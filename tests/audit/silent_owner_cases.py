@@ -68,7 +68,7 @@ async def destroy_drained_voters(group: LaggingGroup) -> None:
     group.coverage_notes.append(f"voters={voters} is_drained={is_drained}")
     if is_drained:
         await group.kill_nodes(dict.fromkeys(voters, "empty"))
-        await group.start_nodes(*voters)  # The feed does not end while three nodes are unreachable.
+        await group.start_nodes(*voters)  # The feed does not end while two nodes are unreachable.
 
 
 async def read_log_after_skipped_generations(group: LaggingGroup) -> None:

@@ -1,0 +1,50 @@
+"""Scripted cases for a log that begins while the laggard is down, so that this member has no original."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from .lagging_group import ELECTION_DELAY_S, LaggingGroup
+from .program import stop_process
+
+
+async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> None:
+    """The owner and the holder commit both blocks in a new log and crash. `role` gets the disk `variant`."""
+    group.holder, group.laggard = sorted((group.holder, group.laggard))  # The admission node must run.
+    await asyncio.gather(*map(stop_process, group.clients.values()))
+    await group.kill_nodes(dict.fromkeys(group.cluster.nodes, "empty"))
+    await group.start_nodes(group.owner, group.holder)
+    group.written_size = 0
+    await group.start_clients()
+    await group.commit_without_laggard()
+    await group.kill_nodes({group.owner: "keep", group.holder: "keep"} | {getattr(group, role): variant})
+
+
+async def restart_without_laggard(group: LaggingGroup, role: str, variant: str) -> None:
+    await crash_group_of_two(group, role, variant)
+    await group.start_nodes(group.owner, group.holder)
+
+
+async def restart_laggard_first(group: LaggingGroup, role: str, variant: str) -> None:
+    """The laggard and the node with the bad disk, if there is one, run before any complete copy returns."""
+    await crash_group_of_two(group, role, variant)
+    first_nodes = {group.laggard} if variant == "keep" else {group.laggard, getattr(group, role)}
+    start = asyncio.create_task(group.start_nodes(*first_nodes))  # A single node does not become ready.
+    await asyncio.sleep(ELECTION_DELAY_S)
+    if variant != "empty":  # A limit in docs/feed.md: no running node then knows that the log exists.
+        await group.check_feed("plain", "--timeout=3s")
+    await asyncio.gather(start, group.start_nodes(*(set(group.cluster.nodes) - first_nodes)))
+
+
+FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
+    "runs_alone": partial(restart_laggard_first, role="owner", variant="keep"),
+    **{
+        f"{name}_{role}_{variant}": partial(apply_faults, role=role, variant=variant)
+        for name, apply_faults in {
+            "is_down": restart_without_laggard,
+            "returns": restart_laggard_first,
+        }.items()
+        for role in ("owner", "holder")
+        for variant in ("stale_in_place", "empty")
+    },
+}
