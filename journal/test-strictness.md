@@ -31,3 +31,13 @@ No released scenario has a looser expectation. These differences remain:
 | The tests of the source's window and of the batch callback's commit are removed | Their mechanisms are gone. `HandoffCreditTest`, `PacingTest` and the `calls` suite test the replacements |
 | `OutputIsExactWhenTheStateMovesAfterEveryTurn` became a test with real handoffs | It has the same orders and covers more code, but requires only 11 moves |
 | `DirectoryTest` waits for `drained`, and `MonitoringTest` accepts more than one sync | Right: a drain copies logs, and a node also syncs for its groups |
+
+## Changes from 121a16d to 9b8c134
+
+| Change | As strict as before? |
+|---|---|
+| The reduced `CrashMatrix` has server RTTs of 100 to 300 ms instead of 100, and its logons start 1 s earlier | Yes. Its faults, their times and its expectations are the same. A stall of the machine could leave a phase without a handoff, and more handoffs are now in progress |
+| The reduced owner and group scenarios have another class, with an RTT of 300 ms | Yes for the limits. That class has no loss on its own link, and its handoffs can satisfy the phase counts |
+| CTest gives RapidCheck a fixed seed, and each fuzzer runs a fixed number of inputs | The checks are the same, but repeated runs no longer try new inputs |
+| `BusyConnectionMovesWithoutARetransmissionDelay` waits for the previous handoff | Yes. All five handoffs must still finish, with the same seed and limits |
+| The audit names the clients that must complete in each scripted case | Yes for the existing cases. Two new cases exempt the resume after a sealed log has lost a member, which is a documented limit |
