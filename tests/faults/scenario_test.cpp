@@ -136,6 +136,7 @@ TEST_F(FaultScenarioTest, CrashMatrix) {
        {"\"trading\", rate = 1000", "\"trading\", rate = 600"},
        // A phase is empty after a process has stalled for that phase's longest duration.
        {R"(server_link = { rtt = "100ms" })", R"(server_link = { rtt = ["100ms", "300ms"] })"},
+       {R"(, link = { rtt = "100ms" })", R"(, link = { rtt = ["100ms", "300ms"] })"},
        // At the same rate, the logons reach their last phase a second before the first fault.
        {R"(count = 3000, connect_at = ["1s")", R"(count = 3215, connect_at = ["0s")"}});
 }
