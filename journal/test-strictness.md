@@ -32,11 +32,11 @@ No released scenario has a looser expectation. These differences remain:
 | `OutputIsExactWhenTheStateMovesAfterEveryTurn` became a test with real handoffs | It has the same orders and covers more code, but requires only 11 moves |
 | `DirectoryTest` waits for `drained`, and `MonitoringTest` accepts more than one sync | Right: a drain copies logs, and a node also syncs for its groups |
 
-## Changes from 121a16d to 9b8c134
+## Changes from 121a16d to 6d2d442
 
 | Change | As strict as before? |
 |---|---|
-| The reduced `CrashMatrix` has server RTTs of 100 to 300 ms instead of 100, and its logons start 1 s earlier | Yes. Its faults, their times and its expectations are the same. A stall of the machine could leave a phase without a handoff, and more handoffs are now in progress |
+| The reduced `CrashMatrix` has RTTs of 100 to 300 ms instead of 100 for servers and arriving terminals, and its logons start 1 s earlier | Yes. Its faults, their times and its expectations are the same. A stall of the machine could leave a phase without a handoff, and more handoffs are now in progress |
 | The reduced owner and group scenarios have another class, with an RTT of 300 ms | Yes for the limits. That class has no loss on its own link, and its handoffs can satisfy the phase counts |
 | CTest gives RapidCheck a fixed seed, and each fuzzer runs a fixed number of inputs | The checks are the same, but repeated runs no longer try new inputs |
 | `BusyConnectionMovesWithoutARetransmissionDelay` waits for the previous handoff | Yes. All five handoffs must still finish, with the same seed and limits |
