@@ -86,5 +86,14 @@ We ran about a quarter of it on 8 cores: 5,422 connections from 8 of 16 gateways
 
 So generator lag is the likely reason, and the runner now treats such a host as saturated. The 3.73 s were one handoff, before handoffs assumed the links' loss.
 
+## Results
+
+These are all runs of the unchanged scenario files at `6cf20df`. Each passed, without a failed connection or a lost order.
+
+| Scenario | Drain, s | p99 duration, s |
+|---|---|---|
+| `lossy_drain` | 8.72, 8.65, 8.85, 8.74, 8.55, 8.39, 8.25, 8.80, 8.55, 9.23 | 0.81, 0.81, 1.04, 0.64, 0.80, 0.58, 0.40, 0.62, 0.62, 0.87 |
+| `unpaced_drain` | 8.83, 10.91, 8.37 | 7.11, 8.79, 7.45 |
+
 **Limits.** `unpaced_drain` needs 100,000 sends per second before its drain starts, and the machine manages about 220,000. The 64 nodes then share less than three cores, and each hop waits about 100 ms.
 With enough cores, the default pace of 0.6 s and the unluckiest handoff's losses, about 1 s, still exceed the target of 1 s.
