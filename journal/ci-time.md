@@ -39,5 +39,35 @@ closed. The abort of that retry replaced the refusal in the move's report. The s
 `audit_caveats_test` failed because a leader that might lack entries ignored resumes. Nothing renews the copies of a sealed log until it needs a leader, so replacing one
 disk after another produced such a leader. It now grants resumes again. Renewing those copies at once would also preserve the record of an earlier resume, and is not built.
 
-The scenarios require that each fault meets a handoff in each phase. About 25 of those counts average 5 to 10, so a pass can miss one by chance: about 1 in 100, if they are Poisson.
 With the 1 MB orders of `paused_source`, `paused_source_replicated` missed a phase in 2 of 4 runs and violated no promise, so it keeps its large replies.
+
+## A second search for intermittent failures
+
+Three CI runs in a row then failed, each in another test. We read the tests that use real time, threads or sockets, and repeated them case by case on saturated 8-core machines.
+A pass of `faults_test` takes too long to repeat 300 times, so we also compared each expectation with its limit.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The index entries that did not fill a block stayed in memory, and Abseil's hash order chose them | `SearchFromLatePositionDoesNotAnswerForEarlierOne` failed once | The newest entries stay |
+| A full receive buffer of 16 MiB slid over 32 MiB of pages | `ChainedUploadWithPausedReader` peaked at 86 to 103 MB, against a limit of 100 | A large receive buffer has a quarter of its size as headroom: 70 to 83 MB in 10 runs. It copies up to four times as much; that cost was not measured |
+| A stall of 100 ms emptied a handoff phase, and the first logons reached their last phase just before the first fault | `CrashMatrix` failed 4 of 4 runs beside other scenarios and a build. Alone, its smallest count was 4 | RTTs of 100 to 300 ms, and logons from 0 s: 13 of 13 runs passed beside lighter load. The failover scenarios have an extra class at 300 ms |
+| About 5 of 10,000 seeds took one transition that `--coverage` requires | An unrelated change left none | The simulator aborts peer links during offers: about 40 times |
+| Concurrent tests could take the ports that `hst init` had chosen, or that of a wildcard bind | By reading only | Most tests have their own network namespace, if they run as root |
+| RapidCheck chose a new seed | By reading only | CTest sets the seed |
+| The fuzzers stopped by time, and compared pointers guide their mutations | By reading only | A fixed number of inputs and fixed addresses. Twelve of 13 gave equal statistics twice; `parameters_fuzzer` did not. On an idle machine, most now try fewer inputs |
+
+| Runs of single cases or small programs | Before | After |
+|---|---|---|
+| Fault scenarios | 10 of 61 failed, all beside two or three other scenarios and a build | 0 of 89, beside at most one other scenario and a few other tests |
+| Other tests | 2 of 8,417; the second was a generator lag with 18 tests at a time | 0 of 19,335, among them 121 audits |
+| The index and real-directory cases of `storage_test` | | 0 of 300 passes |
+| 400 seeds of each simulator suite, twice | | Equal coverage counts |
+
+On 2 cores that two busy loops shared, every test passed but two scenarios: `UnpacedLossyDrainOfManyGateways` had a generator lag of 144 ms, and `CrashMatrix` exceeded 60 s.
+Both passed on 2 cores without the loops. `fetch_content_test` and three simulator suites also ran mostly without them.
+
+These runs do not prove a failure rate below 1%, because each slow test ran only 5 to 40 times. These risks remain:
+
+- A long stall can still empty a phase. Beside another scenario, one count of `CrashMatrix` fell to 1. A fault that waits for the phases would remove that chance, but the proxies apply cuts by the clock.
+- `CrashMatrix` takes 51 to 53 s of the fixture's 60. With RTTs of up to 300 ms for the trading class too, it took 54 s, so that was rejected.
+- In 60 s from a random seed, `group_log_fuzzer` found that `decode_record` accepts a record whose `begin_offset` exceeds its `end_offset`. Its input has 28 bytes, and those in CI reach 8. It is not fixed. The other fuzzers found nothing.
