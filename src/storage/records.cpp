@@ -77,6 +77,7 @@ std::optional<Record> decode_record(ByteView& data) {
   if (type == kDeliveryType) {
     auto& delivery = std::get<DeliveryRecord>(record);
     read_fields(reader, delivery, delivery);
+    if (delivery.begin_offset > delivery.end_offset) return std::nullopt;
   } else if (!read_ownership_record(reader, type, record.emplace<OwnershipRecord>())) {
     return std::nullopt;
   }
