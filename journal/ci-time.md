@@ -71,3 +71,30 @@ These runs do not prove a failure rate below 1%, because each slow test ran only
 - A long stall can still empty a phase. Beside another scenario, one count of `CrashMatrix` fell to 1. A fault that waits for the phases would remove that chance, but the proxies apply cuts by the clock.
 - `CrashMatrix` takes 51 to 53 s of the fixture's 60. With RTTs of up to 300 ms for the trading class too, it took 54 s, so that was rejected.
 - In 60 s from a random seed, `group_log_fuzzer` found that `decode_record` accepts a record whose `begin_offset` exceeds its `end_offset`. Its input has 28 bytes, and those in CI reach 8. It is not fixed. The other fuzzers found nothing.
+
+## The time of `CrashMatrix` outside its scenario
+
+These are single runs, restricted to 2 of 8 cores. Other work kept the load average between 11 and 40 and shared those cores, so the figures are rough.
+
+| Phase | Seconds | Beside two busy loops | Change |
+|---|---|---|---|
+| Process start | 0.3 | 0.4 | None |
+| Node readiness and log groups | 1.5 | 1.6 | None |
+| Setup logons | 3.6 | 6.9 | None |
+| Reconnects, outstanding orders and closes | 5.1 | 16.4 | The limit on closes in progress grows with the RTT: 4.1 s without the loops |
+| Exit of all processes | 0.6 | 0.7 | None |
+| Reading the traces and logs | 1.7 | 3.5 | The traces are parsed in parallel, as the logs were; not measured by itself |
+| Report | 0.1 | 0.2 | None |
+
+With both changes the test took 48.8 s instead of 52.9 s. **Beside the busy loops it still exceeds 60 s.** Idle waiting was the wrong guess: the run uses about 90 s of CPU time
+when it can. With less, the terminals start one handshake per loop iteration, and 2,000 logons were still pending at the end of the scenario.
+
+`hardware_concurrency()` ignores the CPU affinity, so under `taskset` the runner plans for 8 cores and does not lower the nodes' priority. We tried the affinity's core count:
+
+| Beside two busy loops | Plan for 8 cores | Plan for 2 cores |
+|---|---|---|
+| `UnpacedLossyDrainOfManyGateways`, p99 generator lag | 93 ms | 57 and 79 ms |
+| `CrashMatrix` | 69 s and invalid; a timeout | 59 s with an empty phase; a timeout |
+| `ChainedUpload` | 3 of 3 passed | 1 of 4 passed; the others had about 6,100 orders/s of the required 7,630 |
+
+It was rejected for the last row. Probably the nodes' lower priority yields to the busy loops as well as to the terminals. A busy machine that really has 2 cores gets the second plan.

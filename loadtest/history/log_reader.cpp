@@ -2,14 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <atomic>
-#include <future>
 #include <set>
 #include <span>
 
 #include "hst/log_file_system.h"
 #include "loadtest/history/history_file.h"
 #include "loadtest/history/log_reducer.h"
+#include "loadtest/history/parallel.h"
 
 namespace hst::history {
 namespace {
@@ -49,16 +48,9 @@ void add_combined_copies(std::span<const LogDisk> disks, History& history) {
 void summarize_logs(const std::vector<LogDisk>& disks, const std::filesystem::path& output_directory,
                     std::uint64_t machine_index) {
   std::vector<History> disk_histories(disks.size());
-  std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> workers(std::max(1U, std::thread::hardware_concurrency()));
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      for (std::size_t index = next_index++; index < disks.size(); index = next_index++) {
-        disk_histories[index] = reduce_logs(std::span(disks).subspan(index, 1));
-      }
-    });
-  }
-  for (std::future<void>& worker : workers) worker.get();
+  run_parallel_tasks(disks.size(), [&](std::size_t index) {
+    disk_histories[index] = reduce_logs(std::span(disks).subspan(index, 1));
+  });
 
   History history;
   for (History& disk_history : disk_histories) history.merge(std::move(disk_history));

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "loadtest/history/parallel.h"
 #include "loadtest/runner/move_requests.h"
 #include "loadtest/scenario_node/commands.h"
 #include "support/units.h"
@@ -124,11 +125,20 @@ void NodeEvents::apply_event(std::size_t event_index) {
 }
 
 history::TraceCounts NodeEvents::count_traces() const {
-  history::TraceCounts counts;
-  auto events_by_node = named_events_by_node_;
-  for (const NodeIndex node : context_.config.plan.local_nodes) {
+  const NodeSet& nodes = context_.config.plan.local_nodes;
+  std::vector<history::TraceCounts> counts_by_node(nodes.size());
+  const std::vector<history::NamedEventTime> no_events;
+  history::run_parallel_tasks(nodes.size(), [&](std::size_t index) {
+    const NodeIndex node = nodes[index];
+    const auto events = named_events_by_node_.find(node);
     std::ifstream trace(context_.data.get_trace_file(scenario_.get_node_name(node)));
-    history::count_trace(trace, scenario_.is_gateway(node), events_by_node[node], counts);
+    history::count_trace(trace, scenario_.is_gateway(node),
+                         events != named_events_by_node_.end() ? events->second : no_events,
+                         counts_by_node[index]);
+  });
+  history::TraceCounts counts;
+  for (const history::TraceCounts& node_counts : counts_by_node) {
+    for (const auto& [field, count] : node_counts) counts[field] += count;
   }
   return counts;
 }

@@ -21,6 +21,8 @@ constexpr double kMaxHandshakeRate = Seconds{1} / HandshakePacer::kInterval;
 // takes longer than the lease, for example to wait for a paused node, no longer counts.
 constexpr std::size_t kMaxClosingCount = 128;
 constexpr Duration kCloseLease = std::chrono::milliseconds{250};
+// A close that is crossing the link loads no process, so the limit grows by those of one RTT at this rate.
+constexpr double kCloseRate = 2000;
 // Added to the longest time that a failed connection can take to learn its final offset.
 constexpr Duration kSettleMargin = std::chrono::seconds{10};
 
@@ -55,6 +57,11 @@ EndpointConfig make_endpoint_config(const ClusterConfig& cluster) {
   EndpointConfig config = cluster.settings.endpoint;
   config.credentials = load_terminal_credentials(cluster);
   return config;
+}
+
+std::size_t get_closing_limit(const scenario::Link& link) {
+  const Seconds transit_time = std::min(link.rtt.max, kCloseLease);
+  return kMaxClosingCount + static_cast<std::size_t>(kCloseRate * transit_time.count());
 }
 
 }  // namespace
@@ -142,7 +149,8 @@ void Shard::stop_terminals(std::size_t first_index) {
   std::erase_if(close_leases_,
                 [&](const auto& lease) { return lease.first->is_finished() || lease.second <= now; });
   if (get_next_order_time() == kNever) {
-    for (; index < terminals_.size() && close_leases_.size() < kMaxClosingCount; ++index) {
+    for (; index < terminals_.size(); ++index) {
+      if (close_leases_.size() >= get_closing_limit(terminals_[index].get_class().link)) break;
       terminals_[index].stop();
       stopping_.push_back(&terminals_[index]);
       close_leases_.emplace_back(&terminals_[index], now + kCloseLease);
