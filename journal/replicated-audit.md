@@ -42,6 +42,11 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 18 | An owner that had missed whole generations called its intact log damaged, and never got them | Fixed: incomplete until the repair |
 | 19 | A half-closed connection was not resumed if its fenced owner completed it late | Fixed |
 | 20 | After a pause of 37 s, a gateway accepted handoffs for the 2.1 s until it learned of its seal. 15 healthy connections failed, with exact final offsets | Fixed: [the owner commits an entry first](sealed-targets.md) |
+| 21 | Stopping members sealed a log during an outage of 6 to 8 s, although other nodes could have joined its group. Connections failed, with exact final offsets | Fixed. It remains a documented limit where no node can join |
+| 22 | The feed exited with status 0 without a log that had begun while its third member was down | Fixed where both holders are unreachable. A documented limit where one of them returns with an empty disk |
+| 23 | After its owner's restart, a sealed log grants no resume once another member is destroyed, even a drained one. The final offset is exact | A documented limit |
+| 24 | After retention had removed offsets 740 to 2,603 of a connection, a new consumer got the later records before the earlier ones | **Open** |
+| 25 | One sample of a log's size was 73.25 MiB, against a limit of 72 | **Open** |
 
 ## Runs of the first audit
 
@@ -133,6 +138,50 @@ Each node kept 14 descriptors. These are the medians of each tenth of the soak, 
 |---|---|---|
 | Admission | 17, 23, 28, 26, 31, 44, 45, 51, 46, 44 | 15, 24, 30, 30, 33, 37, 46, 45, 44, 48 |
 | Gateway | 17, 20, 19, 31, 40, 43, 39, 40, 29, 34 | 14, 19, 22, 23, 32, 36, 36, 31, 31, 41 |
+
+## Third audit
+
+A third model audited the commit after an outage, the restoration of sealed logs, quorums without an unheard member and lasting revocations. It added 28 scripted cases,
+which found 21 to 23. Reading had predicted 21 and 23. The cases of 22 with an empty disk no longer read the feed during the fault, and those of 23 require no resume.
+
+| First attempt at a case for finding 20 | Why it passed without the fix |
+|---|---|
+| Cut the woken target from its members | It then had no quorum, presumably, which already refused offers |
+| Delay the members' packets by 0.5 s | The source had become a voter, and delivered the seal at once |
+
+With a source outside the group, all three cases fail on the second audit's last build and pass now. The case of finding 16 gives *unknown*.
+The half-close cases do not show that an END_REQUEST was forwarded, so only the simulation tests cover that.
+
+Runs had 4 clients and the released client, and shared 8 cores with other work, at load averages of up to 44.
+
+| Commit | Seed, application, mode | Seconds | Connections | Resumes | Moved | p99 of moves (count) | Reports |
+|---|---|---|---|---|---|---|---|
+| f828a5e | 10101 `echo`, survivable | 240 | 5,522 | 57 | 4,959 | 0.58 s (21) | None |
+| f828a5e | 10102 `orders`, sequential, loop devices | 240 | 6,055 | 201 | 5,807 | 1.65 s (60) | None |
+| f828a5e | 10103 `echo` | 360 | 11,237 | 173 | 11,368 | 0.29 s (57) | None |
+| ddef512 | 10301 `echo`, soak | 1,800 | 52,632 | 1,214 | 55,809 | 0.53 s (328) | 10: no quorum |
+| ddef512 | 10301 `orders`, soak | 1,800 | 53,242 | 1,047 | 49,533 | 0.54 s (505) | 1: finding 24; 1: a commit after a cut of 32 s |
+| ddef512 | 10302 `echo`, sequential, loop devices | 300 | 9,086 | 338 | 10,024 | 0.77 s (51) | 1: finding 25 |
+| ddef512 | 10303 `orders`, survivable | 200 | 5,941 | 81 | 5,394 | 0.34 s (38) | None |
+| ddef512 | 10304 `orders`, one copy | 150 | 3,984 | 0 | 3,707 | 0.55 s (49) | None |
+| ddef512 | 10305 `orders`, sequential, loop devices | 240 | 8,788 | 343 | 11,431 | 0.57 s (165) | None |
+
+The *no quorum* reports are two events, of which three connections were traced. Eight clients timed out while one member was paused for 38 s and the other had restarted. The owner had selected the paused node
+3.6 s into its pause, 0.8 s before that restart. Two resumes waited for 33 s, while two members had restarted and the third was cut off.
+
+**Finding 24** was not reproduced. `FeedReader::may_follow_unlinked_entry` ignores an older entry while its dependency is unmet, even briefly, which would explain it.
+The consumer that followed the feed got every record in order. **Finding 25** was not traced. The log grew by 21 MiB within 2.3 s, just after another node had returned with an old disk,
+and had 45 MiB at the end. Repair between two retention passes would explain it.
+
+The 106 scripted cases passed twice on ddef512, once with loop devices, and once on 6ed8e34. `query_after_answer_retention` gave *unknown*. The pass with loop devices hung after 83 cases,
+because the recorder's power loss consumes the snapshot that a later stale disk needs. The other 23 ran with a recorder that keeps it.
+
+Memory rises for 15 to 20 minutes. It then falls slightly with `orders`, and gains 3 to 5 MiB with `echo`, which does not exclude a slow leak. Each node kept 14 descriptors.
+
+| Medians of each tenth, MiB | `orders` | `echo` |
+|---|---|---|
+| Admission | 21, 34, 35, 42, 49, 52, 60, 54, 48, 47 | 22, 24, 29, 33, 40, 46, 43, 43, 45, 49 |
+| Gateway | 17, 22, 41, 46, 48, 51, 54, 53, 49, 50 | 13, 17, 21, 26, 31, 37, 37, 40, 38, 42 |
 
 ## Review of changed tests, 9127c53 to 3a58637
 
