@@ -99,14 +99,17 @@ bool FeedReader::deliver_ready_entries() {
     if (!log.fetcher.get_first_entry()) skip_missing_range(id, log);
   }
   std::erase_if(logs_, [&](const auto& entry) {
-    FeedCursor::Position& position = cursor_.positions.at(entry.first);
-    const std::uint64_t end_index = cluster_.get_log(entry.first).get_end_index();
-    if (end_index == 0 || position.entry_index < end_index) return false;
-    position = {.is_complete = true};
+    if (!has_reached_end(entry.first)) return false;
+    cursor_.positions.at(entry.first) = {.is_complete = true};
     ++status_.entry_count;
     return true;
   });
   return status_.entry_count != previous_entry_count;
+}
+
+bool FeedReader::has_reached_end(Incarnation id) const {
+  const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
+  return end_index > 0 && cursor_.positions.at(id).entry_index >= end_index;
 }
 
 void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
@@ -207,6 +210,12 @@ const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) c
   return dependency == entry.dependencies.end() ? nullptr : &*dependency;
 }
 
+// A dependency on an unknown log, or on one that was skipped to its end, is soon resolved without any entry.
+bool FeedReader::awaits_other_entries(const FetchedEntry& entry) const {
+  const Dependency* dependency = find_unmet_dependency(entry);
+  return dependency != nullptr && logs_.contains(dependency->log) && !has_reached_end(dependency->log);
+}
+
 // A skipped range can hold the link between two ownerships of a stream. Only their times order them then.
 bool FeedReader::may_follow_unlinked_entry(const FetchedEntry& entry) const {
   if (status_.is_caught_up) return false;
@@ -216,7 +225,7 @@ bool FeedReader::may_follow_unlinked_entry(const FetchedEntry& entry) const {
     const auto& [id, log] = other;
     if (!log.is_replicated) return false;
     if (const FetchedEntry* first_entry = log.fetcher.get_first_entry())
-      return first_entry->time < entry.time && !find_unmet_dependency(*first_entry);
+      return first_entry->time < entry.time && !awaits_other_entries(*first_entry);
     const LogView& view = cluster_.get_log(id);
     const std::uint64_t index = log.fetcher.get_end_index();
     return index < view.get_committed_index() &&

@@ -49,6 +49,7 @@ class FeedReader {
   bool deliver_ready_entries();
   bool skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry);
   bool resolve_unknown_predecessor();
+  bool has_reached_end(Incarnation id) const;
   void deliver_entry(Incarnation id, ActiveLog& log);
   void skip_missing_range(Incarnation id, ActiveLog& log);
   // Nothing waits for the log any more, also after a restart from the cursor. It is still read if it
@@ -59,6 +60,7 @@ class FeedReader {
   }
 
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
+  bool awaits_other_entries(const FetchedEntry& entry) const;
   Continuity get_continuity(const ActiveLog& log) const;
   bool may_follow_unlinked_entry(const FetchedEntry& entry) const;
   bool is_selected(const SelectedRecord& record) const;

@@ -117,6 +117,17 @@ TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseLinkHasExpired) {
   EXPECT_THAT(received["alice"], testing::MatchesRegex("wx{5,40}"));
 }
 
+TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseFirstLogHasExpired) {
+  limit_retention();
+  streams["alice"].position = {kLog, 1};  // No node holds that log.
+  commit_orders("b", "alice", "w", /*is_copied=*/false);
+  now += 1ms;
+  for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
+  start_consumer();
+  run_for(1s);
+  EXPECT_THAT(received["alice"], testing::MatchesRegex("wx{5,40}"));
+}
+
 TEST_P(FeedTest, ExpiredRangeBehindCursorBlocksUnlessSkipped) {
   limit_retention();
   commit_orders("a", "alice", "w");
