@@ -30,6 +30,14 @@ class BlockDevice:
         run_command("cp", "--sparse=always", self.image_path, self.snapshot_path)
 
     def restore_snapshot(self) -> None:
+        self.replace_image(self.snapshot_path)
+
+    def discard_page_cache(self) -> None:
+        self.replace_image(self.image_path)
+
+    def replace_image(self, source_path: Path) -> None:
+        copy_path = self.image_path.with_suffix(".copy")
+        run_command("cp", "--sparse=always", source_path, copy_path)
         self.unmount_image()
-        self.snapshot_path.replace(self.image_path)
+        copy_path.replace(self.image_path)
         self.mount_image()

@@ -58,13 +58,12 @@ class FaultInjector:
 
     def damage_disk(self, variant: str) -> None:
         """A block device also loses what was not synced, and its stale variants restore a snapshot."""
-        is_snapshot = self.device and variant.startswith("stale")
-        if self.device:
-            if not is_snapshot:
-                self.device.take_snapshot()
+        if self.device and variant.startswith("stale"):
             self.device.restore_snapshot()
-        if not is_snapshot:
-            DISK_FAULTS[variant](self.disk)
+            return
+        if self.device:
+            self.device.discard_page_cache()
+        DISK_FAULTS[variant](self.disk)
 
     async def prepare_crash(self, variant: str) -> None:
         if variant.startswith("stale"):
