@@ -45,7 +45,7 @@ is 25 MiB instead of 1 MiB. Both follow the documents, but were set after runs h
 | 21 | Stopping members sealed a log during an outage of 6 to 8 s, although other nodes could have joined its group. Connections failed, with exact final offsets | Fixed. It remains a documented limit where no node can join |
 | 22 | The feed exited with status 0 without a log that had begun while its third member was down | Fixed where both holders are unreachable. A documented limit where one of them returns with an empty disk |
 | 23 | After its owner's restart, a sealed log grants no resume once another member is destroyed, even a drained one. The final offset is exact | A documented limit |
-| 24 | After retention had removed offsets 740 to 2,603 of a connection, a new consumer got the later records before the earlier ones | **Open** |
+| 24 | After retention had removed offsets 740 to 2,603 of a connection, a new consumer got the later records before the earlier ones | Fixed |
 | 25 | One sample of a log's size was 73.25 MiB, against a limit of 72 | **Open** |
 
 ## Runs of the first audit
@@ -169,7 +169,7 @@ Runs had 4 clients and the released client, and shared 8 cores with other work, 
 The *no quorum* reports are two events, of which three connections were traced. Eight clients timed out while one member was paused for 38 s and the other had restarted. The owner had selected the paused node
 3.6 s into its pause, 0.8 s before that restart. Two resumes waited for 33 s, while two members had restarted and the third was cut off.
 
-**Finding 24** was not reproduced. `FeedReader::may_follow_unlinked_entry` ignores an older entry while its dependency is unmet, even briefly, which would explain it.
+**Finding 24.** `FeedReader::may_follow_unlinked_entry` ignored an older entry while it waited for the search for an expired log. A scripted test reproduced the wrong order and passes now; the soak's own disks were not read again.
 The consumer that followed the feed got every record in order. **Finding 25** was not traced. The log grew by 21 MiB within 2.3 s, just after another node had returned with an old disk,
 and had 45 MiB at the end. Repair between two retention passes would explain it.
 

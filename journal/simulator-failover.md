@@ -96,3 +96,7 @@ The lost END_REQUEST had been accepted before, and the checker excused it after 
 Four nodes on four VMs (cde1c1f, clang `-O1`) were partitioned from each other and then lost power, which dropped their unsynced writes, while 40 clients each sent about 190 lines/s.
 The 20 clients with `--resume` resumed once, and their output and the feed equalled their input. For the other 20, the feed equalled the input up to the final offset.
 A first run cut the power during the logons, and showed nothing.
+
+## The largest sweep
+
+At commit 008ad78, 1,000,000 `replication` seeds and 48,000 of each other suite ran from seed 3,000,001. None gave a wrong byte or offset. Six and five of them failed otherwise, mostly with incomplete repairs, and are fixed.
