@@ -30,6 +30,11 @@ class Case:
 
 # Parts and their cases are in order of importance. A part takes about five minutes on 32 CPUs.
 PARTS: dict[str, list[Case]] = {
+    "venue": [
+        Case("venue", "hst,hst_loss_1,no_handoffs", "."),
+        Case("recovery", "hst,hst_third_core", "."),
+        Case("slow_node", "hst,hst_tenth_core", "."),
+    ],
     "handoffs": [
         Case("handoff_delay", HST + ",tcp_pipelined", "p50"),
         Case("handoff_delay_loss_1", HST, LOSS_METRICS),

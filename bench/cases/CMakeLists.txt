@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 hst_add_module(hst_bench_cases hst_bench_harness hst_bench_stores hst_history)
+target_link_libraries(hst_bench_cases PRIVATE tomlplusplus::tomlplusplus)
 target_compile_definitions(hst_bench_cases PRIVATE HST_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
 add_executable(hst_bench main.cpp)

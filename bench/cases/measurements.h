@@ -99,6 +99,13 @@ Measurement measure_handoff_duration(const RunOptions& options);
 Measurement measure_drain(const RunOptions& options);
 Measurement measure_wire_overhead(const RunOptions& options);
 
+// load_control_cases.cpp
+enum class VenueVariant : std::uint8_t { kSuddenLoss, kSteadyLoss, kNoHandoffs };
+Measurement measure_venue(VenueVariant variant, const RunOptions& options);
+// An empty `core_share` selects the scenario's limit, which is relative to the gateways' usage.
+Measurement measure_recovery(std::optional<double> core_share, const RunOptions& options);
+Measurement measure_slow_node(std::optional<double> core_share, const RunOptions& options);
+
 // command_cases.cpp
 Measurement measure_connect_command(const RunOptions& options);
 Measurement measure_ctl_command(const RunOptions& options);

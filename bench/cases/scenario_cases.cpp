@@ -1,8 +1,5 @@
 // Cases without a peer: `hst run` measures them and checks the history.
-#include <nlohmann/json.hpp>
-
-#include "bench/cases/measurements.h"
-#include "support/errors.h"
+#include "bench/cases/scenario_report.h"
 
 namespace hst::bench {
 namespace {
@@ -65,48 +62,6 @@ zipf_exponent = 1.0
 link.rtt = "30ms"
 )";
 
-class Report {
- public:
-  Report(const std::string& scenario, const RunOptions& options) {
-    const TemporaryDirectory directory;
-    const std::filesystem::path& path = directory.get_path();
-    ChildProcess process(
-        {.arguments = {options.hst_program, "run",
-                       directory.write_file("scenario.toml", scenario + "[node]\n" + options.node_settings),
-                       "--json", "--seed", std::to_string(options.seed), "--output-directory",
-                       path / "output"},
-         .output_path = path / "stdout",
-         .error_path = path / "stderr"});
-    process.wait_for_exit(options.duration + 10min);
-    json_ = nlohmann::json::parse(read_file(path / "stdout"), nullptr, /*allow_exceptions=*/false);
-    if (json_.is_discarded() || get_number("/violation_count") > 0 || get_number("/connections/failed") > 0 ||
-        get_number("/orders/lost") > 0) {
-      throw std::runtime_error("hst run failed:\n" + read_file(path / "stderr") + read_file(path / "stdout"));
-    }
-    print_failures();
-  }
-
-  double get_number(const std::string& pointer) const {
-    const nlohmann::json& value = json_.at(nlohmann::json::json_pointer(pointer));
-    return value.is_null() ? kInfinity : value.get<double>();
-  }
-
-  bool has_passed() const { return json_.at("passed"); }
-
- private:
-  // The report is deleted with its directory, so this is the only record of why a run is invalid.
-  void print_failures() const {
-    for (const nlohmann::json& error : json_.at("errors"))
-      fmt::print(stderr, "hst run: error: {}\n", error.get<std::string>());
-    for (const nlohmann::json& expectation : json_.at("expectations")) {
-      if (!expectation.at("passed").get<bool>())
-        fmt::print(stderr, "hst run: failed expectation: {}\n", expectation.dump());
-    }
-  }
-
-  nlohmann::json json_;
-};
-
 }  // namespace
 
 Measurement measure_slow_disk(bool has_fault, const RunOptions& options) {
@@ -116,13 +71,13 @@ Measurement measure_slow_disk(bool has_fault, const RunOptions& options) {
           R"({{ at = "0s", action = "slow_disk", nodes = "gateway-0", sync_delay = "1s", duration = "{}" }})",
           format_duration(duration));
     }
-    return Report(fmt::format(kSlowDiskScenario, fmt::arg("duration", format_duration(duration)),
-                              fmt::arg("events", events), fmt::arg("count", options.connection_count),
-                              fmt::arg("order_rate", 5 * options.connection_count)),
-                  options);
+    return ScenarioReport(fmt::format(kSlowDiskScenario, fmt::arg("duration", format_duration(duration)),
+                                      fmt::arg("events", events), fmt::arg("count", options.connection_count),
+                                      fmt::arg("order_rate", 5 * options.connection_count)),
+                          options);
   };
-  const Report steady = run_scenario(options.duration, "");
-  const Report drain =
+  const ScenarioReport steady = run_scenario(options.duration, "");
+  const ScenarioReport drain =
       run_scenario(2s + options.duration / 2, R"({ at = "2s", action = "drain", nodes = "gateway-0" }, )");
   return {{{"p99_excess_latency", steady.get_number("/background_latency_ms/p99"), "ms"},
            {"max_excess_latency", steady.get_number("/background_latency_ms/max"), "ms"},
@@ -135,7 +90,7 @@ Measurement measure_slow_disk(bool has_fault, const RunOptions& options) {
 Measurement measure_handoff_duration(const RunOptions& options) {
   Measurement measurement;
   for (const std::string rtt : {"30ms", "230ms"}) {
-    const Report report(
+    const ScenarioReport report(
         fmt::format(kHandoffDurationScenario, fmt::arg("duration", format_duration(options.duration + 3s)),
                     fmt::arg("move_rate", options.connection_count / 3.0),
                     fmt::arg("move_duration", format_duration(options.duration)),
@@ -158,7 +113,7 @@ Measurement measure_drain(const RunOptions& options) {
   // The extra 2% covers the variance of the placement.
   const auto terminal_count =
       static_cast<std::uint32_t>(1.02 * options.connection_count * gateway_count / source_count);
-  const Report report(
+  const ScenarioReport report(
       fmt::format(kDrainScenario, fmt::arg("duration", format_duration(options.duration + 1s)),
                   fmt::arg("gateway_count", gateway_count), fmt::arg("last_source", source_count - 1),
                   fmt::arg("count", terminal_count), fmt::arg("order_rate", options.connection_count / 2)),
@@ -171,7 +126,7 @@ Measurement measure_drain(const RunOptions& options) {
 }
 
 Measurement measure_wire_overhead(const RunOptions& options) {
-  const Report report(
+  const ScenarioReport report(
       fmt::format(kWireOverheadScenario, fmt::arg("duration", format_duration(options.duration))), options);
   const double datagram_count = report.get_number("/wire/datagrams");
   const double overhead_bytes = report.get_number("/wire/bytes") - report.get_number("/wire/payload_bytes");

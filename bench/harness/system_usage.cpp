@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "bench/transports/sockets.h"
+#include "support/cpu_time.h"
 
 namespace hst::bench {
 namespace {
@@ -49,11 +50,9 @@ CpuReservation::CpuReservation() {
 CpuReservation::~CpuReservation() { set_affinity(all_cpus_); }
 
 Duration read_cpu_time(int pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  check_condition(clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &time) == 0,
-                  "cannot read a server's CPU time");
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+  const std::optional<Duration> cpu_time = read_process_cpu_time(pid);
+  check_condition(cpu_time.has_value(), "cannot read a server's CPU time");
+  return *cpu_time;
 }
 
 double read_anonymous_memory(int pid) {

@@ -62,7 +62,11 @@ PastEvents replay_past_events(const scenario::Scenario& scenario, Duration elaps
 }
 
 NodeEvents::NodeEvents(const RunContext& context, NodeGroup& nodes)
-    : context_(context), scenario_(context.config.scenario), nodes_(nodes), disk_faults_(context.data) {}
+    : context_(context),
+      scenario_(context.config.scenario),
+      nodes_(nodes),
+      disk_faults_(context.data),
+      cpu_limiter_(context.loop, nodes) {}
 
 void NodeEvents::schedule_events(TimePoint start_time, Duration elapsed_time) {
   start_time_ = start_time;
@@ -74,6 +78,12 @@ void NodeEvents::schedule_events(TimePoint start_time, Duration elapsed_time) {
       for (const NodeIndex node : select_local_nodes(restart->nodes)) {
         context_.loop.add_timer(start_time + get_snapshot_time(scenario_, index, node),
                                 [this, index, node] { disk_faults_.start_snapshot(index, node); });
+      }
+    }
+    if (const auto* limit = std::get_if<scenario::LimitCpu>(&event.action)) {
+      for (const NodeIndex node : select_local_nodes(limit->nodes)) {
+        context_.loop.add_timer(start_time + event.at - scenario::LimitCpu::kMeasurementPeriod,
+                                [this, node] { cpu_limiter_.start_measurement(node); });
       }
     }
     context_.loop.add_timer(start_time + event.at, [this, index] { apply_event(index); });
@@ -109,6 +119,9 @@ void NodeEvents::apply_event(std::size_t event_index) {
       [&](const scenario::Clone& clone) { apply_clone(event_index, clone); },
       [&](const scenario::SlowDisk& slow_disk) {
         send_command(slow_disk.nodes, scenario_node::DelaySyncs{slow_disk.sync_delay, slow_disk.duration});
+      },
+      [&](const scenario::LimitCpu& limit) {
+        for (const NodeIndex node : select_local_nodes(limit.nodes)) cpu_limiter_.start_limit(node, limit);
       },
       [&](const scenario::RefuseHandoffs& refuse) {
         send_command(refuse.nodes, scenario_node::RefuseHandoffs{refuse.duration});

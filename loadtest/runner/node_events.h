@@ -4,6 +4,7 @@
 
 #include "loadtest/history/handoff_trace.h"
 #include "loadtest/report/machine_result.h"
+#include "loadtest/runner/cpu_limiter.h"
 #include "loadtest/runner/disk_faults.h"
 #include "loadtest/runner/node_group.h"
 
@@ -53,6 +54,7 @@ class NodeEvents {
   NodeGroup& nodes_;
   TimePoint start_time_;
   DiskFaults disk_faults_;
+  CpuLimiter cpu_limiter_;
   std::optional<ClusterController> remote_controller_;
   // The drain event whose restart_after governs a node. A later drain, kill or restart event supersedes it.
   std::map<NodeIndex, std::size_t> restart_event_by_node_;

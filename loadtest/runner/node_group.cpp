@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "support/cpu_time.h"
+
 namespace hst::runner {
 
 // A request to a paused node takes effect when the node continues, so only the liveness timeout ends it.
@@ -86,6 +88,20 @@ void NodeGroup::pause_node(NodeIndex index, Duration duration) {
   context_.loop.add_timer(resume_time, [&node, resume_time] {
     if (node.resume_time == resume_time) node.process->send_signal(SIGCONT);
   });
+}
+
+void NodeGroup::set_throttled(NodeIndex index, bool is_throttled) {
+  Node& node = nodes_.at(index);
+  if (!node.process || node.exit_callback || is_paused(index)) {
+    node.is_throttled = false;
+  } else if (std::exchange(node.is_throttled, is_throttled) != is_throttled) {
+    node.process->send_signal(is_throttled ? SIGSTOP : SIGCONT);
+  }
+}
+
+Duration NodeGroup::read_cpu_time(NodeIndex index) const {
+  const Node& node = nodes_.at(index);
+  return node.process ? read_process_cpu_time(node.process->get_pid()).value_or(Duration{}) : Duration{};
 }
 
 void NodeGroup::handle_exit(Node& node, int exit_status) {

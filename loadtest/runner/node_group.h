@@ -21,6 +21,8 @@ class NodeGroup {
   // Runs `exit_callback` at once if the node is not running. It replaces the callback of an earlier call.
   void stop_node(NodeIndex index, int signal, Callback exit_callback = [] {});
   void pause_node(NodeIndex index, Duration duration);
+  // Stops or continues the node, unless it is paused or exiting. Unlike a pause, this excuses no failure.
+  void set_throttled(NodeIndex index, bool is_throttled);
   // Requires that the node has no clone.
   void start_clone(NodeIndex index);
   // Returns when the clone has exited.
@@ -32,6 +34,8 @@ class NodeGroup {
   bool is_local(NodeIndex index) const { return nodes_.contains(index); }
   bool is_running(NodeIndex index) const { return nodes_.at(index).process != nullptr; }
   bool is_paused(NodeIndex index) const;
+  // Zero unless the node is running.
+  Duration read_cpu_time(NodeIndex index) const;
   // Whether the node was ever stopped or paused on purpose, so that a control request may fail.
   bool has_injected_fault(NodeIndex index) const { return nodes_.at(index).has_injected_fault; }
   std::uint64_t sum_connection_counts() const;
@@ -50,6 +54,7 @@ class NodeGroup {
     std::unique_ptr<SupervisedProcess> clone;
     Callback exit_callback;  // Set while an exit is expected.
     TimePoint resume_time;
+    bool is_throttled = false;
     bool has_injected_fault = false;
     bool has_formed_log_group = false;
     bool is_status_pending = false;

@@ -30,6 +30,7 @@ class SupervisedProcess {
 
   bool is_ready() const { return state_ == State::kReady; }
   bool has_exited() const { return state_ == State::kExited; }
+  int get_pid() const { return child_->get_pid(); }
   void send_line(const std::string& line);
   void send_signal(int signal) { child_->send_signal(signal); }
   void pin_to_cores(std::size_t first_index, std::size_t core_count) const {

@@ -72,6 +72,17 @@ struct SlowDisk {
   Duration duration{};
 };
 
+struct LimitCpu {
+  static constexpr Duration kMeasurementPeriod = std::chrono::seconds{1};
+
+  NodeSet nodes;
+  // Exactly one is set. `load` is the node's CPU usage in kMeasurementPeriod before the event, divided by the
+  // limit.
+  std::optional<double> core_share;
+  std::optional<double> load;
+  Duration duration{};
+};
+
 struct RefuseHandoffs {
   NodeSet nodes;
   Duration duration{};
@@ -131,8 +142,9 @@ struct PauseTerminals {
   Duration duration{};
 };
 
-using Action = std::variant<Drain, Undrain, Move, Kill, Restart, Pause, Clone, SlowDisk, RefuseHandoffs,
-                            PauseReader, Cut, SetLink, SetRate, Burst, Rebind, Disconnect, PauseTerminals>;
+using Action =
+    std::variant<Drain, Undrain, Move, Kill, Restart, Pause, Clone, SlowDisk, LimitCpu, RefuseHandoffs,
+                 PauseReader, Cut, SetLink, SetRate, Burst, Rebind, Disconnect, PauseTerminals>;
 
 // Whether `action` is a command of the load test's own server, which another program does not have.
 bool needs_scenario_node(const Action& action);

@@ -36,6 +36,7 @@ class EventParser {
         {"pause", &EventParser::parse_pause},
         {"clone", &EventParser::parse_node_fault<Clone>},
         {"slow_disk", &EventParser::parse_slow_disk},
+        {"limit_cpu", &EventParser::parse_limit_cpu},
         {"refuse_handoffs", &EventParser::parse_node_fault<RefuseHandoffs>},
         {"pause_reader", &EventParser::parse_pause_reader},
         {"cut", &EventParser::parse_cut},
@@ -113,6 +114,16 @@ class EventParser {
   Action parse_slow_disk() {
     return SlowDisk{parse_nodes("nodes"), parse_positive_time(table_.get("sync_delay")),
                     parse_required_duration()};
+  }
+
+  Action parse_limit_cpu() {
+    LimitCpu limit{.nodes = parse_nodes("nodes"), .duration = parse_required_duration()};
+    const std::string_view key = select_key("cores", "load");
+    (key == "cores" ? limit.core_share : limit.load) = parse_positive_rate(table_.get(key));
+    if (limit.load && at_ < LimitCpu::kMeasurementPeriod)
+      table_.get("at").fail("must be at least " + format_duration(LimitCpu::kMeasurementPeriod) +
+                            " with load");
+    return limit;
   }
 
   Action parse_pause_reader() {

@@ -232,6 +232,18 @@ background_latency_ms.max = { min = 500 }
 )");
 }
 
+// 2,000 orders cost more than 4 ms of allowance plus 1 ms of CPU time.
+TEST_F(EventTest, CpuLimitDelaysOrdersUntilItEnds) {
+  expect_pass(R"(duration = "2s"
+gateway_count = 1
+terminals = [{ name = "a", count = 5, order_rate = 2000 }]
+events = [{ at = "200ms", action = "limit_cpu", nodes = "gateway-0", cores = 0.001, duration = "1s" }]
+[expect]
+connections.failed = 0
+background_latency_ms.max = { min = 300 }
+)");
+}
+
 // Without the clone, so short a pause would fail no connection.
 TEST_F(EventTest, CloneEndsTheOriginalsConnectionsAndServesNewOnes) {
   expect_pass(R"(duration = "4s"

@@ -139,6 +139,8 @@ TEST(ScenarioTest, ParsesFailoverKeysAndEvents) {
   EXPECT_EQ(load_with_preamble("failover_timeout = '100ms'").classes[0].failover_timeout, 100ms);
   EXPECT_THAT(load_action("action='slow_disk', nodes='gateway-0', sync_delay='1s', duration='3s'"),
               VariantWith<SlowDisk>(FieldsAre(NodeSet{2}, 1s, 3s)));
+  EXPECT_THAT(load_action("action='limit_cpu', nodes='gateway-0', cores=0.1, duration='3s'"),
+              VariantWith<LimitCpu>(FieldsAre(NodeSet{2}, 0.1, std::nullopt, 3s)));
   EXPECT_THAT(load_action("action='clone', nodes='gateway-0', duration='3s'"),
               VariantWith<Clone>(FieldsAre(NodeSet{2}, 3s)));
   EXPECT_THAT(load_action("action='pause', class='retail', fraction=0.5, duration='3s'"),
