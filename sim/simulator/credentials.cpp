@@ -118,10 +118,15 @@ class SimulatedHandshake final : public Handshake {
 
 class SimulatedCredentials final : public Credentials {
  public:
-  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed, std::function<void()> accept_callback)
-      : identity_(std::move(identity)), accept_callback_(std::move(accept_callback)), random_(seed) {}
+  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed, std::function<void()> accept_callback,
+                       std::function<void()> connect_callback)
+      : identity_(std::move(identity)),
+        accept_callback_(std::move(accept_callback)),
+        connect_callback_(std::move(connect_callback)),
+        random_(seed) {}
 
   std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const override {
+    connect_callback_();
     return std::make_unique<SimulatedHandshake>(identity_, server_name, random_.draw_bits());
   }
   std::unique_ptr<Handshake> create_server_handshake() const override {
@@ -134,6 +139,7 @@ class SimulatedCredentials final : public Credentials {
  private:
   PeerIdentity identity_;
   std::function<void()> accept_callback_;
+  std::function<void()> connect_callback_;
   mutable Random random_;  // A simulation has one thread.
 };
 
@@ -141,8 +147,10 @@ class SimulatedCredentials final : public Credentials {
 
 std::shared_ptr<const Credentials> create_simulated_credentials(const PeerIdentity& identity,
                                                                 std::uint64_t seed,
-                                                                std::function<void()> accept_callback) {
-  return std::make_shared<SimulatedCredentials>(identity, seed, std::move(accept_callback));
+                                                                std::function<void()> accept_callback,
+                                                                std::function<void()> connect_callback) {
+  return std::make_shared<SimulatedCredentials>(identity, seed, std::move(accept_callback),
+                                                std::move(connect_callback));
 }
 
 std::shared_ptr<const Credentials> issue_tls_credentials(const PeerIdentity& identity) {

@@ -15,7 +15,8 @@ Host::Host(Environment& environment, const PeerIdentity& identity, std::string n
   credentials_ = config_.uses_tls ? issue_tls_credentials(identity)
                                   : create_simulated_credentials(
                                         identity, environment.scheduler.get_random().draw_bits(),
-                                        [this] { process_->spend_cpu_time(config_.cpu_costs.handshake); });
+                                        [this] { process_->spend_cpu_time(config_.cpu_costs.handshake); },
+                                        [this] { process_->spend_cpu_time(config_.cpu_costs.connect); });
   if (config_.store != StoreKind::kNone) storage_ = std::make_unique<LogStorage>(environment, *this);
 }
 

@@ -3,6 +3,7 @@
 #include "hst/delivery_log.h"
 #include "hst/endpoint_config.h"
 #include "hst/replicated_log.h"
+#include "sim/simulator/core_pool.h"
 #include "sim/simulator/program.h"
 #include "sim/simulator/scheduler.h"
 
@@ -17,6 +18,9 @@ struct CpuCosts {
   Duration datagram{};  // If the Endpoint handles it.
   Duration transmit{};
   Duration handshake{};      // A server's.
+  Duration connect{};        // The handshake of a client, such as a server that opens a peer link.
+  Duration kilobyte{};       // Of datagrams, in either direction.
+  Duration disk_task{};      // Each background task of the log.
   Duration order{};          // In the venue's application.
   Duration max_core_wait{};  // After each sleep and each 3 ms of work. Drawn uniformly.
 };
@@ -43,6 +47,7 @@ struct HostConfig {
   // Of a sequence of random calls after each event.
   double random_call_probability = 0;
   CpuCosts cpu_costs;
+  CorePool* core_pool = nullptr;      // If set, each step needs one of its cores. It must outlive the host.
   std::size_t socket_capacity = 512;  // In datagrams.
   DeliveryLogConfig log{.segment_size = 16 << 10};
   // The host supplies the names, the nodes, the storage settings and the callback.

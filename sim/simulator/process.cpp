@@ -59,7 +59,10 @@ void Process::schedule_task(TimePoint time, Scheduler::Task task) {
 }
 
 void Process::receive_datagram(Datagram datagram) {
-  if (socket_buffer_.size() >= host_.get_config().socket_capacity) return;
+  if (socket_buffer_.size() >= host_.get_config().socket_capacity) {
+    ++socket_drop_count_;
+    return;
+  }
   socket_buffer_.push_back(std::move(datagram));
   Scheduler& scheduler = environment_.scheduler;
   schedule_step(scheduler.get_time() +
@@ -93,6 +96,7 @@ void Process::run_disk_work() {
   if (disk_work_time_ != environment_.scheduler.get_time()) return;
   disk_work_time_ = kNever;
   storage_->get_disk().run_due_workers();
+  spend_cpu_time(host_.get_config().cpu_costs.disk_task);
   schedule_disk_work();
   run_step_if_due();
 }
@@ -110,6 +114,20 @@ bool Process::wait_for_core() {
 void Process::run_step_if_due() {
   if (step_time_ != environment_.scheduler.get_time()) return;
   if (wait_for_core()) return;
+  CorePool* pool = host_.get_config().core_pool;
+  if (!pool) return run_step_and_catch_failure();
+  if (std::exchange(is_waiting_for_pool_, true)) return;
+  pool->run_on_core([self = weak_from_this()] {
+    const auto process = self.lock();
+    if (!process) return Duration::zero();
+    process->is_waiting_for_pool_ = false;
+    const Duration earlier_cpu_time = process->total_cpu_time_;
+    process->run_step_and_catch_failure();
+    return process->total_cpu_time_ - earlier_cpu_time;
+  });
+}
+
+void Process::run_step_and_catch_failure() {
   try {
     const auto start_time = std::chrono::steady_clock::now();
     run_step();
@@ -146,6 +164,7 @@ void Process::run_step() {
   SIM_REQUIRE(immediate_step_count_ < kMaxImmediateStepCount,
               "busy loop: the deadline of {} has not advanced in {} steps", name, immediate_step_count_);
   step_time_ = kNever;
+  total_cpu_time_ += step_cpu_time_;
   resume_time_ =
       std::max(resume_time_, environment_.scheduler.get_time() + std::exchange(step_cpu_time_, {}));
   if (deadline != kNever) schedule_step(std::max(deadline, now) - clock_offset_);
@@ -163,8 +182,8 @@ void Process::read_socket() {
     } else {
       endpoint.handle_datagram(datagram.source, datagram.bytes);
     }
+    spend_cpu_time(config.cpu_costs.read + config.cpu_costs.kilobyte * std::ssize(datagram.bytes) / 1000);
     socket_buffer_.pop_front();
-    spend_cpu_time(config.cpu_costs.read);
   }
   if (config.queues_datagrams) endpoint.handle_queued_datagrams(!socket_buffer_.empty());
   const auto handled_count =
@@ -204,7 +223,8 @@ bool Process::transmit_datagram() {
   const std::optional<Transmit> transmit = program_->get_endpoint().poll_transmit(buffer);
   program_->handle_transmit();
   if (!transmit) return false;
-  spend_cpu_time(host_.get_config().cpu_costs.transmit);
+  const CpuCosts& costs = host_.get_config().cpu_costs;
+  spend_cpu_time(costs.transmit + costs.kilobyte * static_cast<Duration::rep>(transmit->size) / 1000);
   auto send_datagram = [&network = environment_.network, sender = host_.get_index(),
                         destination = transmit->destination,
                         bytes = Bytes(buffer.data(), buffer.data() + transmit->size)] {

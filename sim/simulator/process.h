@@ -31,6 +31,9 @@ class Process : public std::enable_shared_from_this<Process> {
   void pause_until(TimePoint resume_time);
   void spend_cpu_time(Duration duration) { step_cpu_time_ += duration; }
   Duration get_step_cpu_time() const { return step_cpu_time_; }
+  // Of all finished steps.
+  Duration get_total_cpu_time() const { return total_cpu_time_; }
+  std::uint64_t get_socket_drop_count() const { return socket_drop_count_; }
   // Calls poll_transmit() once. Returns whether that sent a datagram.
   bool transmit_datagram();
 
@@ -43,6 +46,7 @@ class Process : public std::enable_shared_from_this<Process> {
   // Returns whether the due step has been postponed.
   bool wait_for_core();
   void run_step_if_due();
+  void run_step_and_catch_failure();
   void run_step();
   void read_socket();
   void run_due_tasks();
@@ -59,8 +63,11 @@ class Process : public std::enable_shared_from_this<Process> {
   TimePoint resume_time_;
   TimePoint step_time_ = kNever;
   Duration step_cpu_time_{};
+  Duration total_cpu_time_{};
+  std::uint64_t socket_drop_count_ = 0;
   TimePoint disk_work_time_ = kNever;
   TimePoint time_slice_end_;
+  bool is_waiting_for_pool_ = false;
   bool has_woken_ = false;
   std::size_t immediate_step_count_ = 0;
   OpenLog log_;

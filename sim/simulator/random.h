@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <initializer_list>
 
@@ -41,6 +42,12 @@ class Random {
   }
   // Uniform in [0, max].
   Duration draw_duration(Duration max) { return Duration(draw_integer(0, max.count())); }
+  // Uniform in (0, 1].
+  double draw_fraction() { return static_cast<double>(draw_integer(1, 1ULL << 53)) * 0x1p-53; }
+  // Between two arrivals of a Poisson process with `rate` per second.
+  Duration draw_interval(double rate) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>(-std::log(draw_fraction()) / rate));
+  }
   template <typename Value>
   Value draw_choice(std::initializer_list<Value> values) {
     return values.begin()[draw_index(values.size())];

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "hst/server.h"
+#include "sim/load/load_history.h"
+#include "sim/simulator/process.h"
+
+namespace hst::sim {
+
+// A Server whose sessions answer each order. A logon's token is its account.
+class GatewayProgram final : public Program, private hst::Application, private Authenticator {
+ public:
+  GatewayProgram(Process& process, LoadHistory& history, const DirectoryState& directory,
+                 EndpointConfig endpoint);
+
+  Server& get_server() { return server_; }
+
+  Endpoint& get_endpoint() override { return server_.get_endpoint(); }
+  void handle_event(const Event& event) override { server_.handle_event(event); }
+  void run_due_work() override { server_.run_due_work(); }
+  TimePoint get_next_deadline() const override { return server_.get_next_deadline(); }
+  std::size_t get_session_count() const override { return server_.get_connection_count(); }
+
+ private:
+  ServerConfig make_config(const DirectoryState& directory, EndpointConfig endpoint);
+
+  ApplicationProtocol get_protocol() const override { return {"load"}; }
+  std::unique_ptr<Session> create_session(const Logon& logon) override;
+  std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
+  void handle_move_report(const MoveReport& report) override;
+  void authenticate_logon(const AuthenticationRequest& request, Callback callback) override {
+    callback(Authenticated{request.token, {}});
+  }
+
+  Process& process_;
+  LoadHistory& history_;
+  Server server_;
+};
+
+}  // namespace hst::sim

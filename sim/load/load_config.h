@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/simulator/host_config.h"
+
+namespace hst::sim {
+
+struct TerminalClass {
+  std::string name;
+  double terminal_share = 1;
+  double order_share = 1;
+  double zipf_exponent = 0;
+  double report_rate = 0;  // For each terminal.
+  Duration min_rtt{};
+  Duration max_rtt{};
+};
+
+// A run has the phases warm-up, steady, rebalance, fault and tail. The defaults are scenarios/coldwater.toml
+// with 5 of its 600 gateways.
+struct LoadConfig {
+  std::size_t gateway_count = 5;
+  std::size_t admission_count = 0;  // By default one for 15 gateways.
+  std::size_t terminals_per_gateway = 667;
+  std::size_t terminals_per_host = 1;
+  double orders_per_gateway = 3333;  // Per second.
+  std::size_t batch_size = 1;        // Orders for each arrival.
+  std::vector<TerminalClass> classes{{"algorithmic", 0.05, 0.9, 0.5, 0, 2ms, 13ms},
+                                     {"retail", 0.95, 0.1, 0, 0.05, 10ms, 60ms}};
+  Duration failover_timeout = 500ms;  // Zero is none.
+  std::size_t replica_count = 3;
+
+  double cpu_factor = 1;       // Multiplies every CPU cost.
+  double cpu_spread = 0.2;     // Each node's own factor is uniform in [1 - cpu_spread, 1 + cpu_spread].
+  std::size_t core_count = 0;  // Shared by all nodes. Zero gives each its own.
+
+  double steady_loss = 0;  // On the terminals' links, in every phase.
+  double fault_loss = 0;   // On all links.
+  double mean_burst_length = 1;
+  double slow_cpu_share =
+      0;  // In the fault, the first gateway gets this share of the CPU that it used before.
+  double drained_share = 0;      // Of the gateways.
+  Duration drain_delay = 500ms;  // From the start of the fault.
+  Duration drain_duration{};     // MovePolicy::duration.
+  double move_rate = 8.33;       // For each gateway, in the rebalance.
+
+  Duration steady_duration = 1s;
+  Duration rebalance_duration{};
+  Duration fault_duration = 5s;  // The fault also lasts until the drain is complete.
+  Duration tail_duration = 1s;
+};
+
+inline std::map<std::string, LoadConfig> list_load_cases() {
+  const std::vector<TerminalClass> traders{{"traders", 1, 1, 0, 0, 200us, 30ms}};
+  return {
+      {"venue", {.fault_loss = 0.3, .drained_share = 0.2, .rebalance_duration = 1s, .fault_duration = 2s}},
+      {"venue_loss_1",
+       {.steady_loss = 0.01, .drained_share = 0.2, .rebalance_duration = 1s, .fault_duration = 2s}},
+      {"recovery", {.cpu_factor = 4, .fault_loss = 0.3, .tail_duration = 4s}},
+      {"slow_node", {.slow_cpu_share = 0.1, .fault_duration = 6s}},
+      {"drain",
+       {.gateway_count = 60,
+        .terminals_per_host = 20,
+        .orders_per_gateway = 167,
+        .classes = traders,
+        .failover_timeout = {},
+        .core_count = 16,
+        .fault_loss = 0.3,
+        .drained_share = 0.5,
+        .drain_delay = 2s,
+        .fault_duration = 2s}},
+      {"wide_drain",
+       {.gateway_count = 600,
+        .terminals_per_gateway = 67,
+        .terminals_per_host = 20,
+        .orders_per_gateway = 8.33,
+        .classes = traders,
+        .failover_timeout = {},
+        .core_count = 5,
+        .drained_share = 0.5,
+        .drain_delay = {},
+        .fault_duration = {}}}};
+}
+
+}  // namespace hst::sim
