@@ -1,17 +1,21 @@
 #!/usr/bin/env bash
-# Usage: test-upgrade.sh
-# Builds release 0.1.0 from the git history, and tests its clients and an upgrade from it under load.
-# HST_RELEASED_PROGRAM and HST_BUILD_DIRECTORY select existing builds of that release and of this checkout.
+# Usage: test-upgrade.sh [COMMIT [UNITTEST_OPTION...]]
+# Builds each earlier release, or the one at COMMIT, from the git history, and tests its clients and an upgrade from it under load.
+# HST_RELEASED_PROGRAM and HST_BUILD_DIRECTORY select existing builds of COMMIT and of this checkout.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
-released_commit=9cff477
+commits=(9cff477 e07677a)
+(($# == 0)) || commits=("$1")
 
-if [[ -z ${HST_RELEASED_PROGRAM:-} ]]; then
-  source_directory=$root/build/released
-  mkdir -p "$source_directory"
-  git -C "$root" archive "$released_commit" | tar -x -C "$source_directory"
-  "$source_directory/scripts/build.sh"
-  export HST_RELEASED_PROGRAM=$source_directory/build/release/hst
-fi
 [[ -n ${HST_BUILD_DIRECTORY:-} ]] || "$root/scripts/build.sh"
-PATH=${HST_BUILD_DIRECTORY:-$root/build/release}:$PATH exec python3 -B -m unittest discover -v -s "$root/tests/upgrade"
+PATH=$(realpath "${HST_BUILD_DIRECTORY:-$root/build/release}"):$PATH
+for commit in "${commits[@]}"; do
+  source_directory=$root/build/released/$commit
+  if [[ -z ${HST_RELEASED_PROGRAM:-} ]]; then
+    mkdir -p "$source_directory"
+    git -C "$root" archive "$commit" | tar -x -C "$source_directory"
+    "$source_directory/scripts/build.sh"
+  fi
+  HST_RELEASED_PROGRAM=${HST_RELEASED_PROGRAM:-$source_directory/build/release/hst} \
+    python3 -B -m unittest discover -v -s "$root/tests/upgrade" -p "test_$commit.py" "${@:2}"
+done

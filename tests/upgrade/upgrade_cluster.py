@@ -1,4 +1,4 @@
-"""Runs the program of release 0.1.0, HST_RELEASED_PROGRAM, together with the `hst` on the PATH."""
+"""Runs the program of an earlier release, HST_RELEASED_PROGRAM, together with the `hst` on the PATH."""
 
 import asyncio
 import json
@@ -10,7 +10,7 @@ import tempfile
 import time
 import unittest
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 RELEASED = os.environ["HST_RELEASED_PROGRAM"]
 CURRENT = "hst"
@@ -22,14 +22,15 @@ ORDER_INTERVAL = 0.01
 
 
 class Trader:
-    """Sends numbered orders through the released `hst connect`, and resends from each final offset."""
+    """Sends numbered orders through `connect_command`, and resends from each final offset."""
 
-    def __init__(self, cluster_file: pathlib.Path, name: str) -> None:
-        self.cluster_file = cluster_file
+    def __init__(self, connect_command: list[str], name: str) -> None:
+        self.connect_command = connect_command
         self.name = name
         self.accounts: list[str] = []  # One for each connection, which orders their records in the feed.
         self.orders = b""
         self.is_trading = True
+        self.resume_count = 0
         self.last_reply_time = 0.0
         self.max_pause = 0.0
         self.task = asyncio.create_task(self.run_connections())
@@ -42,15 +43,15 @@ class Trader:
     async def run_connection(self, offset: int) -> int:
         """Return the number of bytes that the connection has placed."""
         self.accounts.append(f"{self.name}.{len(self.accounts)}")
-        arguments = ["connect", "--cluster", str(self.cluster_file), "--account", self.accounts[-1]]
         process = await asyncio.create_subprocess_exec(
-            RELEASED, *arguments, stdin=PIPE, stdout=PIPE, stderr=PIPE
+            *self.connect_command, "--account", self.accounts[-1], stdin=PIPE, stdout=PIPE, stderr=PIPE
         )
         assert process.stdin and process.stdout and process.stderr
         writer = asyncio.create_task(self.write_orders(process.stdin, offset))
         try:
             await self.read_replies(process.stdout, offset)
             errors = (await process.stderr.read()).decode()
+            self.resume_count += errors.count("resumed")
             if await process.wait() == 0:
                 return len(self.orders) - offset
         finally:
@@ -91,7 +92,7 @@ async def wait_until(condition: Callable[[], bool]) -> None:
         await asyncio.sleep(0.02)
 
 
-class UpgradeTest(unittest.IsolatedAsyncioTestCase):
+class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
         asyncio.get_running_loop().set_debug(False)
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -107,9 +108,9 @@ class UpgradeTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(process.returncode, 0, errors)
         return output
 
-    async def run_command(self, command_line: str) -> bytes:
+    async def run_command(self, command_line: str, program: str = CURRENT) -> bytes:
         command, *arguments = command_line.split()
-        return await self.run_program(CURRENT, command, "--cluster", str(self.cluster_file), *arguments)
+        return await self.run_program(program, command, "--cluster", str(self.cluster_file), *arguments)
 
     async def start_nodes(self, program: str, *names: str) -> None:
         for name in names:
@@ -134,8 +135,13 @@ class UpgradeTest(unittest.IsolatedAsyncioTestCase):
                     return
                 await asyncio.sleep(0.1)
 
-    async def start_traders(self) -> None:
-        self.traders = [Trader(self.cluster_file, f"trader-{index}") for index in range(TRADER_COUNT)]
+    async def start_traders(self, programs: Sequence[str] = (RELEASED,), options: Sequence[str] = ()) -> None:
+        commands = [
+            [program, "connect", "--cluster", str(self.cluster_file), *options] for program in programs
+        ]
+        self.traders = [
+            Trader(commands[index % len(commands)], f"trader-{index}") for index in range(TRADER_COUNT)
+        ]
         await self.wait_for_replies()
 
     async def wait_for_replies(self) -> None:
@@ -156,7 +162,7 @@ class UpgradeTest(unittest.IsolatedAsyncioTestCase):
     def get_connection_counts(self) -> set[int]:
         return {len(trader.accounts) for trader in self.traders}
 
-    async def test_released_clients_move_and_learn_their_final_offsets(self) -> None:
+    async def check_released_clients(self) -> None:
         await self.start_nodes(CURRENT, *FIRST_HALF, *SECOND_HALF)
         await self.wait_for_log_groups(len(self.nodes))
         await self.start_traders()
@@ -168,20 +174,4 @@ class UpgradeTest(unittest.IsolatedAsyncioTestCase):
         await self.start_nodes(CURRENT, "gateway-0")
         await self.wait_for_replies()
         self.assertEqual(self.get_connection_counts(), {1, 2})
-        await self.verify_orders()
-
-    async def test_upgrade_in_two_halves_costs_each_trader_one_logon(self) -> None:
-        await self.start_nodes(RELEASED, *FIRST_HALF, *SECOND_HALF)
-        await self.start_traders()
-        await self.stop_nodes(signal.SIGTERM, *FIRST_HALF)
-        await self.start_nodes(CURRENT, *FIRST_HALF)
-        await self.wait_for_log_groups(len(FIRST_HALF))
-        await self.wait_for_replies()
-        self.assertEqual(self.get_connection_counts(), {1})
-        for node_count, name in enumerate(SECOND_HALF, len(FIRST_HALF) + 1):
-            await self.stop_nodes(signal.SIGINT, name)
-            await self.start_nodes(CURRENT, name)
-            await self.wait_for_log_groups(node_count)
-            await self.wait_for_replies()
-        self.assertEqual(self.get_connection_counts(), {2})
         await self.verify_orders()
