@@ -120,6 +120,7 @@ class PeerNetwork {
   // It is the period of a Linux CPU quota.
   static constexpr Duration kOverloadReportLifetime = std::chrono::milliseconds{100};
 
+  static constexpr std::uint32_t kStoreVersion = 2;
   static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
   static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
 
@@ -135,6 +136,9 @@ class PeerNetwork {
   virtual std::uint64_t get_received_size(PeerLinkId /*link*/) const { return 0; }
   // How long the other server's process waits for a core, according to its latest packet.
   virtual Duration get_peer_scheduling_delay(PeerLinkId /*link*/) const { return {}; }
+  // The newest version of the store's messages and entries that the other server understands. It is known
+  // once a message has arrived on `link`.
+  virtual std::uint32_t get_store_version(PeerLinkId /*link*/) const { return kStoreVersion; }
   // How long a live peer may currently take to answer, judging by the other links.
   virtual Duration get_max_answer_time() const { return {}; }
 

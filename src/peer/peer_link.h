@@ -30,6 +30,7 @@ class PeerLink {
   std::uint64_t get_received_size() const;
   // Asks for a Writable event when the backlog shrinks.
   void watch_backlog() { use_connection().request_writable(); }
+  Capabilities get_peer_capabilities() const { return connection_.get_peer_capabilities(); }
   Duration get_peer_scheduling_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
   bool is_established() const { return connection_.is_established(); }
   Duration get_peer_queue_delay() const { return connection_.get_stream().get_peer_queue_delay(); }

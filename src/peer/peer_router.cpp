@@ -208,6 +208,12 @@ Duration PeerRouter::get_peer_scheduling_delay(PeerLinkId link) const {
   return peer_link == nullptr ? 0s : peer_link->get_peer_scheduling_delay();
 }
 
+std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
+  const PeerLink* peer_link = find_link(link);
+  return peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kStoreVersion2) ? 2
+                                                                                                         : 1;
+}
+
 // A datagram needs no acknowledgement, so it leaves however late this server reads its socket.
 void PeerRouter::report_overload() {
   constexpr int kReportCount = 5;  // At 30% loss, all are lost once in 400 times.

@@ -47,6 +47,7 @@ class PeerRouter final : public PeerNetwork {
   std::size_t get_backlog_size(PeerLinkId link) const override;
   std::uint64_t get_received_size(PeerLinkId link) const override;
   Duration get_peer_scheduling_delay(PeerLinkId link) const override;
+  std::uint32_t get_store_version(PeerLinkId link) const override;
   Duration get_max_answer_time() const override {
     return context_.link_load.get_max_answer_time(context_.now);
   }

@@ -11,6 +11,7 @@ PeerTable::PeerTable(const ReplicatedLogConfig& config, Incarnation incarnation,
       listener_(listener),
       local_peer_(get_peer(config.node_name)) {
   local_peer_.incarnation_ = incarnation;
+  local_peer_.store_version_ = PeerNetwork::kStoreVersion;
 }
 
 void PeerTable::set_nodes(const std::vector<LogNode>& nodes) {
@@ -72,6 +73,7 @@ bool PeerTable::accept_sender(Link& link) {
   if (!peer.is_connected_) {
     peer.link_ = &link.messages;
     peer.is_connected_ = true;
+    peer.store_version_ = network_->get_store_version(link.messages.get_id());
     peer.is_ping_unanswered_ = false;
     listener_.handle_reconnection(peer);
   }

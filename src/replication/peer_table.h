@@ -19,6 +19,8 @@ class Peer {
   const std::string& get_name() const { return name_; }
   // Of the process that sends and receives the node's messages. Zero until one has been heard.
   Incarnation get_incarnation() const { return incarnation_; }
+  // As in PeerNetwork, for that process. Zero until one has been heard.
+  std::uint32_t get_store_version() const { return store_version_; }
   const NodeHealth& get_health() const { return health_; }
   bool is_stopping() const { return health_.state == LogNodeState::kStopping; }
   TimePoint get_receive_time() const { return receive_time_; }
@@ -30,6 +32,7 @@ class Peer {
   std::optional<SocketAddress> address_;  // Empty if the node is not in the cluster.
   Incarnation incarnation_;
   Incarnation previous_incarnation_;
+  std::uint32_t store_version_ = 0;
   NodeHealth health_;
   MessageLink* link_ = nullptr;  // For sending.
   bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.

@@ -12,6 +12,7 @@ enum class Capability : std::uint32_t {
   kPeerMessages2 = 1 << 2,  // The current layout of the peer messages. A peer link requires it.
   kQueueDelay = 1 << 3,     // QueueDelayFrame.
   kRepairSymbols = 1 << 4,  // RepairFrame.
+  kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
 };
 
 struct Capabilities {
@@ -20,7 +21,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b11111};
+inline constexpr Capabilities kLocalCapabilities{0b111111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {

@@ -54,6 +54,11 @@ std::uint64_t Process::get_received_size(PeerLinkId link) const {
   return sender.sent_size - cluster.get_untransferred_size(sender);
 }
 
+std::uint32_t Process::get_store_version(PeerLinkId link) const {
+  const auto& node_indexes = cluster.links_.at(link).node_indexes;
+  return cluster.nodes_[node_indexes[node_indexes[0] == node_index ? 1 : 0]].store_version;
+}
+
 std::size_t TestCluster::get_untransferred_size(const LinkEnd& sender) const {
   if (options_.byte_duration == 0s || sender.output.empty()) return sender.backlog_size;
   const Duration remaining_time = std::max<Duration>(sender.output.back().first - now_, 0s);

@@ -26,6 +26,7 @@ struct Process final : PeerNetwork {
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
   std::uint64_t get_received_size(PeerLinkId link) const override;
+  std::uint32_t get_store_version(PeerLinkId link) const override;
 
   bool is_running() const { return log && !is_paused; }
 
@@ -78,6 +79,10 @@ class TestCluster {
   void set_link_cut(std::size_t first_index, std::size_t second_index, bool is_cut);
   void set_node_isolated(std::size_t node_index, bool is_isolated);
   void set_sync_delay(std::size_t node_index, Duration delay) { nodes_[node_index].sync_delay = delay; }
+  // What the other nodes see from their next connection on.
+  void set_store_version(std::size_t node_index, std::uint32_t version) {
+    nodes_[node_index].store_version = version;
+  }
   void set_drain_mark(std::size_t node_index, bool is_draining);
   void remove_from_directory(std::size_t node_index);
 
@@ -96,6 +101,7 @@ class TestCluster {
   struct Node {
     Process* process = nullptr;
     Duration sync_delay = 200us;
+    std::uint32_t store_version = PeerNetwork::kStoreVersion;
   };
   struct LinkEnd {
     Process* process = nullptr;  // Null at the target until the handshake, and after the failure is reported.
