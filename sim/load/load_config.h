@@ -34,6 +34,8 @@ struct LoadConfig {
 
   double cpu_factor = 1;       // Multiplies every CPU cost.
   double cpu_spread = 0.2;     // Each node's own factor is uniform in [1 - cpu_spread, 1 + cpu_spread].
+  // Added to each datagram, sent or received, by a tunnel or a virtual network on the same core.
+  Duration network_cost{};
   std::size_t core_count = 0;  // Shared by all nodes. Zero gives each its own.
 
   double steady_loss = 0;  // On the terminals' links, in every phase.

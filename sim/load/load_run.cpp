@@ -10,12 +10,13 @@ namespace hst::sim {
 namespace {
 
 // Of `hst node` with three copies, kernel time included (journal/load-simulator.md).
-CpuCosts scale_cpu_costs(double factor) {
+CpuCosts scale_cpu_costs(double factor, Duration network_cost = {}) {
   const auto scale = [factor](Duration cost) { return std::chrono::round<Duration>(factor * cost); };
   return {.step = scale(10us),
+          .arrival = scale(network_cost),
           .read = scale(1500ns),
           .datagram = scale(2us),
-          .transmit = scale(5us),
+          .transmit = scale(5us + network_cost),
           .handshake = scale(470us),
           .connect = scale(470us),
           .kilobyte = scale(2us),
@@ -182,7 +183,7 @@ class LoadRun {
     }
     wait_until("logon", [&] { return history_.connected_count == history_.terminals.size(); });
     for (Host* host : simulation_.get_servers())
-      host->set_cpu_costs(scale_cpu_costs(cpu_factors_[host->get_index()]));
+      host->set_cpu_costs(scale_cpu_costs(cpu_factors_[host->get_index()], config_.network_cost));
   }
 
   void wait_until(std::string_view name, const std::function<bool()>& condition) {
@@ -244,7 +245,7 @@ class LoadRun {
     const double utilization =
         1.0 * (steady.end.cpu_times[0] - steady.begin.cpu_times[0]) / (steady.end.time - steady.begin.time);
     gateway.set_cpu_costs(
-        scale_cpu_costs(cpu_factors_[gateway.get_index()] / utilization / config_.slow_cpu_share));
+        scale_cpu_costs(cpu_factors_[gateway.get_index()] / utilization / config_.slow_cpu_share, config_.network_cost));
     for (const TerminalRecord& terminal : history_.terminals)
       record_.was_on_slow_gateway.push_back(terminal.gateway == gateway.get_index());
   }

@@ -63,6 +63,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   app.add_option("--cpu-factor", config.cpu_factor, "Multiplies every CPU cost")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--cpu-spread", config.cpu_spread, "Relative difference between machines")->check(share);
+  add_duration_option(app, "--network-cost", config.network_cost, "Seconds of CPU time for each datagram");
   app.add_option("--cores", config.core_count, "Shared by all nodes; 0 gives each its own");
   app.add_option("--loss", config.fault_loss, "On all links, in the fault")->check(share);
   app.add_option("--steady-loss", config.steady_loss, "On the terminals' links")->check(share);

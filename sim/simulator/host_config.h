@@ -14,6 +14,8 @@ enum class StoreKind : std::uint8_t { kNone, kLocal, kReplicated };
 // The virtual CPU time of a process. Its output and its next step wait for it.
 struct CpuCosts {
   Duration step{};
+  // Of each arriving datagram, ahead of the socket, as in an interrupt or a tunnel. It preempts the process.
+  Duration arrival{};
   Duration read{};      // Of one datagram from the socket.
   Duration datagram{};  // If the Endpoint handles it.
   Duration transmit{};

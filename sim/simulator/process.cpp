@@ -10,6 +10,8 @@ namespace hst::sim {
 namespace {
 
 constexpr Duration kMaxIoTime = 3ms;  // For each direction, as in UdpDriver.
+constexpr int kArrivalQueueCapacity = 1000;  // The default of netdev_max_backlog.
+constexpr int kMaxArrivalPercent = 80;  // Of the core.
 constexpr std::size_t kMaxImmediateStepCount = 100;
 constexpr std::size_t kMaxOutputCountPerStep = 1'000'000;
 
@@ -58,7 +60,23 @@ void Process::schedule_task(TimePoint time, Scheduler::Task task) {
   });
 }
 
+// The process cannot see the drops of this queue.
 void Process::receive_datagram(Datagram datagram) {
+  const Duration cost = host_.get_config().cpu_costs.arrival;
+  if (cost == 0s) return append_to_socket(std::move(datagram));
+  const TimePoint now = environment_.scheduler.get_time();
+  if (arrival_queue_end_time_ > now + kArrivalQueueCapacity * cost) return;
+  arrival_queue_end_time_ = std::max(arrival_queue_end_time_, now) + cost * 100 / kMaxArrivalPercent;
+  total_cpu_time_ += cost;
+  resume_time_ = std::max(resume_time_, now) + cost;
+  environment_.scheduler.schedule_at(arrival_queue_end_time_,
+                                     [self = weak_from_this(), arrived = std::move(datagram)]() mutable {
+                                       if (const auto process = self.lock())
+                                         process->append_to_socket(std::move(arrived));
+                                     });
+}
+
+void Process::append_to_socket(Datagram datagram) {
   if (socket_buffer_.size() >= host_.get_config().socket_capacity) {
     ++socket_drop_count_;
     return;
@@ -113,6 +131,7 @@ bool Process::wait_for_core() {
 
 void Process::run_step_if_due() {
   if (step_time_ != environment_.scheduler.get_time()) return;
+  if (resume_time_ > step_time_) return pause_until(resume_time_);
   if (wait_for_core()) return;
   CorePool* pool = host_.get_config().core_pool;
   if (!pool) return run_step_and_catch_failure();

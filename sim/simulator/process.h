@@ -40,6 +40,7 @@ class Process : public std::enable_shared_from_this<Process> {
  private:
   // Runs `method` at `time` unless the process has been destroyed.
   void schedule_call(TimePoint time, void (Process::*method)());
+  void append_to_socket(Datagram datagram);
   void schedule_step(TimePoint time);
   void schedule_disk_work();
   void run_disk_work();
@@ -64,6 +65,7 @@ class Process : public std::enable_shared_from_this<Process> {
   TimePoint step_time_ = kNever;
   Duration step_cpu_time_{};
   Duration total_cpu_time_{};
+  TimePoint arrival_queue_end_time_;
   std::uint64_t socket_drop_count_ = 0;
   TimePoint disk_work_time_ = kNever;
   TimePoint time_slice_end_;
