@@ -32,8 +32,8 @@ struct LoadConfig {
   Duration failover_timeout = 500ms;  // Zero is none.
   std::size_t replica_count = 3;
 
-  double cpu_factor = 1;       // Multiplies every CPU cost.
-  double cpu_spread = 0.2;     // Each node's own factor is uniform in [1 - cpu_spread, 1 + cpu_spread].
+  double cpu_factor = 1;    // Multiplies every CPU cost.
+  double cpu_spread = 0.2;  // Each node's own factor is uniform in [1 - cpu_spread, 1 + cpu_spread].
   // Added to each datagram, sent or received, by a tunnel or a virtual network on the same core.
   Duration network_cost{};
   std::size_t core_count = 0;  // Shared by all nodes. Zero gives each its own.
@@ -56,11 +56,20 @@ struct LoadConfig {
 
 inline std::map<std::string, LoadConfig> list_load_cases() {
   const std::vector<TerminalClass> traders{{"traders", 1, 1, 0, 0, 200us, 30ms}};
+  // Processes that share a few cores find cold caches. The proxies and terminals take the other cores of 8.
+  constexpr double kSharedCpuFactor = 2.5;
   return {
       {"venue", {.fault_loss = 0.3, .drained_share = 0.2, .rebalance_duration = 1s, .fault_duration = 2s}},
       {"venue_loss_1",
        {.steady_loss = 0.01, .drained_share = 0.2, .rebalance_duration = 1s, .fault_duration = 2s}},
-      {"recovery", {.cpu_factor = 4, .fault_loss = 0.3, .tail_duration = 4s}},
+      {"recovery", {.cpu_spread = 0.4, .network_cost = 40us, .fault_loss = 0.3, .tail_duration = 4s}},
+      {"small_machines",
+       {.gateway_count = 10,
+        .cpu_spread = 0.4,
+        .network_cost = 50us,
+        .fault_loss = 0.3,
+        .drained_share = 0.1,
+        .tail_duration = 6s}},
       {"slow_node", {.slow_cpu_share = 0.1, .fault_duration = 6s}},
       {"drain",
        {.gateway_count = 60,
@@ -68,7 +77,8 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .orders_per_gateway = 167,
         .classes = traders,
         .failover_timeout = {},
-        .core_count = 16,
+        .cpu_factor = kSharedCpuFactor,
+        .core_count = 4,
         .fault_loss = 0.3,
         .drained_share = 0.5,
         .drain_delay = 2s,
@@ -80,6 +90,7 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .orders_per_gateway = 8.33,
         .classes = traders,
         .failover_timeout = {},
+        .cpu_factor = kSharedCpuFactor,
         .core_count = 5,
         .drained_share = 0.5,
         .drain_delay = {},

@@ -26,7 +26,7 @@ CpuCosts scale_cpu_costs(double factor, Duration network_cost = {}) {
 
 constexpr std::size_t kSocketCapacity = 8192;  // The default socket_buffer_size, in small datagrams.
 constexpr double kMaxOrderRate = 5000;
-constexpr double kLogonsPerCore = 400;  // Per second.
+constexpr double kLogonsPerNode = 1000;  // Per second.
 constexpr Duration kWarmUpDuration = 1s;
 constexpr Duration kMaxWait = 60s;
 
@@ -116,10 +116,9 @@ class LoadRun {
                                               observe_keys(process, std::move(endpoint)));
     };
     std::vector<HostConfig> nodes(admission_count_ + config_.gateway_count, node);
-    for (HostConfig& host : nodes) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
       cpu_factors_.push_back(config_.cpu_factor *
                              (1 + config_.cpu_spread * (2 * random_.draw_fraction() - 1)));
-      host.cpu_costs = scale_cpu_costs(std::min(1.0, cpu_factors_.back()));
     }
     simulation_.add_servers(nodes);
     wait_until("start", [&] {
@@ -151,7 +150,7 @@ class LoadRun {
     }
   }
 
-  // The nodes get their CPU factor afterwards, so that slow ones do not prolong the run.
+  // The nodes get their CPU costs afterwards, which shortens the run.
   void log_on_terminals() {
     list_terminals();
     std::vector<ServerAddress> servers;
@@ -161,9 +160,7 @@ class LoadRun {
       return std::make_unique<TraderProgram>(process, config_, history_,
                                              observe_keys(process, std::move(endpoint)));
     }};
-    const std::size_t core_count = config_.core_count > 0 ? config_.core_count : SIZE_MAX;
-    const double logon_rate =
-        kLogonsPerCore * static_cast<double>(std::min(core_count, 2 * admission_count_));
+    const double logon_rate = kLogonsPerNode * static_cast<double>(admission_count_);
     TimePoint logon_time = simulation_.get_time();
     std::size_t hosted_count = 0;
     for (TerminalRecord& terminal : history_.terminals) {
@@ -244,8 +241,8 @@ class LoadRun {
     const LoadPhase& steady = record_.phases.front();
     const double utilization =
         1.0 * (steady.end.cpu_times[0] - steady.begin.cpu_times[0]) / (steady.end.time - steady.begin.time);
-    gateway.set_cpu_costs(
-        scale_cpu_costs(cpu_factors_[gateway.get_index()] / utilization / config_.slow_cpu_share, config_.network_cost));
+    gateway.set_cpu_costs(scale_cpu_costs(
+        cpu_factors_[gateway.get_index()] / utilization / config_.slow_cpu_share, config_.network_cost));
     for (const TerminalRecord& terminal : history_.terminals)
       record_.was_on_slow_gateway.push_back(terminal.gateway == gateway.get_index());
   }

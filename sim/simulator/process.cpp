@@ -9,9 +9,9 @@
 namespace hst::sim {
 namespace {
 
-constexpr Duration kMaxIoTime = 3ms;  // For each direction, as in UdpDriver.
+constexpr Duration kMaxIoTime = 3ms;         // For each direction, as in UdpDriver.
 constexpr int kArrivalQueueCapacity = 1000;  // The default of netdev_max_backlog.
-constexpr int kMaxArrivalPercent = 80;  // Of the core.
+constexpr int kMaxArrivalPercent = 80;       // Of the core.
 constexpr std::size_t kMaxImmediateStepCount = 100;
 constexpr std::size_t kMaxOutputCountPerStep = 1'000'000;
 
