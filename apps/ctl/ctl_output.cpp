@@ -83,6 +83,21 @@ void add_log_group(Output& output, const char* list_name, const std::string& own
   output.add_row(list_name, std::move(row), line);
 }
 
+// Nodes of earlier releases report no failure domains.
+void add_failure_domains(Output& output, const std::vector<ReplicationStatus>& statuses) {
+  std::optional<std::size_t> min_count;
+  for (const ReplicationStatus& status : statuses) {
+    if (status.failure_domain_count > 0)
+      min_count = std::min(min_count.value_or(SIZE_MAX), status.failure_domain_count);
+  }
+  output.json["failure_domain_count"] = min_count ? Json(*min_count) : Json();
+  if (!min_count) return;
+  output.text += fmt::format("failure domains per log group: {} ({})\n", *min_count,
+                             *min_count == 1   ? "saved orders do not survive its loss"
+                             : *min_count == 2 ? "saved orders survive the loss of one, but commits need both"
+                                               : "saved orders and commits survive the loss of one");
+}
+
 void add_replication_status(Output& output, const OperationResult& result) {
   for (const char* list_name : {"log_groups", "orphaned_logs"}) output.json[list_name] = Json::array();
   std::vector<ReplicationStatus> statuses;
@@ -100,6 +115,7 @@ void add_replication_status(Output& output, const OperationResult& result) {
   if (!orphaned_logs.empty()) output.text += "Logs that have lost their owner and are not sealed yet:\n";
   for (const auto& [log, orphan] : orphaned_logs)
     add_log_group(output, "orphaned_logs", orphan.members.at(0).name, log, orphan.members, orphan.has_quorum);
+  add_failure_domains(output, statuses);
   const std::size_t under_replicated_count = count_under_replicated_logs(statuses);
   output.json["under_replicated_count"] = under_replicated_count;
   if (!output.json["log_groups"].empty())

@@ -18,7 +18,7 @@ struct LogNode {
   std::string name;  // Also the name in its certificate.
   SocketAddress peer_address;
   SocketAddress public_address;
-  std::string failure_domain;  // A group's members differ in it where the cluster allows.
+  std::string failure_domain;  // No domain commits alone while the cluster has another.
   bool is_draining = false;    // It is a member only where no other node can be.
 
   bool operator==(const LogNode&) const = default;
@@ -78,11 +78,12 @@ struct ReplicationStatus {
   std::optional<std::string> disk_failure;  // The log continues on the other members.
   std::size_t membership_count = 0;         // Unsealed logs of other incarnations that this node holds.
   std::vector<OrphanedLogStatus> orphaned_logs;
-  // The logs of which this node knows a part with fewer copies than the cluster allows. Several nodes may
-  // report the same log.
+  // The logs of which this node knows a part with fewer copies, or in fewer failure domains, than the cluster
+  // allows. Several nodes may report the same log.
   std::vector<Incarnation> under_replicated_logs;
   std::uint64_t election_count = 0;       // Elections that this process has won.
   std::uint64_t member_change_count = 0;  // Of this node's log.
+  std::size_t failure_domain_count = 0;   // Of the current `members`.
 };
 
 // Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log

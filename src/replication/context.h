@@ -7,6 +7,7 @@
 #include "replication/peer_table.h"
 #include "replication/replica.h"
 #include "replication/sync_queue.h"
+#include "storage/failure_domains.h"
 
 namespace hst::replication {
 
@@ -34,6 +35,7 @@ struct Context {
   }
 
   ReplicatedLogConfig config;
+  storage::FailureDomains domains;  // Of config.nodes.
   LogFileSystem& file_system;
   storage::GroupStorage storage;
   Incarnation incarnation;

@@ -9,11 +9,20 @@ bool has_other_running_owner(const Context& context, const HeldLog& log) {
   return log.get_id() != context.incarnation && !log.get_table().is_sealed() && !log.is_orphaned();
 }
 
+// A node that is the only one outside the owner's failure domain stays a member.
 bool is_replaceable(const Context& context, const HeldLog& log) {
-  return !log.get_group().get_local_slot() ||
-         std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
-           return !node.is_draining && !log.get_generation().find_slot(node.name);
-         });
+  const Generation& generation = log.get_generation();
+  const auto is_in_owner_domain = [&](const std::string& name) {
+    return context.domains.share_domain(name, generation.get_owner_name());
+  };
+  bool has_spare_node = false;
+  bool has_second_domain = is_in_owner_domain(context.config.node_name);
+  for (const LogNode& node : context.config.nodes) {
+    if (node.is_draining || node.name == context.config.node_name) continue;
+    has_spare_node = has_spare_node || !generation.find_slot(node.name);
+    has_second_domain = has_second_domain || !is_in_owner_domain(node.name);
+  }
+  return !log.get_group().get_local_slot() || (has_spare_node && has_second_domain);
 }
 
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.

@@ -78,7 +78,7 @@ void LogOwner::run_tick() {
                                      .members = *next_members_});
   }
   if (next_members_ == log->get_generation().members) next_members_.reset();
-  has_quorum_ = log->get_group().has_usable_quorum();
+  has_quorum_ = has_spread_quorum(log->get_group());
   if (is_established_ && !has_quorum_) commit_probe_.start_probe();
 
   // A new log would have a quorum, but this one needs its old members to change them.
@@ -87,6 +87,17 @@ void LogOwner::run_tick() {
       !has_quorum_ && next_members_ && !is_seal_requested_ && !is_needed_by_another_owner();
   restart_time_ = is_restart_useful ? std::min(restart_time_, now + context_.config.seal_timeout) : kNever;
   if (now >= restart_time_) failure_ = "this process's log has been without a quorum for seal_timeout";
+}
+
+// The selected members always have one. A new directory or a forced recovery can leave the current ones
+// without.
+bool LogOwner::has_spread_quorum(const Group& group) const {
+  std::vector<Member> members = group.get_generation().members;
+  if (group.is_quorum_forced()) {
+    const std::vector<std::string> names = group.list_forced_members();
+    std::erase_if(members, [&](const Member& member) { return std::ranges::count(names, member.name) == 0; });
+  }
+  return group.has_usable_quorum() && !can_domain_commit_alone(context_.domains, members);
 }
 
 // A restart would take that owner's quorum, and it would restart in turn.

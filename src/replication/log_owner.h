@@ -48,6 +48,7 @@ class LogOwner {
   };
 
   void run_tick();
+  bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
   bool is_generation_complete(const Replica& replica) const;

@@ -64,8 +64,10 @@ std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const st
   std::vector<LogNode> candidates;
   while (!ring.empty() && candidates.size() < kMaxCandidateCount) {
     const auto best = std::ranges::min_element(ring, {}, [&](const LogNode* node) {
-      const auto count = domain_counts.find(node->failure_domain);
-      return std::pair(node->is_draining, count == domain_counts.end() ? 0 : count->second);
+      const auto entry = domain_counts.find(node->failure_domain);
+      const std::size_t count = entry == domain_counts.end() ? 0 : entry->second;
+      // The list includes a second domain even if all its nodes are draining.
+      return std::tuple(domain_counts.size() == 1 && count > 0, node->is_draining, count);
     });
     ++domain_counts[(*best)->failure_domain];
     candidates.push_back(**best);
@@ -79,8 +81,6 @@ void MemberSelector::handle_node_change() {
   const auto local_node = std::ranges::find(config.nodes, config.node_name, &LogNode::name);
   if (local_node != config.nodes.end()) local_node_ = *local_node;
   candidates_ = rank_candidates(config.nodes, config.node_name);
-  candidate_peers_.clear();
-  for (const LogNode& node : candidates_) candidate_peers_.push_back(&context_.peers.get_peer(node.name));
 }
 
 // The nodes of a large cluster do not start within member_timeout of each other. Substitutes for the late
@@ -92,93 +92,67 @@ bool MemberSelector::may_be_starting(const Peer& peer) const {
 }
 
 // A node that has not been asked yet counts as serving, so that it gets asked.
-MemberSelector::Option MemberSelector::make_option(const LogNode& node, Peer& peer,
-                                                   const std::vector<Member>& current_members) const {
-  Option option{&node, &peer, std::ranges::count(current_members, node.name, &Member::name) > 0};
+Suitability MemberSelector::get_suitability(const LogNode& node, const Peer& peer, bool is_member) const {
+  using enum Suitability;
   const NodeHealth health = context_.peers.is_responsive(peer) ? peer.get_health() : NodeHealth{};
-  if ((context_.peers.is_silent(peer) && !may_be_starting(peer)) || health.is_disk_failed) {
-    option.suitability = Suitability::kUnusable;
-  } else if (health.state == LogNodeState::kStopping) {
-    // A stopping node waits only for the groups that it is in already.
-    option.suitability = option.is_member ? Suitability::kStopping : Suitability::kUnusable;
-  } else if (node.is_draining || health.state == LogNodeState::kDraining) {
-    option.suitability = Suitability::kDraining;
-  }
-  return option;
+  if ((context_.peers.is_silent(peer) && !may_be_starting(peer)) || health.is_disk_failed)
+    return is_member ? kUnusableMember : kUnusable;
+  // A stopping node waits only for the groups that it is in already.
+  if (health.state == LogNodeState::kStopping) return is_member ? kStoppingMember : kUnusable;
+  if (node.is_draining || health.state == LogNodeState::kDraining)
+    return is_member ? kDrainingMember : kDraining;
+  return kServing;
 }
 
-std::vector<MemberSelector::Option> MemberSelector::list_options(
-    const std::vector<Member>& current_members) const {
-  std::vector<Option> options;
-  for (std::size_t index = 0; index < candidates_.size(); ++index)
-    options.push_back(make_option(candidates_[index], *candidate_peers_[index], current_members));
+std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>& current_members) const {
+  std::vector<MemberOption> options{{{local_node_.name, local_node_.public_address, context_.incarnation}}};
+  const auto add_option = [&](const LogNode& node) {
+    const Peer& peer = context_.peers.get_peer(node.name);
+    const bool is_member = std::ranges::count(current_members, node.name, &Member::name) > 0;
+    options.push_back(
+        {{node.name, node.public_address, peer.get_incarnation()}, get_suitability(node, peer, is_member)});
+  };
+  for (const LogNode& node : candidates_) add_option(node);
   const std::vector<LogNode>& nodes = context_.config.nodes;
   for (const Member& member : current_members) {
     if (member.name == local_node_.name || std::ranges::count(candidates_, member.name, &LogNode::name) > 0)
       continue;
     const auto node = std::ranges::find(nodes, member.name, &LogNode::name);
-    if (node != nodes.end())
-      options.push_back(make_option(*node, context_.peers.get_peer(node->name), current_members));
+    if (node != nodes.end()) add_option(*node);
   }
   return options;
 }
 
-std::vector<std::size_t> MemberSelector::select_options(const std::vector<Option>& options) const {
-  std::vector<std::size_t> selection;
-  std::vector<std::string_view> domains{local_node_.failure_domain};
-  const auto get_cost = [&](std::size_t index) {
-    const Option& option = options[index];
-    // Serving nodes regain their ranks, which keeps the load balanced. Among others a change gains nothing.
-    const bool is_needless_change = option.suitability != Suitability::kServing && !option.is_member;
-    return std::tuple(std::ranges::count(selection, index), option.suitability, is_needless_change,
-                      std::ranges::count(domains, option.node->failure_domain));
-  };
-  while (selection.size() < std::min(context_.config.replica_count - 1, options.size())) {
-    std::size_t best_index = 0;
-    for (std::size_t index = 1; index < options.size(); ++index) {
-      if (get_cost(index) < get_cost(best_index)) best_index = index;
-    }
-    selection.push_back(best_index);
-    domains.emplace_back(options[best_index].node->failure_domain);
-  }
-  std::ranges::sort(selection);
-  return selection;
-}
-
-void MemberSelector::monitor_options(const std::vector<Option>& options,
-                                     const std::vector<std::size_t>& selection) {
+void MemberSelector::monitor_options(const std::vector<MemberOption>& options,
+                                     const std::vector<Member>& members) {
   std::size_t end_index = 0;
-  for (const std::size_t index : selection) {
-    end_index =
-        std::max(end_index, options[index].suitability == Suitability::kServing ? index + 1 : options.size());
+  for (std::size_t index = 1; index < options.size(); ++index) {
+    const auto member = std::ranges::find(members, options[index].member.name, &Member::name);
+    if (member == members.end()) continue;
+    const bool is_final = options[index].suitability == Suitability::kServing && member->is_voter;
+    end_index = std::max(end_index, is_final ? index + 1 : options.size());
   }
   // Each unusable node adds two spare ones, so that a run of failed nodes costs few timeouts.
-  for (std::size_t index = 0; index < std::min(end_index, options.size()); ++index) {
-    context_.peers.monitor_peer(*options[index].peer);
-    if (options[index].suitability == Suitability::kUnusable) end_index += 2;
+  for (std::size_t index = 1; index < std::min(end_index, options.size()); ++index) {
+    context_.peers.monitor_peer(context_.peers.get_peer(options[index].member.name));
+    if (options[index].suitability >= Suitability::kUnusableMember) end_index += 2;
   }
 }
 
 std::optional<std::vector<Member>> MemberSelector::select_members(
     const std::vector<Member>& current_members) {
-  const std::vector<Option> options = list_options(current_members);
-  const std::vector<std::size_t> selection = select_options(options);
-  monitor_options(options, selection);
+  const std::vector<MemberOption> options = list_options(current_members);
+  std::vector<Member> members = plan_group(context_.domains, options);
+  const bool is_spread = !can_domain_commit_alone(context_.domains, members);
+  monitor_options(options, is_spread ? members : std::vector{options.back().member});
 
-  const PeerTable& peers = context_.peers;
-  std::vector<Member> members;
   Supporters usable_members{};
-  const auto add_member = [&](const LogNode& node, const Peer& peer) {
-    if (peers.is_usable(peer)) usable_members[members.size()] = peer.get_incarnation();
-    members.push_back({node.name, node.public_address, peer.get_incarnation()});
-  };
-  add_member(local_node_, peers.get_local_peer());
-  for (const std::size_t index : selection) {
-    const Option& option = options[index];
-    if (!peers.is_responsive(*option.peer) && !peers.is_silent(*option.peer)) return std::nullopt;
-    add_member(*option.node, *option.peer);
+  for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    const Peer& peer = context_.peers.get_peer(members[slot].name);
+    if (!context_.peers.is_responsive(peer) && !context_.peers.is_silent(peer)) return std::nullopt;
+    if (context_.peers.is_usable(peer)) usable_members[slot] = peer.get_incarnation();
   }
-  if (!is_quorum(members, usable_members)) return std::nullopt;
+  if (!is_spread || !is_quorum(members, usable_members)) return std::nullopt;
   return members;
 }
 

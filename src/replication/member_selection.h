@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/context.h"
+#include "replication/group_planner.h"
 
 namespace hst::replication {
 
@@ -20,31 +21,20 @@ class MemberSelector {
   const LogNode& get_local_node() const { return local_node_; }
   const std::vector<LogNode>& get_candidates() const { return candidates_; }
   // The best members for the next generation. Empty while one of them has neither answered nor timed out, or
-  // if they would have no quorum. Call it in every tick: it monitors the nodes on which the result depends.
+  // if they would have no quorum that spans failure domains. Call it in every tick: it monitors the nodes on
+  // which the result depends.
   std::optional<std::vector<Member>> select_members(const std::vector<Member>& current_members);
 
  private:
-  // In order of preference.
-  enum class Suitability : std::uint8_t { kServing, kDraining, kStopping, kUnusable };
-
-  struct Option {
-    const LogNode* node = nullptr;
-    Peer* peer = nullptr;
-    bool is_member = false;
-    Suitability suitability = Suitability::kServing;
-  };
-
   bool may_be_starting(const Peer& peer) const;
-  Option make_option(const LogNode& node, Peer& peer, const std::vector<Member>& current_members) const;
-  std::vector<Option> list_options(const std::vector<Member>& current_members) const;
-  // Indexes into `options`, in ascending order.
-  std::vector<std::size_t> select_options(const std::vector<Option>& options) const;
-  void monitor_options(const std::vector<Option>& options, const std::vector<std::size_t>& selection);
+  Suitability get_suitability(const LogNode& node, const Peer& peer, bool is_member) const;
+  // This node is the first.
+  std::vector<MemberOption> list_options(const std::vector<Member>& current_members) const;
+  void monitor_options(const std::vector<MemberOption>& options, const std::vector<Member>& members);
 
   Context& context_;
   LogNode local_node_;
   std::vector<LogNode> candidates_;
-  std::vector<Peer*> candidate_peers_;  // In the same order.
 };
 
 }  // namespace hst::replication

@@ -1,8 +1,8 @@
 #include "replication/orphan_members.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
+
+#include "replication/group_planner.h"
 
 namespace hst::replication {
 namespace {
@@ -18,33 +18,18 @@ bool has_all_voters(const Group& group) {
 }
 
 // In order of preference. Clients may be resuming at the other voters, so those precede new nodes.
-std::vector<Member> list_candidates(const Context& context, const Group& group) {
-  std::vector<Member> candidates{context.selected_members.front()};
+std::vector<MemberOption> list_orphan_options(const Context& context, const Group& group) {
+  std::vector<MemberOption> options{{context.selected_members.front()}};
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Member& member = group.get_generation().members[slot];
     if (group.get_member_state(slot) == LogMemberState::kCurrent &&
-        group.get_member(slot).get_health().state == LogNodeState::kServing) {
-      candidates.push_back(group.get_generation().members[slot]);
+        group.get_member(slot).get_health().state == LogNodeState::kServing &&
+        std::ranges::count(context.config.nodes, member.name, &LogNode::name) > 0) {
+      options.push_back({member});
     }
   }
-  std::ranges::copy(context.selected_members, std::back_inserter(candidates));
-  return candidates;
-}
-
-// As many as this node has selected for its own log, in as many failure domains as possible.
-std::vector<Member> select_voters(const Context& context, const Group& group) {
-  std::multimap<std::size_t, Member> members_by_domain_use;
-  std::set<std::string> names;
-  std::map<std::string_view, std::size_t> domain_counts;
-  for (const Member& member : list_candidates(context, group)) {
-    const auto node = std::ranges::find(context.config.nodes, member.name, &LogNode::name);
-    if (node != context.config.nodes.end() && names.insert(member.name).second)
-      members_by_domain_use.emplace(domain_counts[node->failure_domain]++, member);
-  }
-  std::vector<Member> voters;
-  for (const auto& [domain_use, member] : members_by_domain_use) {
-    if (voters.size() < context.selected_members.size()) voters.push_back(member);
-  }
-  return voters;
+  for (const Member& member : context.selected_members) options.push_back({member});
+  return options;
 }
 
 }  // namespace
@@ -59,8 +44,11 @@ std::optional<std::vector<Member>> select_orphan_members(Context& context, const
   const Generation& generation = group.get_generation();
   std::vector<Member> members{generation.members[kOwnerSlot]};
   members[kOwnerSlot].is_voter = false;
-  std::ranges::copy(select_voters(context, group), std::back_inserter(members));
-  if (count_voters(members) < count_voters(generation.members)) return std::nullopt;
+  std::ranges::copy(plan_group(context.domains, list_orphan_options(context, group)),
+                    std::back_inserter(members));
+  // A fault never shrinks a group.
+  if (members.size() - 1 < std::min(count_voters(generation.members), context.config.replica_count))
+    return std::nullopt;
   return members;
 }
 

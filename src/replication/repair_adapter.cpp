@@ -21,21 +21,12 @@ storage::Membership RepairAdapter::get_membership(const std::string& node_name) 
   return node->is_draining ? storage::Membership::kDraining : storage::Membership::kServing;
 }
 
-std::optional<std::string> RepairAdapter::select_holder(const std::vector<std::string>& holder_names,
-                                                        const std::vector<std::string>& excluded_names) {
-  std::vector<std::string_view> domains;
-  for (const std::string& name : holder_names) {
-    if (const LogNode* holder = find_node(name)) domains.emplace_back(holder->failure_domain);
+std::vector<std::string> RepairAdapter::list_serving_nodes() const {
+  std::vector<std::string> names;
+  for (const LogNode& node : selector_.get_candidates()) {
+    if (!node.is_draining) names.push_back(node.name);
   }
-  std::vector<LogNode> candidates = selector_.get_candidates();
-  std::erase_if(candidates, [&](const LogNode& node) {
-    return node.is_draining || std::ranges::count(holder_names, node.name) > 0 ||
-           std::ranges::count(excluded_names, node.name) > 0;
-  });
-  const auto best = std::ranges::min_element(
-      candidates, {}, [&](const LogNode& node) { return std::ranges::count(domains, node.failure_domain); });
-  if (best == candidates.end()) return std::nullopt;
-  return best->name;
+  return names;
 }
 
 }  // namespace hst::replication

@@ -12,8 +12,8 @@ class RepairAdapter final : public storage::RepairHost {
 
   void send_repair_message(const std::string& node_name, ByteView message) override;
   storage::Membership get_membership(const std::string& node_name) const override;
-  std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
-                                           const std::vector<std::string>& excluded_names) override;
+  const storage::FailureDomains& get_failure_domains() const override { return context_.domains; }
+  std::vector<std::string> list_serving_nodes() const override;
 
  private:
   const LogNode* find_node(const std::string& name) const;

@@ -56,6 +56,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   bool is_attached() const { return repairer.has_value(); }
 
   void handle_node_change() {
+    context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
     selector.handle_node_change();
     context.schedule.request_tick();
@@ -273,8 +274,14 @@ ReplicationStatus ReplicatedLog::get_status() const {
   if (self.repairer) {
     for (const Incarnation id : self.repairer->list_under_replicated_logs()) under_replicated_logs.insert(id);
   }
+  std::vector<std::string> current_names;
   for (const LogMemberStatus& member : status.members) {
-    if (member.state != LogMemberState::kCurrent) under_replicated_logs.insert(status.log);
+    if (member.state == LogMemberState::kCurrent) current_names.push_back(member.name);
+  }
+  status.failure_domain_count = self.context.domains.count_domains(current_names);
+  if (current_names.size() < status.members.size() ||
+      status.failure_domain_count < self.context.domains.get_target_count()) {
+    under_replicated_logs.insert(status.log);
   }
   for (const auto& [id, log] : self.registry.get_logs()) {
     if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;
@@ -335,8 +342,8 @@ void ReplicatedLog::attach_endpoint(PeerNetwork& network, const Secret& log_secr
   self.context.schedule.start(now);
   self.context.peers.attach_network(network);
   self.owner.set_log_secret(log_secret);
-  self.repairer.emplace(self.context.storage, self.repair_adapter,
-                        storage::RepairConfig{config.replica_count, config.repair_delay}, now);
+  self.repairer.emplace(self.context.storage, self.repair_adapter, storage::RepairConfig{config.repair_delay},
+                        now);
 }
 
 void ReplicatedLog::advance_time(TimePoint now) {

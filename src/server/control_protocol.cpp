@@ -59,7 +59,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LogMemberStatus, name, state, la
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OrphanedLogStatus, log, members, has_quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generation, members, can_commit,
                                                 disk_failure, membership_count, orphaned_logs,
-                                                under_replicated_logs, election_count, member_change_count)
+                                                under_replicated_logs, election_count, member_change_count,
+                                                failure_domain_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
                                                 busiest_accounts, replication, queried_generation,
                                                 key_revocations)

@@ -94,9 +94,13 @@ void collect_replication_metrics(MetricWriter& writer, const ReplicationStatus& 
     writer.write_values("hst_log_member_lag_bytes", "Bytes of the node's log that a member has not synced.",
                         "member", {{member.name, member.lag_size}});
   }
+  writer.write_value("hst_log_failure_domains",
+                     "Failure domains among the current members of the node's log.",
+                     status.failure_domain_count);
   writer.write_value("hst_log_memberships", "Open logs of other incarnations that the node holds.",
                      status.membership_count);
-  writer.write_value("hst_under_replicated_logs", "Logs of which the node knows a part with too few copies.",
+  writer.write_value("hst_under_replicated_logs",
+                     "Logs of which the node knows a part with too few copies or failure domains.",
                      status.under_replicated_logs.size());
   writer.write_value("hst_logs_without_quorum", "Logs that have lost their owner and cannot be sealed.",
                      std::ranges::count(status.orphaned_logs, false, &OrphanedLogStatus::has_quorum));

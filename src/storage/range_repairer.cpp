@@ -106,7 +106,7 @@ std::uint64_t RangeRepairer::count_missing_copies() const {
   for (const auto& [log, state] : log_states_) {
     std::uint64_t count = 0;
     for (const auto& range : state.examined_indexes)
-      count += config_.replica_count * (range.end - range.begin);
+      count += host_.get_failure_domains().get_replica_count() * (range.end - range.begin);
     const auto subtract_copies = [&](const auto& range) {
       count -= std::min(count, range.end - range.begin);
     };
@@ -116,7 +116,7 @@ std::uint64_t RangeRepairer::count_missing_copies() const {
       for (const IndexRange& range : held->second.closed_ranges)
         state.examined_indexes.visit_intersection({range.begin, range.end}, subtract_copies);
     }
-    total_count += count;
+    total_count += count + state.spreading_copy_count;
   }
   return total_count;
 }
@@ -258,16 +258,17 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
     if (const auto other = peer.logs.find(log.log); other != peer.logs.end())
       begin_index = std::max(begin_index, other->second.expired_index);
   }
-  const RepairPlan plan = plan_repair(list_holders(log, now), begin_index, config_.replica_count);
+  const RepairPlan plan = plan_repair(list_holders(log, now), begin_index, host_.get_failure_domains());
 
   LogState& state = log_states_[log.log];
   state.is_under_replicated = false;
   state.is_drained = is_leaving();
   state.examined_indexes = make_index_set(log.closed_ranges);
+  state.spreading_copy_count = plan.spreading_copy_count;
   for (const RepairPlan::Shortage& shortage : plan.shortages) {
-    if (!host_.select_holder(shortage.serving_names, {})) continue;
+    if (!select_holder(shortage.serving_names, {})) continue;
     state.is_under_replicated = true;
-    if (!shortage.lacks_only_one_absent_holder) state.is_drained = false;
+    if (shortage.needs_own_copy) state.is_drained = false;
   }
 
   std::vector<std::string> holder_names = log.holder_names;
@@ -305,11 +306,21 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
   return holders;
 }
 
+std::optional<std::string> RangeRepairer::select_holder(NodeNames holder_names,
+                                                        NodeNames excluded_names) const {
+  std::vector<std::string> names = host_.list_serving_nodes();
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::count(holder_names, name) + std::ranges::count(excluded_names, name) > 0;
+  });
+  const std::optional<std::size_t> index = host_.get_failure_domains().select_holder(holder_names, names);
+  return index ? std::optional(names[*index]) : std::nullopt;
+}
+
 // The candidate becomes a target once it has answered in a round. Otherwise that round selects another.
 void RangeRepairer::select_candidate(LogState& state, const std::vector<std::string>& holder_names,
                                      std::vector<std::string> excluded_names) {
   std::ranges::copy(state.candidate_names, std::back_inserter(excluded_names));
-  const std::optional<std::string> name = host_.select_holder(holder_names, excluded_names);
+  const std::optional<std::string> name = select_holder(holder_names, excluded_names);
   if (!name) return state.candidate_names.clear();
   state.candidate_names.push_back(*name);
   needs_next_round_ = true;

@@ -21,10 +21,10 @@ class RangeRepairer {
   // Call it when RepairHost::get_membership() has a new result, or a link to a node has failed.
   void handle_cluster_change(TimePoint now);
 
-  // The logs of which this node holds a closed range with fewer reachable, serving holders than the cluster
-  // allows. For a draining node: those of which its own copy has not been replaced yet.
+  // The logs of which this node holds a closed range with fewer reachable, serving holders or failure domains
+  // than the cluster allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
-  // How many copies the other serving holders lack to have `replica_count` of each closed entry of this node.
+  // How many copies of this node's closed entries the serving holders lack.
   std::uint64_t count_missing_copies() const;
 
  private:
@@ -40,8 +40,9 @@ class RangeRepairer {
     std::vector<std::string>
         candidate_names;  // The nodes that were selected as new holders; the last is current.
     bool is_under_replicated = false;
-    bool is_drained = false;    // It has enough copies without this node.
-    IndexSet examined_indexes;  // To which the two flags apply.
+    bool is_drained = false;                 // It has enough copies without this node.
+    IndexSet examined_indexes;               // To which the two flags apply.
+    std::uint64_t spreading_copy_count = 0;  // As in RepairPlan.
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
@@ -57,6 +58,7 @@ class RangeRepairer {
   void finish_round(TimePoint now);
   std::vector<Holder> list_holders(const LogDescription& log, TimePoint now);
   void plan_log(const LogDescription& log, TimePoint now, std::deque<CopyTask>& tasks);
+  std::optional<std::string> select_holder(NodeNames holder_names, NodeNames excluded_names) const;
   void select_candidate(LogState& state, const std::vector<std::string>& holder_names,
                         std::vector<std::string> excluded_names);
 

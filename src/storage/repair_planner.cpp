@@ -6,9 +6,16 @@
 namespace hst::storage {
 namespace {
 
+// A drain tolerates one absent holder, and a missing domain in which the draining node is not either.
+bool needs_own_copy(const Holder& own, NodeNames serving_names, NodeNames counted_names,
+                    const FailureDomains& domains) {
+  if (std::min(counted_names.size(), serving_names.size() + 1) < domains.get_replica_count()) return true;
+  return domains.select_holder(counted_names, {&own.name, 1}).has_value();
+}
+
 // No holder has only a part of `range`.
 void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange range,
-                std::size_t replica_count, RepairPlan& plan) {
+                const FailureDomains& domains, RepairPlan& plan) {
   std::vector<std::string> serving_names;
   std::vector<std::string> counted_names;
   std::vector<std::string> target_names;
@@ -22,28 +29,36 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
         holder.name < own.name)
       is_sender = false;
   }
-  if (serving_names.size() < replica_count)
-    plan.shortages.push_back(
-        {serving_names, counted_names.size() >= replica_count && serving_names.size() + 1 == replica_count});
+  if (const std::size_t missing_count = domains.count_missing_copies(serving_names); missing_count > 0) {
+    plan.shortages.push_back({serving_names, needs_own_copy(own, serving_names, counted_names, domains)});
+    const std::size_t copy_count =
+        std::min(serving_names.size(), domains.get_replica_count()) + missing_count;
+    plan.spreading_copy_count += (copy_count - domains.get_replica_count()) * (range.end - range.begin);
+  }
   if (!is_sender) return;
   const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
   if (owner != holders.end() && std::erase(target_names, owner->name) > 0) {
     plan.copies.emplace_back(owner->name, range);
     counted_names.push_back(owner->name);
   }
-  for (const std::string& name : target_names) {
-    if (counted_names.size() >= replica_count) break;
-    plan.copies.emplace_back(name, range);
-    counted_names.push_back(name);
+  while (const std::optional<std::size_t> index = domains.select_holder(counted_names, target_names)) {
+    plan.copies.emplace_back(target_names[*index], range);
+    counted_names.push_back(target_names[*index]);
+    std::erase(target_names, counted_names.back());
   }
-  if (counted_names.size() < replica_count && !plan.holders_lacking_target)
+  if (domains.count_missing_copies(counted_names) == 0) return;
+  // A domain that is down must not keep other ranges from getting a target.
+  const auto get_safety = [&](NodeNames names) {
+    return std::pair(std::min(names.size(), domains.get_replica_count()), domains.count_domains(names));
+  };
+  if (!plan.holders_lacking_target || get_safety(counted_names) < get_safety(*plan.holders_lacking_target))
     plan.holders_lacking_target = counted_names;
 }
 
 }  // namespace
 
 RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_index,
-                       std::size_t replica_count) {
+                       const FailureDomains& domains) {
   std::set<std::uint64_t> boundaries;
   for (const Holder& holder : holders) {
     for (const IndexSet* indexes : {&holder.indexes, &holder.closed_indexes}) {
@@ -54,7 +69,7 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
   const Holder& own = holders.front();
   for (auto end = boundaries.upper_bound(begin_index); end != boundaries.end(); begin_index = *end++) {
     if (own.closed_indexes.contains(begin_index))
-      plan_range(holders, own, {begin_index, *end}, replica_count, plan);
+      plan_range(holders, own, {begin_index, *end}, domains, plan);
   }
   return plan;
 }

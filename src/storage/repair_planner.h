@@ -21,17 +21,19 @@ struct Holder {
 
 struct RepairPlan {
   std::vector<std::pair<std::string, IndexRange>> copies;  // The target and the entries.
-  // A range that has too few serving holders.
+  // A range whose serving holders are too few, or in too few failure domains.
   struct Shortage {
     std::vector<std::string> serving_names;
-    bool lacks_only_one_absent_holder = false;
+    bool needs_own_copy = false;  // This node's drain has to wait.
   };
   std::vector<Shortage> shortages;
-  // Set if a copy has no target among the holders: the holders of that range.
+  std::uint64_t spreading_copy_count = 0;  // The copies beyond replica_count that missing domains need.
+  // Set if a copy has no target among the holders: the holders of the range that is most at risk.
   std::optional<std::vector<std::string>> holders_lacking_target;
 };
 
 // Plans for the closed entries from `begin_index` on of the first of `holders`, which is this node.
-RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_index, std::size_t replica_count);
+RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_index,
+                       const FailureDomains& domains);
 
 }  // namespace hst::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/catalog.h"
+#include "storage/failure_domains.h"
 
 namespace hst::storage {
 
@@ -14,16 +15,15 @@ class RepairHost {
   virtual void send_repair_message(const std::string& node_name, ByteView message) = 0;
   // Also for this node. Whether a node is reachable does not matter.
   virtual Membership get_membership(const std::string& node_name) const = 0;
-  // A serving node in neither list, if possible outside the failure domains of `holder_names`.
-  virtual std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
-                                                   const std::vector<std::string>& excluded_names) = 0;
+  virtual const FailureDomains& get_failure_domains() const = 0;
+  // The other serving nodes that may become holders, in order of preference.
+  virtual std::vector<std::string> list_serving_nodes() const = 0;
 
  protected:
   ~RepairHost() = default;
 };
 
 struct RepairConfig {
-  std::size_t replica_count = 3;
   Duration repair_delay = std::chrono::minutes{10};
 };
 

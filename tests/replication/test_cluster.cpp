@@ -70,6 +70,8 @@ TestCluster::TestCluster(const ClusterOptions& options)
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const SocketAddress address{.port = static_cast<std::uint16_t>(index + 1)};
     directory_.push_back({get_node_name(index), address, address, get_node_name(index)});
+    if (!options.failure_domains.empty())
+      directory_.back().failure_domain = options.failure_domains.at(index);
   }
   for (std::size_t index = 0; index < nodes_.size(); ++index) start_process(index, create_disk(index));
 }
@@ -134,6 +136,11 @@ void TestCluster::set_node_isolated(std::size_t node_index, bool is_isolated) {
 
 void TestCluster::set_drain_mark(std::size_t node_index, bool is_draining) {
   std::ranges::find(directory_, get_node_name(node_index), &LogNode::name)->is_draining = is_draining;
+  publish_directory();
+}
+
+void TestCluster::set_failure_domain(std::size_t node_index, const std::string& domain) {
+  std::ranges::find(directory_, get_node_name(node_index), &LogNode::name)->failure_domain = domain;
   publish_directory();
 }
 

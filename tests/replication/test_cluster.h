@@ -50,6 +50,8 @@ struct ClusterOptions {
   Duration byte_duration{};    // If set, links transfer one byte at a time, and must not be cut or paused.
   Duration answer_retention = 5min;
   std::uint64_t segment_size = DeliveryLogConfig{}.segment_size;
+  // One character for each node. By default each node has a domain of its own.
+  std::string failure_domains{};
 };
 
 class TestCluster {
@@ -84,6 +86,7 @@ class TestCluster {
     nodes_[node_index].store_version = version;
   }
   void set_drain_mark(std::size_t node_index, bool is_draining);
+  void set_failure_domain(std::size_t node_index, const std::string& domain);
   void remove_from_directory(std::size_t node_index);
 
   // Does what an Endpoint does after each input. It restarts a process that needs that.

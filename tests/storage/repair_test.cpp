@@ -22,14 +22,13 @@ struct RepairTest : testing::Test {
     Membership get_membership(const std::string& node_name) const override {
       return test.nodes.at(node_name).membership;
     }
-    std::optional<std::string> select_holder(const std::vector<std::string>& holder_names,
-                                             const std::vector<std::string>& excluded_names) override {
+    const storage::FailureDomains& get_failure_domains() const override { return test.domains; }
+    std::vector<std::string> list_serving_nodes() const override {
+      std::vector<std::string> names;
       for (const auto& [candidate, node] : test.nodes) {
-        if (node.membership == Membership::kServing &&
-            std::ranges::count(holder_names, candidate) + std::ranges::count(excluded_names, candidate) == 0)
-          return candidate;
+        if (node.membership == Membership::kServing) names.push_back(candidate);
       }
-      return std::nullopt;
+      return names;
     }
 
     void kill_process() {
@@ -38,7 +37,7 @@ struct RepairTest : testing::Test {
     }
     void start_process() {
       restart_storage();
-      repairer.emplace(*group, *this, storage::RepairConfig{3, kRepairDelay}, now);
+      repairer.emplace(*group, *this, storage::RepairConfig{kRepairDelay}, now);
     }
 
     RepairTest& test;
@@ -50,6 +49,8 @@ struct RepairTest : testing::Test {
     std::string target_name;
     Bytes bytes;
   };
+
+  const storage::FailureDomains domains{{}, /*replica_count=*/3};
 
   RepairTest() {
     for (const std::string name : {"a", "b", "c", "d", "e"})
