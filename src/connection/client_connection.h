@@ -28,6 +28,8 @@ class ClientConnection final : public Connection {
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
   bool is_finished() const override;
+  // Requires an unfinished handshake. See ClientHandshake.
+  void remove_flight_limit() { handshake_->remove_flight_limit(); }
   bool is_handshake_deferred() const { return handshake_ && handshake_->is_deferred(); }
 
  private:

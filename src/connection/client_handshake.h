@@ -16,6 +16,8 @@ class ClientHandshake {
   void handle_packet(const RetryPacket& packet);
   // Returns whether `packet` belongs to this handshake.
   bool handle_packet(const BusyPacket& packet);
+  // Overrides ConnectionProfile::max_answered_flight_count.
+  void remove_flight_limit() { remaining_flight_count_ = INT32_MAX; }
   // Returns whether any were due.
   bool send_due_packets();
 

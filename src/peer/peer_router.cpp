@@ -91,7 +91,10 @@ class PeerRouter::Sender final : public PeerSender {
 
  private:
   std::optional<PeerLink>& acquire_bulk_link() {
-    if (!peer_->bulk_link && peer_->control_link) router_.connect_link(peer_, peer_->bulk_link);
+    if (!peer_->bulk_link && peer_->control_link) {
+      // The links fail together, and the control link tells a restart of the target from a pause.
+      as_client(router_.table_.find(router_.connect_link(peer_, peer_->bulk_link)))->remove_flight_limit();
+    }
     peer_->bulk_users.insert(user_);
     return peer_->bulk_link;
   }
