@@ -145,9 +145,8 @@ class Endpoint {
   Status acknowledge(ConnectionHandle handle, StreamOffset offset);
   // Whether the peer has finished its direction, so that no byte will follow those in peek().
   bool is_peer_finished(ConnectionHandle handle) const;
-  // The next three calls also apply to a frozen connection, at whichever server owns it after the vote.
-  // They travel on the peer link, so they are lost if it fails, or delays them until 3 s after a further
-  // handoff.
+  // On a frozen connection, the next three calls return kFrozen. They apply here if the handoff aborts.
+  // Otherwise they are passed on to the next owner, and are lost if a server or the peer link fails.
 
   // Ends the outgoing direction (half-close). Idempotent. When both have ended, Closed reports kCompleted.
   Status finish(ConnectionHandle handle);

@@ -82,7 +82,7 @@ enum class CloseCause : std::uint8_t {
   kTimedOut,              // The liveness timeout expired.
   kHandshakeFailed,       // Client: no stream byte was sent.
   kOwnerLost,             // Client: every possible owner has restarted or dropped the connection.
-  kFenced,                // Server: the client gave up, or closed but its CLOSE was lost.
+  kFenced,                // Server: the client gave up and may have resumed, or its CLOSE was lost.
   kHandedOff,             // Source: the target and the client have confirmed the commit.
   kHandedOffUnconfirmed,  // Source: committed, but a party ended or fell silent before it confirmed.
   kOutcomeUnknown,        // Source: the target may or may not own the connection.
@@ -90,7 +90,8 @@ enum class CloseCause : std::uint8_t {
 };
 
 // The handle is invalid from here on. The event waits until every consumed byte is committed and, with
-// deferred acknowledgement, acknowledged.
+// deferred acknowledgement, acknowledged. For a resumable connection, kTimedOut waits until the log group has
+// confirmed that the client did not resume elsewhere.
 struct Closed {
   CloseCause cause;
   std::string reason;

@@ -284,6 +284,9 @@ hst_status hst_consume(hst_endpoint* endpoint, hst_connection connection, size_t
 // With defer_acknowledgement: reports that the consumed bytes before `offset` are saved.
 hst_status hst_acknowledge(hst_endpoint* endpoint, hst_connection connection, uint64_t offset);
 
+// On a frozen connection, the next five calls return HST_ERROR_FROZEN. They apply here if the handoff aborts.
+// Otherwise they are passed on to the next owner, and are lost if a server or the peer link fails.
+
 // Ends the outgoing direction (half-close). When both have ended, the cause is HST_CLOSE_COMPLETED.
 hst_status hst_finish(hst_endpoint* endpoint, hst_connection connection);
 // Stops delivery, waits at most the liveness timeout until the written bytes are saved, and then aborts.

@@ -131,6 +131,9 @@ class Server {
   void close_connections();
   // Empty until either call has finished. Then the number of terminal connections that had to be closed.
   std::optional<std::size_t> get_shutdown_result() const;
+  // Deactivates every session with kFenced. Call it once ReplicatedLog::needs_restart(), and then destroy the
+  // server.
+  void abandon_sessions();
   void collect_metrics(MetricWriter& writer) const;
 
  private:

@@ -28,7 +28,11 @@ Status EndpointMonitor::check_call(std::string_view name, ConnectionHandle handl
   SIM_REQUIRE(state || status == Status::kClosed,
               "API: {}() returned {} for the stale or foreign handle {:x}", name, to_string(status),
               handle.get_value());
-  if (status != Status::kOk || !record) return status;
+  // A frozen source passes these calls on until its application has seen the outcome.
+  const bool is_passed_on = status == Status::kFrozen &&
+                            (name == "finish" || name == "close" || name == "abort") &&
+                            state->contract.has_pending_attempt();
+  if ((status != Status::kOk && !is_passed_on) || !record) return status;
   if (state->history) {
     record(*state);
   } else {

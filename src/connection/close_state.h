@@ -22,7 +22,7 @@ class CloseState {
   CloseState(const CloseState&) = delete;
   CloseState& operator=(const CloseState&) = delete;
 
-  // Leaves kFlushing.
+  // Leaves kFlushing, or corrects the cause in kAwaitingLastAck.
   void await_last_ack(CloseCause cause, const Reason& reason);
   // Leaves kAwaitingLastAck.
   void handle_last_ack(bool can_send);

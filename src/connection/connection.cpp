@@ -396,6 +396,7 @@ void Connection::end_connection(CloseCause cause, const Reason& reason) {
 
 void Connection::close_if_ack_is_final() {
   if (!has_ended() || is_closed() || !acknowledgement_gate_.is_final(stream_.get_receive_buffer())) return;
+  if (!is_close_cause_final()) return;
   close_state_->handle_last_ack(/*can_send=*/channel_.has_value());
   const ConnectionInfo info = get_info();
   const Reason& reason = close_state_->get_reason();

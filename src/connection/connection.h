@@ -84,6 +84,8 @@ class Connection : public HandoffHost {
   virtual Access get_access() const = 0;
   // Ends the side's handoffs and returns the cause to report.
   virtual CloseCause handle_end(CloseCause cause) = 0;
+  // Requires has_ended().
+  virtual bool is_close_cause_final() const { return true; }
   virtual void report_closed(Closed closed) = 0;
   // The application has polled every event that changes the ownership.
   virtual void handle_polled_ownership() {}

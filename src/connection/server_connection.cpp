@@ -3,6 +3,11 @@
 #include "crypto/key_schedule.h"
 
 namespace hst::core {
+namespace {
+
+constexpr const char* kLogFenceReason = "the log group has fenced the connection";
+
+}  // namespace
 
 ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle handle,
                                    const AcceptedHandshake& handshake)
@@ -151,12 +156,24 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
     }
   }
   state_ = Ended{get_access(), is_announced, std::move(successor)};
+  if (cause == CloseCause::kTimedOut && is_resumable()) {
+    // The silence may be this server's own pause or partition. If the client has resumed elsewhere, the log
+    // has a fence before this record.
+    std::exchange(ownership_recorder_, {})->record_end(cause);
+    hold_output();
+    std::get<Ended>(state_).end_batch = last_batch_;
+  }
   if (unconfirmed_source_)
     std::exchange(unconfirmed_source_, {})->send_message(LinkKind::kControl, ForgottenMessage{});
   welcome_timer_.stop();
   channel_->get_votes().entry.stop_repeating();
   channel_->get_votes().exit.stop_repeating();
   return cause;
+}
+
+bool ServerConnection::is_close_cause_final() const {
+  return acknowledgement_gate_.is_fenced() ||
+         context_.recorder.is_committed(std::get<Ended>(state_).end_batch);
 }
 
 void ServerConnection::report_closed(Closed closed) {
@@ -181,10 +198,12 @@ Status ServerConnection::apply_end_request(const EndRequestMessage& request, boo
       ownership_recorder_->record_unchanged_state();
     return status;
   }
-  if (deferred_end_ && deferred_end_->kind >= request.kind) return Status::kOk;
-  deferred_end_ = std::make_unique<EndRequestMessage>(request);
-  source->send_to_target(request);
-  return Status::kOk;
+  if (!deferred_end_ || deferred_end_->kind < request.kind) {
+    deferred_end_ = std::make_unique<EndRequestMessage>(request);
+    source->send_to_target(request);
+  }
+  // The target can become the owner without the request, so kOk would promise too much.
+  return Status::kFrozen;
 }
 
 void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request) {
@@ -363,8 +382,10 @@ DeliveryAnswer ServerConnection::handle_client_fence() {
 void ServerConnection::handle_log_fence(const DeliveryAnswer& answer) {
   ownership_recorder_.reset();
   acknowledgement_gate_.handle_fence(answer.end_offset);
+  if (has_ended() && !is_closed() && close_state_->get_cause() == CloseCause::kTimedOut)
+    close_state_->await_last_ack(CloseCause::kFenced, kLogFenceReason);
   apply_acknowledgement_gate();
-  end_connection(CloseCause::kFenced, "the log group has fenced the connection");
+  end_connection(CloseCause::kFenced, kLogFenceReason);
 }
 
 // --- Handoff ---

@@ -84,10 +84,12 @@ class ServerConnection final : public Connection {
     Access last_access;
     bool is_announced;                      // The application has had, or will have, an event for the handle.
     std::unique_ptr<PeerSender> successor;  // After a committed handoff.
+    BatchNumber end_batch{};                // Closed waits for it.
   };
 
   Access get_access() const override;
   CloseCause handle_end(CloseCause cause) override;
+  bool is_close_cause_final() const override;
   void report_closed(Closed closed) override;
   void handle_polled_ownership() override { finish_end_requests(); }
   bool defers_close() const override { return get_access() < Access::kSendOnly; }

@@ -81,6 +81,7 @@ bool NodeProcess::run_until_stopped() try {
   if (!log_ || !log_->needs_restart() || is_stopping_) throw;
   log_error("the log cannot continue; dropping all connections and starting a new one",
             {{"reason", error.what()}});
+  if (server_) server_->abandon_sessions();
   return false;
 }
 

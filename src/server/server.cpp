@@ -239,6 +239,8 @@ void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
 
 void Server::close_connections() { implementation_->shutdown.start_immediate_stop(); }
 
+void Server::abandon_sessions() { implementation_->shutdown.abandon_sessions(); }
+
 std::optional<std::size_t> Server::get_shutdown_result() const {
   return implementation_->shutdown.get_result();
 }

@@ -76,6 +76,13 @@ void Shutdown::stop_application() {
   context_.application.handle_stop();
 }
 
+void Shutdown::abandon_sessions() {
+  for (SessionHost& host : context_.sessions.get_hosts()) {
+    const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
+    runner_.end_session(host, was_frozen, {CloseCause::kFenced});
+  }
+}
+
 bool Shutdown::is_drain_finished() const {
   if (context_.sessions.is_empty()) return true;
   // A silent gateway may return, but gateways that are shutting down would only wait for each other.

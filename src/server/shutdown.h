@@ -20,6 +20,8 @@ class Shutdown {
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
   void start_immediate_stop();
+  // See Server::abandon_sessions().
+  void abandon_sessions();
   // Call it once in each iteration.
   void advance_phase();
   std::optional<std::size_t> get_result() const {

@@ -156,6 +156,15 @@ class CApiTest : public testing::Test {
   const std::array<Host*, 3> hosts{&client, &source, &target};
 };
 
+TEST_F(CApiTest, FinishOfAFrozenConnectionIsPassedOnWithoutAGuarantee) {
+  offer_handoff();
+  EXPECT_EQ(hst_accept_handoff(target.endpoint, target.connection), HST_OK);
+  wait_for_event(source, HST_EVENT_FREEZE_REQUESTED);
+  EXPECT_EQ(hst_freeze(source.endpoint, source.connection, 2, "a", 1), HST_OK);
+  EXPECT_EQ(hst_finish(source.endpoint, source.connection), HST_ERROR_FROZEN);
+  run_until([&] { return hst_peek(client.endpoint, client.connection).is_finished; });
+}
+
 TEST_F(CApiTest, HandoffMovesTheApplicationStateAndTheUnreadBytes) {
   EXPECT_EQ(source.consume_bytes(3), HST_OK);
   offer_handoff();

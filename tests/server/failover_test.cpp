@@ -54,6 +54,60 @@ TEST_F(FailoverTest, StateTimersAndQueuedOutputSurviveAndTheSessionReturns) {
   }
 }
 
+class LivenessTimeoutTest : public ServerFixture {
+ protected:
+  LivenessTimeoutTest() {
+    is_replicated_ = true;
+    connect_options_.failover_timeout = 200ms;
+    server_endpoint_config_.liveness_timeout = terminal_config_.liveness_timeout = 6s;
+    start_cluster(2);
+    run_for(1s);
+  }
+
+  // Holds `fault` on gateway-0 for `duration`, during which its terminal resumes elsewhere.
+  void resume_during_fault(bool TestNode::* fault, Duration duration) {
+    TestTerminal& terminal = log_on("alice");
+    run_for(100ms);
+    get_gateway(0).*fault = true;
+    terminal.write_text("get\n");
+    run_until([&] { return terminal.resume_state != nullptr; });
+    terminal.handle = terminal.endpoint->resume(*terminal.resume_state);
+    expect_output(terminal, "\n");
+    run_for(duration);
+    get_gateway(0).*fault = false;
+  }
+
+  CloseCause wait_for_end_cause() {
+    run_until([&] { return !get_gateway(0).probe.ends.empty(); });
+    return get_gateway(0).probe.ends.front().cause;
+  }
+};
+
+TEST_F(LivenessTimeoutTest, PausedGatewayReportsAResumedSessionAsFenced) {
+  resume_during_fault(&TestNode::is_paused, 9s);
+  EXPECT_EQ(wait_for_end_cause(), CloseCause::kFenced);
+}
+
+TEST_F(LivenessTimeoutTest, PartitionedGatewayReportsAResumedSessionAsFenced) {
+  resume_during_fault(&TestNode::is_cut_off, 9s);
+  EXPECT_EQ(wait_for_end_cause(), CloseCause::kFenced);
+}
+
+TEST_F(LivenessTimeoutTest, GatewayWhoseLogWasSealedReportsItsSessionsAsFenced) {
+  resume_during_fault(&TestNode::is_paused, 60s);
+  EXPECT_THROW(run_for(10s), Error);
+  ASSERT_TRUE(get_gateway(0).log->needs_restart());
+  get_gateway(0).server->abandon_sessions();
+  EXPECT_EQ(wait_for_end_cause(), CloseCause::kFenced);
+}
+
+TEST_F(LivenessTimeoutTest, SilentTerminalTimesOut) {
+  log_on("alice").is_cut_off = true;
+  const TimePoint start_time = now_;
+  EXPECT_EQ(wait_for_end_cause(), CloseCause::kTimedOut);
+  EXPECT_LT(now_ - start_time, 6100ms);
+}
+
 TEST_F(FailoverTest, AdmissionNodeAndDrainingGatewayServeResumesUntilAGatewayIsAvailable) {
   std::set<std::string> resuming_nodes;
   get_gateway(1).server->start_drain();

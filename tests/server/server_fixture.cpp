@@ -174,7 +174,7 @@ TestTerminal& ServerFixture::connect_terminal(const TestNode& node, const Endpoi
 void ServerFixture::run_step(TimePoint limit) {
   TimePoint deadline = sent_datagrams_.empty() ? limit : now_;
   for (const TestNode& node : nodes_) {
-    if (!node.server) continue;
+    if (!node.server || node.is_paused) continue;
     if (node.disk) deadline = std::min(deadline, node.disk->get_next_deadline());
     deadline = std::min(
         {deadline, node.server->get_next_deadline(), node.server->get_endpoint().get_next_deadline()});
@@ -185,7 +185,7 @@ void ServerFixture::run_step(TimePoint limit) {
 
   arriving_datagrams_ = std::exchange(sent_datagrams_, {});
   for (const TestNode& node : nodes_) {
-    if (!node.server) continue;
+    if (!node.server || node.is_paused) continue;
     if (node.disk) node.disk->run_due_workers();
     Endpoint& endpoint = node.server->get_endpoint();
     drive_endpoint(endpoint, node.member.peer_address, node.is_cut_off, [&] {

@@ -21,6 +21,7 @@ struct TestNode {
   ClusterNode member;
   ApplicationProbe probe;
   bool is_cut_off = false;
+  bool is_paused = false;
   std::unique_ptr<sim::MemoryDisk> disk;
   std::unique_ptr<ReplicatedLog> log;
   std::unique_ptr<Application> application;

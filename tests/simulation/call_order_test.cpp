@@ -1,5 +1,6 @@
 // Sequences of calls that compile, and that must not give a wrong result.
 #include "tests/simulation/scripted_testbed.h"
+#include "wire/cleartext_packets.h"
 
 namespace hst::sim {
 namespace {
@@ -85,7 +86,7 @@ TEST(CallOrderTest, AbortAndCloseEndAFrozenConnection) {
       const HandlePair handles = freeze_for_call(testbed, test_case);
       Endpoint& source = testbed.source.get_endpoint();
       EXPECT_EQ(is_abort ? source.abort(handles.source, "revoked") : source.close(handles.source, "revoked"),
-                Status::kOk);
+                Status::kFrozen);
       write_text(testbed.client, handles.client, "order");
       ConnectionHandle target_handle;
       std::optional<TakenEvent<Closed>> closed;
@@ -112,10 +113,25 @@ TEST(CallOrderTest, FinishEndsTheStreamOfAFrozenConnection) {
     SCOPED_TRACE(test_case.name);
     ScriptedTestbed testbed;
     const HandlePair handles = freeze_for_call(testbed, test_case);
-    EXPECT_EQ(testbed.source.get_endpoint().finish(handles.source), Status::kOk);
+    EXPECT_EQ(testbed.source.get_endpoint().finish(handles.source), Status::kFrozen);
     testbed.run_for(2s);
     EXPECT_EQ(peek_text(testbed.client, handles.client), "reply");
     EXPECT_TRUE(testbed.client.get_endpoint().is_peer_finished(handles.client));
+  }
+}
+
+TEST(CallOrderTest, FinishThatAFaultLosesDoesNotReturnOk) {
+  for (const bool is_crash : {false, true}) {
+    SCOPED_TRACE(is_crash ? "the source crashes" : "the peer link fails");
+    ScriptedTestbed testbed;
+    const HandlePair handles = freeze_for_call(testbed, {"before the vote", 100us, false});
+    testbed.get_network().cut_link(testbed.source.get_index(), testbed.target.get_index(), 60s);
+    const Status status = testbed.source.get_endpoint().finish(handles.source);
+    if (is_crash) testbed.source.crash_process(1s);
+    testbed.wait_for_event<HandoffActivated>(testbed.target);
+    testbed.run_for(90s);
+    EXPECT_EQ(peek_text(testbed.client, handles.client), "reply");
+    EXPECT_EQ(status == Status::kOk, testbed.client.get_endpoint().is_peer_finished(handles.client));
   }
 }
 
@@ -136,7 +152,7 @@ TEST(CallOrderTest, DelayedAbortFollowsAFurtherHandoff) {
   testbed.source.get_endpoint().freeze(handles.source, handoff.epoch, {});
   testbed.run_for(kRtt / 2);
   testbed.get_network().cut_link(testbed.source.get_index(), testbed.target.get_index(), 1s);
-  ASSERT_EQ(testbed.source.get_endpoint().abort(handles.source, "revoked"), Status::kOk);
+  ASSERT_EQ(testbed.source.get_endpoint().abort(handles.source, "revoked"), Status::kFrozen);
 
   testbed.wait_for_event<HandoffActivated>(testbed.target);
   move_connection(testbed, testbed.target, handoff.target, testbed.third_server);
@@ -151,7 +167,7 @@ TEST(CallOrderTest, FinishAfterALongPartitionFollowsAChainOfHandoffs) {
   testbed.source.get_endpoint().freeze(handles.source, handoff.epoch, {});
   testbed.wait_for_event<HandoffActivated>(testbed.target);
   testbed.get_network().cut_link(testbed.source.get_index(), kAnyHost, 15s);
-  ASSERT_EQ(testbed.source.get_endpoint().finish(handles.source), Status::kOk);
+  ASSERT_EQ(testbed.source.get_endpoint().finish(handles.source), Status::kFrozen);
 
   const ConnectionHandle handle =
       move_connection(testbed, testbed.target, handoff.target, testbed.third_server);
@@ -245,6 +261,26 @@ TEST(WakeupTest, IdleConnectionBecomesWritableWhenTheSharedBudgetReturns) {
     EXPECT_TRUE(testbed.take_event<Writable>(testbed.source, idle.source));
     EXPECT_GE(source.get_send_capacity(idle.source), kMessageSize);
   }
+}
+
+TEST(PeerLinkTest, PauseOfTheTargetDuringTheSecondLinksHandshakeFailsNoLink) {
+  ScriptedTestbed testbed;
+  const HandlePair handles = testbed.connect_client();
+  const PreparedHandoff handoff = testbed.prepare_handoff(handles.source);
+  bool is_handshake_answered = false;
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    is_handshake_answered |= datagram.sender == testbed.target.get_index() &&
+                             datagram.bytes.front() == core::HandshakePacket::kType;
+    return true;
+  });
+  Endpoint& source = testbed.source.get_endpoint();
+  ASSERT_EQ(source.freeze(handles.source, handoff.epoch, Bytes(100'000, 's')), Status::kOk);
+  testbed.wait_until([&] { return is_handshake_answered; });
+  testbed.target.pause_process(15s);
+  testbed.run_for(14s);
+  EXPECT_EQ(source.get_statistics().peer_link_count, 2U);
+  testbed.run_for(2s);
+  EXPECT_EQ(source.get_statistics().peer_link_count, 2U);
 }
 
 TEST(StateBackpressureTest, SimultaneousHandoffsWithTheLargestStateAllCommit) {
