@@ -31,7 +31,7 @@ hst_add_layer(client hst_endpoint)
 hst_add_layer(io hst_client Threads::Threads)
 hst_add_layer(storage hst_wire Threads::Threads)
 hst_add_layer(replication hst_storage)
-hst_add_layer(feed hst_endpoint hst_storage)
+hst_add_layer(feed hst_endpoint hst_replication)
 hst_add_layer(c_api hst_io hst_storage)
 
 # libhst.a and libhst.so consist of the same objects. Programs that link them cannot include the headers under

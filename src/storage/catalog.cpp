@@ -15,6 +15,8 @@ void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
   const BatchHeader& header = batch.header;
   if (header.kind == BatchKind::kSegmentEnd) return;
   const std::lock_guard lock(mutex_);
+  if (is_incarnation_start(header.kind) && load_value<Predecessor>(batch.body).end_position == 0)
+    history_start_time_ = header.time;
   if (!has_items(header.kind)) return add_unreplicated_batches(segment, batch, header.position + 1);
 
   // A missing batch may have replaced entries, which a later CommitItem must not declare committed.
@@ -26,6 +28,9 @@ void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
   visit_items(batch, [&](const Item& item, std::uint64_t item_offset) {
     std::visit([&](const auto& details) { apply_item(details, {segment.number, batch.offset, item_offset}); },
                item);
+    if (const auto* facts = std::get_if<LogItem>(&item); facts && facts->end_index > 0) {
+      if (Log& log = get_log(facts->log); log.end_time == SystemTime{}) log.end_time = header.time;
+    }
   });
 }
 
@@ -106,6 +111,11 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
   expired_segment_number_ = number;
   remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
   return expiry;
+}
+
+SystemTime Catalog::get_history_start_time() const {
+  const std::lock_guard lock(mutex_);
+  return history_start_time_;
 }
 
 std::vector<LogDescription> Catalog::list_logs() const {
@@ -281,7 +291,8 @@ LogDescription Catalog::describe_log(const Log& log) const {
           .appended_index = appended_index,
           .expired_index = facts.expired_index,
           .end_index = facts.end_index,
-          .is_own = facts.is_own};
+          .is_own = facts.is_own,
+          .end_time = log.end_time};
 }
 
 }  // namespace hst::storage

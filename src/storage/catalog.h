@@ -31,6 +31,7 @@ struct LogDescription {
   std::uint64_t end_index = 0;
   bool is_own = false;
   MemberStatus member;  // Only LogSource sets it.
+  SystemTime end_time;  // When this node first stored `end_index`, or zero. It is not encoded.
 
   std::uint64_t get_committed_index() const { return ranges.empty() ? 0 : ranges.back().end; }
   bool is_replicated() const { return !holder_names.empty(); }
@@ -68,6 +69,8 @@ class Catalog {
 
   // Changes whenever a release or a copy adds to the closed ranges.
   std::uint64_t get_closing_count() const { return closing_count_; }
+  // When a process last started on an empty, damaged or restored directory. Zero if that batch has expired.
+  SystemTime get_history_start_time() const;
   // In the order of their first appearance.
   std::vector<LogDescription> list_logs() const;
   // The committed entries from `index` on that share its extent.
@@ -86,6 +89,7 @@ class Catalog {
     LogItem facts;
     std::uint64_t sequence_number = 0;
     ExtentMap closed_extents;
+    SystemTime end_time;
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 
@@ -112,6 +116,7 @@ class Catalog {
   mutable std::mutex mutex_;
   std::map<Incarnation, Log> logs_;
   std::uint64_t log_count_ = 0;
+  SystemTime history_start_time_;
   std::atomic<std::uint64_t> closing_count_ = 0;
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.

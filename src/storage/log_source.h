@@ -41,6 +41,7 @@ class LogSource {
 
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
+  SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
   std::vector<storage::LogDescription> list_logs() const;
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.
   std::optional<storage::EntryRead> start_read(Incarnation log, std::uint64_t index);
