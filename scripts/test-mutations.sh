@@ -57,7 +57,7 @@ require_success() {
 
 build_simulator
 require_success run_scripted_cases
-for suite in transport calls replication server; do require_success run_seeds; done
+for suite in transport calls replication machines server; do require_success run_seeds; done
 
 suite=transport
 check_mutation "acknowledging before the application does" connection/connection.cpp \
@@ -137,8 +137,14 @@ check_mutation "confirming a handoff before its activation is committed" connect
   'activation_batch_ = last_batch_;' ''
 check_mutation "not fencing the former owner" connection/client_connection.cpp \
   'if (failover_->get_former_owner())' 'if (false)'
-check_mutation "repairing a range to two copies" storage/range_repairer.cpp \
-  'begin_index, config_.replica_count)' 'begin_index, config_.replica_count - 1)'
+check_mutation "repairing a range to two copies" storage/failure_domains.cpp \
+  'max(replica_count_ - std::min(replica_count_, holders.size()),' 'min<std::size_t>(holders.size() < 2,'
+
+suite=machines
+check_mutation "one failure domain commits alone" storage/failure_domains.cpp \
+  'is_spread_required_ = replica_count > 1 && indexes.size() > 1;' ''
+check_mutation "the repair ignores failure domains" storage/failure_domains.cpp \
+  'target_count_ = std::min(replica_count, serving_domains.size());' ''
 
 suite=server
 check_mutation "continuing a drain after the undrain" server/drainer.cpp \

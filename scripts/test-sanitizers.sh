@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-asan_tests=(client core crypto feed io replication server storage simulation)
+asan_tests=(client core crypto feed io replication machines server storage simulation)
 tsan_tests=(crypto io storage)
 if [[ $* == --all ]]; then
   asan_tests+=(c_api cli cluster common connect control directory history node proxy report runner scenario terminals venue)

@@ -7,6 +7,7 @@ target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_sim_venue)
 add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)
 add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)
 add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --seeds 1-2000)
+add_test(NAME simulator_machine_seeds COMMAND hst_sim --suite machines --seeds 1-500)
 add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)
 
 # Each sweep uses every core, which would starve the tests that have timeouts.

@@ -38,6 +38,7 @@ int run_program(int argument_count, char** arguments) {
       {"transport", std::bind_front(run_seed, Suite::kTransport)},
       {"calls", std::bind_front(run_seed, Suite::kCalls)},
       {"replication", std::bind_front(run_seed, Suite::kReplication)},
+      {"machines", std::bind_front(run_seed, Suite::kMachines)},
       {"server", run_venue_seed}};
   app.add_option("--suite", suite_name, "The kind of run that a seed selects")
       ->transform(CLI::IsMember(suites, CLI::ignore_case))

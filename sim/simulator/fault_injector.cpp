@@ -1,5 +1,6 @@
 #include "sim/simulator/fault_injector.h"
 
+#include <ranges>
 #include <utility>
 
 #include "sim/simulator/replica_checks.h"
@@ -46,15 +47,20 @@ void FaultInjector::inject_fault(ConnectionHistory* history) {
     return host.pause_process(liveness_timeout);
   }
   switch (kinds_[random_.draw_index(kinds_.size())]) {
-    case Kind::kPause:
-      return host.pause_process(draw_outage());
+    case Kind::kPause: {
+      const Duration duration = draw_outage();
+      for (Host* affected : draw_affected_hosts(host)) affected->pause_process(duration);
+      return;
+    }
     case Kind::kCut:
       return cut_link(host, draw_party(history).get_index());
     case Kind::kIsolation:
-      return cut_link(host, kAnyHost);
+      return isolate_host(host);
     case Kind::kCrash: {
       const DiskFault fault = random_.draw_choice({DiskFault::kNone, DiskFault::kPowerLoss});
-      if (history || host.get_storage()) host.crash_process(draw_outage(), fault);
+      if (!history && !host.get_storage()) return;
+      const Duration downtime = draw_outage();
+      for (Host* affected : draw_affected_hosts(host)) affected->crash_process(downtime, fault);
       return;
     }
     case Kind::kDiskDamage:
@@ -100,6 +106,24 @@ Host& FaultInjector::draw_party(const ConnectionHistory* history) {
                                                      : random_.draw_choice({attempt.source, attempt.target}));
 }
 
+std::vector<Host*> FaultInjector::draw_affected_hosts(Host& host) {
+  std::vector<Host*> hosts = simulation_.get_servers();
+  std::erase_if(hosts, [&](const Host* server) { return server->get_machine() != host.get_machine(); });
+  return hosts.size() > 1 && random_.draw_bool(0.7) ? hosts : std::vector{&host};
+}
+
+Duration FaultInjector::delay_machine_starts() {
+  has_server_outage_ = true;
+  Duration max_delay{};
+  for (const std::vector<Host*>& servers : simulation_.list_machines() | std::views::drop(1)) {
+    const Duration delay = random_.draw_duration(kMaxToleratedOutage / 2);
+    for (Host* server : servers) server->crash_process(delay);
+    max_delay = std::max(max_delay, delay);
+  }
+  record_outage(max_delay);
+  return max_delay;
+}
+
 Duration FaultInjector::draw_outage() {
   Duration duration = random_.draw_log_uniform(random_.draw_bool(0.5) ? 1ms : 400ms, kMaxToleratedOutage);
   if (!has_long_outages_) {
@@ -126,9 +150,18 @@ void FaultInjector::update_histories() {
   for (ConnectionHistory& history : simulation_.get_histories()) register_connection(history);
 }
 
-// One failed member leaves a majority of originals. With two, every member's disk must work.
+// One failed machine leaves a majority of originals. With two, every member's disk must work. A group in two
+// failure domains needs both, and a group of one machine's servers has only two while another machine is
+// silent.
 bool FaultInjector::may_lack_quorum() const {
-  return failed_members_.size() > 1 && (destroyed_server_ || !failed_disks_.empty());
+  if (destroyed_servers_.empty() && failed_disks_.empty()) return false;
+  std::set<std::string> failed_machines;
+  for (const HostIndex host : failed_members_)
+    failed_machines.insert(simulation_.get_host(host).get_machine());
+  const std::size_t machine_count = simulation_.list_machines().size();
+  const bool has_shared_machine = machine_count < simulation_.get_servers().size();
+  return failed_machines.size() > 1 || machine_count == 2 ||
+         (has_shared_machine && machine_count == 3 && total_outage_ + total_stall_ > 0s);
 }
 
 JustifiedFailures FaultInjector::get_justified_failures() const {
@@ -162,6 +195,19 @@ void FaultInjector::cut_link(const Host& host, HostIndex peer) {
   if (random_.draw_bool(0.5)) simulation_.get_network().cut_link(peer, sender, duration);
 }
 
+void FaultInjector::isolate_host(Host& host) {
+  const std::vector<Host*> hosts = draw_affected_hosts(host);
+  if (hosts.size() == 1) return cut_link(host, kAnyHost);
+  const Duration duration = draw_outage();
+  for (const Host& other : simulation_.get_hosts()) {
+    if (other.get_machine() == host.get_machine()) continue;
+    for (const Host* server : hosts) {
+      simulation_.get_network().cut_link(server->get_index(), other.get_index(), duration);
+      simulation_.get_network().cut_link(other.get_index(), server->get_index(), duration);
+    }
+  }
+}
+
 bool FaultInjector::reserve_disk_loss(const Host& host) {
   return host.get_storage() && !(is_replicated_ && std::exchange(has_lost_disk_, true));
 }
@@ -174,9 +220,10 @@ void FaultInjector::damage_disk(Host& host) {
   const Duration snapshot_age = random_.draw_log_uniform(100us, 2s);
   const Duration downtime = draw_outage();
   recovery_time_ += snapshot_age;
-  host.get_storage()->take_snapshot();
-  simulation_.get_scheduler().schedule_after(
-      snapshot_age, [&host, downtime, fault] { host.crash_process(downtime, fault); });
+  for (Host* server : draw_affected_hosts(host)) {
+    server->get_storage()->take_snapshot();
+    simulation_.get_scheduler().schedule_after(snapshot_age, [=] { server->crash_process(downtime, fault); });
+  }
 }
 
 void FaultInjector::fail_disk(Host& host) {
@@ -221,8 +268,9 @@ void FaultInjector::rebind_port(HostIndex client) {
 
 void FaultInjector::destroy_server(Host& host) {
   if (!host.is_running() || !reserve_disk_loss(host)) return;
-  destroyed_server_ = &host;
-  host.kill_process();
+  destroyed_servers_ = draw_affected_hosts(host);
+  std::erase_if(destroyed_servers_, [](const Host* server) { return !server->is_running(); });
+  for (Host* server : destroyed_servers_) server->kill_process();
 }
 
 void FaultInjector::cut_cluster_power() {
@@ -232,21 +280,23 @@ void FaultInjector::cut_cluster_power() {
   }
 }
 
-void FaultInjector::restart_servers(bool includes_destroyed_server) {
+void FaultInjector::restart_servers(bool includes_destroyed_servers) {
   for (const HostIndex host : std::exchange(failed_disks_, {})) simulation_.get_host(host).crash_process({});
-  if (Host* server = std::exchange(destroyed_server_, nullptr); server && includes_destroyed_server) {
-    server->start_process(DiskFault::kErased);
+  for (Host* server : std::exchange(destroyed_servers_, {})) {
+    if (includes_destroyed_servers) server->start_process(DiskFault::kErased);
   }
 }
 
 void FaultInjector::restore_quorums() {
-  if (may_lack_quorum()) restart_servers(/*includes_destroyed_server=*/true);
+  if (may_lack_quorum()) restart_servers(/*includes_destroyed_servers=*/true);
 }
 
 void FaultInjector::repair_cluster() {
   if (slow_server_) std::exchange(slow_server_, nullptr)->get_config().min_sync_delay = {};
   const auto running_count = std::ranges::count_if(simulation_.get_servers(), &Host::is_running);
-  restart_servers(std::cmp_less(running_count, ReplicatedLogConfig{}.replica_count) ||
+  // No other node replaces a failure domain.
+  const bool has_shared_machine = simulation_.list_machines().size() < simulation_.get_servers().size();
+  restart_servers(has_shared_machine || std::cmp_less(running_count, ReplicatedLogConfig{}.replica_count) ||
                   random_.draw_bool(0.5));
   // The others need this time to notice a failure. A repair may restart further servers.
   do {

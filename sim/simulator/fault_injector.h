@@ -29,9 +29,11 @@ class FaultInjector {
   void wait_for_recovery(Duration margin);
 
   // --- With replicated logs ---
+  // Keeps all machines but the first down for different times, and returns the longest.
+  Duration delay_machine_starts();
   // Restarts the servers that were destroyed or whose disk has failed, if a log may lack a quorum otherwise.
   void restore_quorums();
-  // Restarts those that the repair needs, and waits for it. Another disk may be lost afterwards.
+  // Restarts those that the repair needs, and waits for it. Another machine's disks may be lost afterwards.
   void repair_cluster();
   // A node may notice a corrupted sector of an old segment only when it reads that sector.
   bool may_have_undetected_damage() const { return has_corrupted_disk_; }
@@ -55,10 +57,13 @@ class FaultInjector {
   };
 
   Host& draw_party(const ConnectionHistory* history);
+  // Most faults of a server affect all servers of its machine.
+  std::vector<Host*> draw_affected_hosts(Host& host);
   Duration draw_outage();
   void record_outage(Duration duration);
   void update_histories();
   void cut_link(const Host& host, HostIndex peer);
+  void isolate_host(Host& host);
   // Returns false if `host` has no disk, or if losing it would exceed what P6 tolerates.
   bool reserve_disk_loss(const Host& host);
   void damage_disk(Host& host);
@@ -69,7 +74,7 @@ class FaultInjector {
   void destroy_server(Host& host);
   void cut_cluster_power();
   bool may_lack_quorum() const;
-  void restart_servers(bool includes_destroyed_server);
+  void restart_servers(bool includes_destroyed_servers);
 
   Simulation& simulation_;
   Random& random_;
@@ -87,7 +92,7 @@ class FaultInjector {
   // Since the last repair.
   bool has_lost_disk_ = false;
   Host* slow_server_ = nullptr;
-  Host* destroyed_server_ = nullptr;
+  std::vector<Host*> destroyed_servers_;
   std::set<HostIndex> failed_disks_;
   std::set<HostIndex> failed_members_;  // The two above, and all that have crashed.
 };

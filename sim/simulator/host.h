@@ -4,7 +4,7 @@
 
 namespace hst::sim {
 
-// One machine, whose process can pause, crash and restart.
+// One node or client, whose process can pause, crash and restart.
 class Host {
  public:
   static constexpr Duration kStorageFailureDowntime = 500ms;
@@ -16,6 +16,7 @@ class Host {
 
   HostIndex get_index() const { return index_; }
   const std::string& get_name() const { return name_; }
+  const std::string& get_machine() const { return config_.machine.empty() ? name_ : config_.machine; }
   // Changes to `endpoint` and `log` take effect at the next restart, and those to delays at once.
   HostConfig& get_config() { return config_; }
   const HostConfig& get_config() const { return config_; }

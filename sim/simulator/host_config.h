@@ -32,6 +32,7 @@ struct HostConfig {
   // The host supplies the credentials, the delivery store, the random source and the callbacks.
   EndpointConfig endpoint;
   StoreKind store = StoreKind::kNone;
+  std::string machine;  // Servers with the same one share a failure domain. By default each has its own.
   ProgramFactory program_factory;  // By default the model Application.
   bool uses_tls = false;
   bool queues_datagrams = true;            // Like UdpDriver. Otherwise the driver calls handle_datagram().

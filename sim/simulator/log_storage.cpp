@@ -47,8 +47,7 @@ ReplicatedLogConfig LogStorage::make_replication_config() const {
   config.node_name = host_.get_name();
   for (const Host* server : environment_.servers) {
     const HandoffTarget target = server->get_target();
-    config.nodes.push_back(
-        {target.name, target.peer_address, target.public_address, /*failure_domain=*/target.name});
+    config.nodes.push_back({target.name, target.peer_address, target.public_address, server->get_machine()});
   }
   config.storage = host_.get_config().log;
   config.event_callback = [this](Incarnation log, const std::string& text) {

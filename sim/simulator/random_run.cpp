@@ -25,7 +25,8 @@ class RandomRun {
     if (is_replicated_) {
       // A second round loses another disk, after the repair of the first.
       if (random_.draw_bool(0.15) && !faults_.may_have_undetected_damage()) run_round();
-      verify_surviving_logs(simulation_, /*lost_disk_count=*/faults_.may_have_undetected_damage() ? 1 : 2);
+      const std::size_t domain_count = std::min<std::size_t>(simulation_.list_machines().size(), 3);
+      verify_surviving_logs(simulation_, domain_count - (faults_.may_have_undetected_damage() ? 2 : 1));
     }
     for (const ConnectionHistory& history : simulation_.get_histories())
       coverage_["total resumes"] += history.get_resume_count();
@@ -61,6 +62,7 @@ class RandomRun {
     simulation_.get_network().get_server_link() = server_link;
     std::vector<HostConfig> configs(random_.draw_integer(2, 4) + is_replicated_);
     for (HostConfig& config : configs) config = draw_config(Side::kServer);
+    if (suite_ == Suite::kMachines) configs = draw_machines();
     simulation_.add_servers(configs);
     for (Host* server : servers_)
       SIM_TRACE(scheduler_, server->get_name(), "{}", describe_host(server->get_config()));
@@ -75,7 +77,24 @@ class RandomRun {
     duration_ = random_.draw_bool(0.03) ? 40s : random_.draw_log_uniform(20 * max_delay, 200 * max_delay);
     // A workload must outlast a failover_timeout for a second fault to meet its resume.
     if (is_replicated_) duration_ = std::max(duration_, random_.draw_duration(1s));
+    if (suite_ == Suite::kMachines && random_.draw_bool(0.4)) return start_machines_in_turn();
     if (is_replicated_ && random_.draw_bool(0.9)) wait_for_repair(simulation_);
+  }
+
+  std::vector<HostConfig> draw_machines() {
+    std::vector<HostConfig> configs;
+    for (int index = random_.draw_choice({2, 3, 3, 4}); index > 0 || configs.size() < 3; --index) {
+      for (std::uint64_t count = random_.draw_integer(1, 3); count > 0; --count)
+        configs.emplace_back(draw_config(Side::kServer)).machine =
+            fmt::format("machine{}", std::max(index, 1));
+    }
+    return configs;
+  }
+
+  // The connections open at a random time of that.
+  void start_machines_in_turn() {
+    const Duration max_delay = faults_.delay_machine_starts();
+    simulation_.run_for(random_.draw_duration(max_delay));
   }
 
   HostConfig draw_config(Side side) {
@@ -206,7 +225,8 @@ class RandomRun {
   Scheduler& scheduler_ = simulation_.get_scheduler();
   Random& random_ = scheduler_.get_random();
   bool has_random_calls_ = suite_ == Suite::kCalls;
-  bool is_replicated_ = suite_ == Suite::kReplication || (has_random_calls_ && random_.draw_bool(0.5));
+  bool is_replicated_ = suite_ == Suite::kReplication || suite_ == Suite::kMachines ||
+                        (has_random_calls_ && random_.draw_bool(0.5));
   FaultInjector faults_{simulation_, is_replicated_};
   std::string_view focused_state_ = draw_handoff_state(random_);
   bool has_tight_limits_ =

@@ -1,5 +1,6 @@
 #include "sim/simulator/replica_checks.h"
 
+#include <ranges>
 #include <utility>
 
 #include "sim/simulator/violation.h"
@@ -20,7 +21,7 @@ std::string describe_missing_repairs(Simulation& simulation) {
       return member.state == LogMemberState::kCurrent &&
              (*std::ranges::find(simulation.get_servers(), member.name, &Host::get_name))->is_running();
     });
-    if (status.can_commit && std::cmp_equal(current_count, ReplicatedLogConfig{}.replica_count) &&
+    if (status.can_commit && std::cmp_greater_equal(current_count, ReplicatedLogConfig{}.replica_count) &&
         status.orphaned_logs.empty() && status.under_replicated_logs.empty()) {
       continue;
     }
@@ -32,18 +33,21 @@ std::string describe_missing_repairs(Simulation& simulation) {
   return text;
 }
 
-std::vector<LogFileSystem*> select_surviving_disks(Simulation& simulation, std::size_t lost_disk_count) {
-  std::vector<Host*> survivors = simulation.get_servers();
-  std::erase_if(survivors, [](const Host* server) { return !server->is_running(); });
-  for (Host* server : survivors) server->kill_process();
-  for (; lost_disk_count > 0; --lost_disk_count) {
-    const auto server =
-        survivors.begin() + simulation.get_scheduler().get_random().draw_index(survivors.size());
-    SIM_TRACE(simulation.get_scheduler(), (*server)->get_name(), "FAULT the disk is not replayed");
-    survivors.erase(server);
+std::vector<LogFileSystem*> select_surviving_disks(Simulation& simulation, std::size_t lost_machine_count) {
+  std::vector<std::vector<Host*>> machines = simulation.list_machines();
+  for (std::vector<Host*>& servers : machines)
+    std::erase_if(servers, [](const Host* server) { return !server->is_running(); });
+  std::erase(machines, std::vector<Host*>{});
+  for (Host* server : simulation.get_servers()) server->kill_process();
+  for (; lost_machine_count > 0; --lost_machine_count) {
+    const auto machine =
+        machines.begin() + simulation.get_scheduler().get_random().draw_index(machines.size());
+    SIM_TRACE(simulation.get_scheduler(), machine->front()->get_machine(),
+              "FAULT the disks are not replayed");
+    machines.erase(machine);
   }
   std::vector<LogFileSystem*> disks;
-  for (Host* server : survivors) {
+  for (Host* server : machines | std::views::join) {
     server->get_storage()->apply_fault(DiskFault::kPowerLoss);
     disks.push_back(&server->get_storage()->get_disk());
   }
@@ -84,14 +88,15 @@ void wait_for_repair(Simulation& simulation) {
   }
 }
 
-void verify_surviving_logs(Simulation& simulation, std::size_t lost_disk_count) {
+void verify_surviving_logs(Simulation& simulation, std::size_t lost_machine_count) {
   std::vector<std::vector<DeliveryRecord>> records(simulation.get_histories().size());
-  replay_cluster_logs(select_surviving_disks(simulation, lost_disk_count), [&](const ReplayedRecord& record) {
-    const ConnectionHistory& history = *simulation.find_history(record.connection);
-    history.verify_log_payload(record);
-    records[history.get_index()].push_back(
-        {record.connection, record.epoch, record.begin_offset, record.end_offset});
-  });
+  replay_cluster_logs(select_surviving_disks(simulation, lost_machine_count),
+                      [&](const ReplayedRecord& record) {
+                        const ConnectionHistory& history = *simulation.find_history(record.connection);
+                        history.verify_log_payload(record);
+                        records[history.get_index()].push_back(
+                            {record.connection, record.epoch, record.begin_offset, record.end_offset});
+                      });
   for (const ConnectionHistory& history : simulation.get_histories())
     verify_records(history, std::move(records[history.get_index()]));
 }

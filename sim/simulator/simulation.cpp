@@ -16,6 +16,16 @@ ConnectionHistory* Simulation::find_history(ConnectionId id) {
   return entry == environment_.histories_by_id.end() ? nullptr : entry->second;
 }
 
+std::vector<std::vector<Host*>> Simulation::list_machines() const {
+  std::vector<std::vector<Host*>> machines;
+  std::map<std::string, std::size_t> indexes;
+  for (Host* server : environment_.servers) {
+    const auto [entry, is_new] = indexes.try_emplace(server->get_machine(), machines.size());
+    (is_new ? machines.emplace_back() : machines[entry->second]).push_back(server);
+  }
+  return machines;
+}
+
 Host& Simulation::add_server(const HostConfig& config) {
   add_servers({config});
   return hosts_.back();

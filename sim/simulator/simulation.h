@@ -17,6 +17,8 @@ class Simulation {
   Host& get_host(HostIndex index) { return hosts_[index]; }
   std::deque<Host>& get_hosts() { return hosts_; }
   const std::vector<Host*>& get_servers() const { return environment_.servers; }
+  // The servers of each machine.
+  std::vector<std::vector<Host*>> list_machines() const;
   std::deque<ConnectionHistory>& get_histories() { return environment_.histories; }
   // Null for a peer link.
   ConnectionHistory* find_history(ConnectionId id);

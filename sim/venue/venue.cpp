@@ -38,7 +38,7 @@ void Venue::list_members() {
          .role = index < history_.admission_node_count ? NodeRole::kAdmission : NodeRole::kGateway,
          .public_address = target.public_address,
          .peer_address = target.peer_address,
-         .failure_domain = target.name});
+         .failure_domain = simulation_.get_servers()[index]->get_machine()});
   }
 }
 

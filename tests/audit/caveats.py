@@ -8,7 +8,14 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
-from . import cutover_cases, revocation_cases, seal_cases, silent_owner_cases, unheard_member_cases
+from . import (
+    cutover_cases,
+    machine_cases,
+    revocation_cases,
+    seal_cases,
+    silent_owner_cases,
+    unheard_member_cases,
+)
 from .disk_faults import back_up_log, erase_log, find_active_segment, restore_as_new_files
 from .lagging_group import BLOCK_SIZE, CLIENT_OPTIONS, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import send_signal, stop_process
@@ -23,6 +30,7 @@ class Case:
     apply_faults: Callable[[LaggingGroup], Awaitable[None]]
     is_within_budget: bool = True  # Of P6. Beyond it, a final offset may be unknown but never too low.
     node_count: int = 3
+    machines: str = ""  # One character for each node. By default they share a machine.
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
     is_in_ci: bool = True  # False if reaching the intended state depends on timing.
@@ -366,6 +374,12 @@ CASES = {
     "revocation_before_resume": Case(
         revocation_cases.resume_revoked_account, is_in_ci=False, completing_accounts=()
     ),
+    **{
+        f"machines_{name}": Case(
+            apply_faults, node_count=len(machines), machines=machines, starts_with_laggard=False
+        )
+        for name, (machines, apply_faults) in machine_cases.CASES.items()
+    },
     "query_after_answer_retention": Case(
         partial(replace_group_during_suspension, delay_s=ANSWER_RETENTION_S + 30, returns_empty=True),
         is_within_budget=False,

@@ -21,6 +21,7 @@ LIVENESS_TIMEOUT_S = 15
 async def run_case(cluster: Cluster, case: Case) -> list[str]:
     """Returns each client's outcome. Violations are incidents of the record."""
     cluster.is_traced = not case.starts_with_laggard
+    cluster.machines = dict(zip(cluster.nodes, case.machines))
     await cluster.create_files()
     group = LaggingGroup(cluster)
     try:

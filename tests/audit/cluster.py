@@ -26,6 +26,7 @@ class Cluster:
     ) -> None:
         self.first_port = first_port
         self.nodes = nodes
+        self.machines: dict[str, str] = {}  # Each node's failure domain, if they have several.
         self.program = program
         self.record = record
         self.directory = record.directory / "cluster"
@@ -63,6 +64,8 @@ class Cluster:
             lines += ["[[nodes]]", f'name = "{node}"', f'role = "{node.partition("-")[0]}"']
             lines += ['{} = "{}:{}"'.format(key, *self.get_address(node, key)) for key in ADDRESS_KEYS]
             lines.append(f'log_directory = "{self.get_log_directory(node).relative_to(self.directory)}"')
+            if self.machines:
+                lines.append(f'failure_domain = "{self.machines[node]}"')
         return "\n".join(lines) + "\n"
 
     async def create_files(self) -> None:

@@ -80,7 +80,7 @@ class LaggingGroup:
         await self.start_nodes(*self.cluster.nodes)
         await self.cluster.expect_repair()
         await self.start_clients()
-        _, self.holder, self.laggard = await self.get_members()
+        self.holder, self.laggard = (await self.get_members())[1:3]
         self.committed_size = BLOCK_SIZE
 
     async def commit_without_laggard(self) -> None:
