@@ -21,7 +21,20 @@ bool Consensus::may_lack_entries() const {
 
 void Consensus::lead_first_term() { role_.emplace<Leader>(context_, group_, VoterProgress{}); }
 
+void Consensus::force_quorum(const std::vector<std::string>& running_nodes) {
+  group_.force_quorum(running_nodes);
+  if (find_leader()) step_down();
+}
+
+// The later term releases the followers.
+void Consensus::step_down() {
+  become_follower(replica_.get_promised_term() + 1, {});
+  context_.schedule.request_update();
+}
+
 void Consensus::become_follower(Term term, Incarnation leader) {
+  // A later term may have fenced their ownerships, and the copies that show it may be lost.
+  if (find_leader()) replica_.discard_uncommitted_entries();
   replica_.promise_term(term);
   role_.emplace<Follower>(context_, group_, leader);
   pre_vote_.reset();
@@ -144,11 +157,7 @@ bool Consensus::has_restarted_voter() const {
 void Consensus::update_role(const SyncedState& synced) {
   advance_election(synced);
   // Restarted voters may have lost a later term with their disks, and only an election examines their copies.
-  // The owner has every record even then.
-  if (find_leader() && group_.get_generation().log != context_.incarnation && has_restarted_voter()) {
-    become_follower(replica_.get_promised_term() + 1, {});  // The later term releases the followers.
-    context_.schedule.request_update();
-  }
+  if (find_leader() && has_restarted_voter()) step_down();
 }
 
 void Consensus::advance_election(const SyncedState& synced) {

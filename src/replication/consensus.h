@@ -31,6 +31,8 @@ class Consensus {
   // Works towards leadership during the next update. The other members agree if their leader has been silent
   // for `min_silence`; zero preempts it.
   void campaign(Duration min_silence) { campaign_silence_ = min_silence; }
+  // As in Group. A leader steps down, because only an election shows whether those members have every commit.
+  void force_quorum(const std::vector<std::string>& running_nodes);
 
   // The messages are from the member in `slot`, and have this generation in their header.
   void handle_message(std::size_t slot, const Acknowledgement& acknowledgement);
@@ -52,6 +54,7 @@ class Consensus {
 
  private:
   bool should_grant_pre_vote(std::size_t slot, const Poll& poll);
+  void step_down();
   void become_follower(Term term, Incarnation leader);
   void advance_election(const SyncedState& synced);
   // Whether a voter has restarted since this node's last campaign began.

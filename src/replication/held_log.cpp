@@ -25,7 +25,7 @@ void HeldLog::mark_recovered() {
 void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
 
 void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
-  consensus_->get_group().force_quorum(running_nodes);
+  consensus_->force_quorum(running_nodes);
   context_.schedule.request_update();
 }
 

@@ -58,9 +58,10 @@ void LogOwner::observe_commits() {
   // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
   is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
   if (is_sealed_ && !is_seal_requested_ && !failure_) {
-    failure_ =
-        "the members of the log group have sealed this process's log, because it was silent for "
-        "seal_timeout or another process has its node name";
+    failure_ = log && log->get_consensus().may_lack_entries()
+                   ? "this process's log is sealed, because a quorum of its members has lost their copies"
+                   : "the members of the log group have sealed this process's log, because it was silent for "
+                     "seal_timeout or another process has its node name";
   }
 }
 

@@ -110,6 +110,11 @@ void Replica::append_entry(Entry entry) {
     retired_entries_.pop_front();
 }
 
+void Replica::discard_uncommitted_entries() {
+  entries_.resize(std::max(get_decided_index(), state_.accepted_end_index) - get_begin_index());
+  mark_unsaved_from(get_end_index());
+}
+
 void Replica::advance_commit_index(std::uint64_t index) {
   commit_index_ = std::clamp(index, commit_index_, get_end_index());
 }

@@ -73,6 +73,9 @@ class Replica {
   // Makes the current entries those of the leader of `term`.
   void accept_term(Term term);
   void append_entry(Entry entry);
+  // Only for the leader of the accepted term, which alone knows what is committed, when it stops leading. It
+  // keeps the entries with which it was elected.
+  void discard_uncommitted_entries();
   // Takes the entries of `predecessor`, which can then only be destroyed, and frees them as this replica
   // grows. Freeing a whole generation at once would stop every member for milliseconds.
   void retire_entries(Replica& predecessor) { retired_entries_ = std::move(predecessor.entries_); }

@@ -326,8 +326,9 @@ std::uint64_t ReplicatedLog::submit_batch() {
 std::uint64_t ReplicatedLog::poll_committed_position() {
   implementation_->run_updates();
   const LogOwner& owner = implementation_->owner;
-  if (owner.get_failure()) throw Error(ErrorKind::kStorage, "replicated log: " + *owner.get_failure());
-  return owner.get_committed_position();
+  if (!owner.get_failure()) return owner.get_committed_position();
+  flush_changes();  // After a forced recovery, no other node knows that the seal is committed.
+  throw Error(ErrorKind::kStorage, "replicated log: " + *owner.get_failure());
 }
 
 void ReplicatedLog::set_commit_callback(std::function<void()> callback) {

@@ -308,13 +308,83 @@ TEST(FenceTest, DeposedLeaderAndTwoEmptyDisksGiveNoOffset) {
     group.cluster.run_for(second_link_delay);
     group.cluster.set_link_cut(0, 2, false);
     // The client has not received the acknowledgement of the second order, so it reports no position.
+    // The leader's node restarts meanwhile, because its own log has lost the same two members.
     const auto query_leader = [&] {
-      return leader.log->answer_query(group.ownership, {}, QueryKind::kFence, {});
+      return group.cluster.get_log(2).answer_query(group.ownership, {}, QueryKind::kFence, {});
     };
-    query_leader();
-    group.cluster.run_for(3s);
+    for (int count = 0; count < 3000 && query_leader() == kPending; ++count) group.cluster.run_for(1ms);
     EXPECT_EQ(query_leader(), kUnknown);
   }
+}
+
+// Both members commit a fence that the owner misses, and then lose it. The owner has one more order by then.
+struct LostFenceFixture : GroupFixture {
+  explicit LostFenceFixture(const ClusterOptions& options = {}) : GroupFixture(options) {
+    cluster.run_for(1s);
+    cluster.set_node_isolated(0, true);
+    workload.deliver_order(ownership);
+    for (int count = 0; count < 30; ++count) {
+      for (const std::size_t slot : {1, 2})
+        workload.query_process(cluster.get_process(members[slot]), ownership, QueryKind::kFence);
+      cluster.run_for(Workload::kQueryInterval);
+    }
+    EXPECT_EQ(workload.get_histories().at(ownership).answer, make_delivered(100));
+    cluster.fail_links(0);
+  }
+
+  void expect_no_further_commit() {
+    EXPECT_FALSE(wait_for_acknowledgement(10s));
+    EXPECT_NE(cluster.get_process(0).incarnation, ownership.incarnation);
+    EXPECT_EQ(workload.repeat_query(ownership), kUnknown);
+    workload.check_disks({0});
+  }
+};
+
+TEST(FenceTest, OwnerCommitsNothingAfterBothMembersHaveLostTheirDisks) {
+  for (const Duration second_link_delay : {0s, 1s}) {
+    SCOPED_TRACE(second_link_delay.count());
+    LostFenceFixture group;
+    for (const std::size_t member : {1, 2}) group.restart_with_empty_disk(member);
+    group.cluster.set_link_cut(0, 1, false);
+    group.cluster.run_for(second_link_delay);
+    group.cluster.set_link_cut(0, 2, false);
+    group.expect_no_further_commit();
+  }
+}
+
+TEST(FenceTest, ForcedOwnerCommitsNothingAfterBothMembersAreLost) {
+  LostFenceFixture group({.node_count = 5});
+  for (const std::size_t slot : {1, 2}) group.cluster.kill_node(group.members[slot]);
+  group.cluster.set_node_isolated(0, false);
+  group.cluster.run_for(5s);
+  ASSERT_FALSE(group.cluster.get_log(0).force_recovery("0").empty());
+  group.expect_no_further_commit();
+}
+
+TEST(FenceTest, OwnerContinuesAfterBothMembersHaveRestartedWithTheirDisks) {
+  GroupFixture group;
+  for (const std::size_t member : {1, 2}) group.cluster.restart_node(member);
+  EXPECT_TRUE(group.commit_order(100ms));
+}
+
+TEST(FenceTest, ForcedRecoveryAtADeposedLeaderGivesNoOffset) {
+  GroupFixture group;
+  Process& leader = group.cluster.get_process(2);
+  group.cluster.get_process(0).is_paused = true;
+  for (int count = 0; count < 20; ++count) {
+    group.workload.query_process(leader, group.ownership, QueryKind::kProbe);
+    group.cluster.run_for(Workload::kQueryInterval);
+  }
+  ASSERT_EQ(leader.log->get_status().election_count, 1U);
+  group.cluster.set_node_isolated(2, true);
+  group.cluster.get_process(0).is_paused = false;
+  ASSERT_TRUE(group.commit_order(100ms));
+
+  for (const std::size_t member : {0, 1}) group.cluster.kill_node(member);
+  group.cluster.run_for(5s);
+  ASSERT_FALSE(leader.log->force_recovery("0").empty());
+  group.cluster.run_for(1s);
+  EXPECT_EQ(leader.log->answer_query(group.ownership, {}, QueryKind::kFence, {}), kUnknown);
 }
 
 TEST(FenceTest, LogThatBeganWithoutOneMemberSurvivesARestartOfEachOther) {

@@ -134,6 +134,10 @@ void TestCluster::set_node_isolated(std::size_t node_index, bool is_isolated) {
   for (std::size_t index = 0; index < nodes_.size(); ++index) set_link_cut(node_index, index, is_isolated);
 }
 
+void TestCluster::fail_links(std::size_t node_index) {
+  for (auto& [id, link] : links_) link.has_failed |= std::ranges::count(link.node_indexes, node_index) > 0;
+}
+
 void TestCluster::set_drain_mark(std::size_t node_index, bool is_draining) {
   std::ranges::find(directory_, get_node_name(node_index), &LogNode::name)->is_draining = is_draining;
   publish_directory();

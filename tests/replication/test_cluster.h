@@ -80,6 +80,8 @@ class TestCluster {
   void return_address(Process& original);
   void set_link_cut(std::size_t first_index, std::size_t second_index, bool is_cut);
   void set_node_isolated(std::size_t node_index, bool is_isolated);
+  // The messages in flight to and from the node are lost.
+  void fail_links(std::size_t node_index);
   void set_sync_delay(std::size_t node_index, Duration delay) { nodes_[node_index].sync_delay = delay; }
   // What the other nodes see from their next connection on.
   void set_store_version(std::size_t node_index, std::uint32_t version) {
