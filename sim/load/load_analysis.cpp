@@ -48,6 +48,7 @@ class Analysis {
     }
     add_drain();
     add_recovery();
+    add_failover_delays();
     add_timeline();
     result_.values["all failed terminals"] = static_cast<double>(record_.history.failure_count);
     result_.values["all unanswered orders"] = static_cast<double>(record_.history.unanswered_count);
@@ -208,6 +209,20 @@ class Analysis {
           compute_recovery_time(fault.begin.time, [&](const TerminalRecord& terminal) {
             return record_.was_on_slow_gateway[terminal.index] == is_slow;
           });
+    }
+  }
+
+  // The first order that is unanswered at the failure, or follows it, waits longest.
+  void add_failover_delays() {
+    result_.values["all group changes"] = static_cast<double>(record_.samples.back().group_change_count) -
+                                          static_cast<double>(record_.samples.front().group_change_count);
+    for (const std::size_t index : record_.orphaned_terminals) {
+      const TerminalRecord& terminal = terminals_[index];
+      const auto order = std::ranges::lower_bound(terminal.orders, record_.kill_time + terminal.rtt, {},
+                                                  &OrderRecord::answer_time);
+      if (order == terminal.orders.end()) continue;
+      for (const std::string& group : {config_.classes[terminal.class_index].name, std::string("all")})
+        result_.latencies["failover_delay " + group].push_back(get_excess_latency(terminal, *order));
     }
   }
 

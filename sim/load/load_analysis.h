@@ -14,6 +14,7 @@ struct LoadSample {
   std::uint64_t socket_drop_count = 0;
   std::uint64_t failover_count = 0;
   std::uint64_t aborted_count = 0;
+  std::uint64_t group_change_count = 0;  // Elections and changes of members, on the running nodes.
 };
 
 struct LoadPhase {
@@ -32,7 +33,9 @@ struct LoadRecord {
   // intervals.
   std::vector<LoadPhase> phases;
   TimePoint drain_time = kNever;
-  std::vector<bool> was_on_slow_gateway;  // For each terminal, if there is one.
+  TimePoint kill_time = kNever;
+  std::vector<std::size_t> orphaned_terminals;  // The indexes of those that were on the destroyed gateway.
+  std::vector<bool> was_on_slow_gateway;        // For each terminal, if there is one.
 };
 
 LoadResult analyze_run(const LoadConfig& config, const LoadRecord& record);

@@ -43,6 +43,8 @@ struct LoadConfig {
   double mean_burst_length = 1;
   double slow_cpu_share =
       0;  // In the fault, the first gateway gets this share of the CPU that it used before.
+  // From the start of the fault until the first gateway's machine is destroyed. Zero is never.
+  Duration kill_delay{};
   double drained_share = 0;      // Of the gateways.
   Duration drain_delay = 500ms;  // From the start of the fault.
   Duration drain_duration{};     // MovePolicy::duration.
@@ -70,6 +72,7 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .fault_loss = 0.3,
         .drained_share = 0.1,
         .tail_duration = 6s}},
+      {"failover", {.failover_timeout = 100ms, .kill_delay = 1s, .fault_duration = 3s}},
       {"slow_node", {.slow_cpu_share = 0.1, .fault_duration = 6s}},
       {"drain",
        {.gateway_count = 60,

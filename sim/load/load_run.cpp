@@ -217,6 +217,8 @@ class LoadRun {
   void start_fault() {
     set_loss(config_.fault_loss);
     if (config_.slow_cpu_share > 0) slow_down_gateway();
+    if (config_.kill_delay > 0s)
+      simulation_.get_scheduler().schedule_after(config_.kill_delay, [this] { kill_gateway(); });
     if (get_drained_gateways().empty()) return;
     record_.drain_time = simulation_.get_time() + config_.drain_delay;
     for (const Host* gateway : get_drained_gateways()) directory_.drain_marks.insert(gateway->get_name());
@@ -247,6 +249,15 @@ class LoadRun {
       record_.was_on_slow_gateway.push_back(terminal.gateway == gateway.get_index());
   }
 
+  void kill_gateway() {
+    Host& gateway = *get_gateways().front();
+    gateway.kill_process();
+    record_.kill_time = simulation_.get_time();
+    for (const TerminalRecord& terminal : history_.terminals) {
+      if (terminal.gateway == gateway.get_index()) record_.orphaned_terminals.push_back(terminal.index);
+    }
+  }
+
   bool is_draining() const {
     return record_.drain_time != kNever && simulation_.get_time() < record_.drain_time + kMaxWait &&
            std::ranges::any_of(
@@ -272,7 +283,17 @@ class LoadRun {
                       .datagram_count = simulation_.get_network().get_statistics().datagram_count,
                       .failover_count = history_.failover_count,
                       .aborted_count = history_.aborted_count};
+    for (const Host* node : simulation_.get_servers()) {
+      const ReplicatedLog* log =
+          node->is_running() ? node->get_process().get_log().replicated.get() : nullptr;
+      const ReplicationStatus status = log ? log->get_status() : ReplicationStatus{};
+      sample.group_change_count += status.election_count + status.member_change_count;
+    }
     for (const Host* gateway : get_gateways()) {
+      if (!gateway->is_running()) {
+        sample.cpu_times.push_back(record_.samples.back().cpu_times[sample.cpu_times.size()]);
+        continue;
+      }
       sample.cpu_times.push_back(gateway->get_process().get_total_cpu_time());
       sample.socket_drop_count += gateway->get_process().get_socket_drop_count();
     }

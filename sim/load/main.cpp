@@ -71,6 +71,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
       ->check(CLI::Range(1.0, 1e3));
   app.add_option("--slow-share", config.slow_cpu_share, "Of one gateway's CPU need, from the fault on")
       ->check(CLI::NonNegativeNumber);
+  add_duration_option(app, "--kill", config.kill_delay, "Seconds into the fault; 0 destroys no gateway");
   app.add_option("--drain", config.drained_share, "Share of the gateways")->check(share);
   add_duration_option(app, "--drain-delay", config.drain_delay, "Seconds after the start of the fault");
   add_duration_option(app, "--drain-duration", config.drain_duration, "Seconds; 0 is unpaced");

@@ -164,6 +164,12 @@ bool FaultInjector::may_lack_quorum() const {
          (has_shared_machine && machine_count == 3 && total_outage_ + total_stall_ > 0s);
 }
 
+// The only server of one of two machines is in every quorum.
+bool FaultInjector::has_indispensable_server() const {
+  const std::vector<std::vector<Host*>> machines = simulation_.list_machines();
+  return machines.size() == 2 && std::min(machines[0].size(), machines[1].size()) == 1;
+}
+
 JustifiedFailures FaultInjector::get_justified_failures() const {
   const LinkConditions& link = simulation_.get_network().get_server_link();
   const bool may_owner_appear_silent = link.loss_probability > 0 || link.corruption_probability > 0 ||
@@ -171,8 +177,8 @@ JustifiedFailures FaultInjector::get_justified_failures() const {
   const Duration max_answer_delay = EndpointConfig{}.final_offset_timeout - kMaxToleratedOutage;
   // A stall alone justifies no timeout, however long it lasts. With a second fault, a log group cannot
   // commit.
-  const bool is_stall_an_outage =
-      is_replicated_ && (stall_count_ > 1 || total_outage_ > 0s || !failed_members_.empty());
+  const bool is_stall_an_outage = is_replicated_ && (stall_count_ > 1 || has_indispensable_server() ||
+                                                     total_outage_ > 0s || !failed_members_.empty());
   return {.may_time_out = total_outage_ + (is_stall_an_outage ? total_stall_ : 0s) > kMaxToleratedOutage ||
                           may_lack_quorum(),
           .may_fail_over = has_server_outage_ || !failed_members_.empty() || may_owner_appear_silent,

@@ -74,6 +74,7 @@ class FaultInjector {
   void destroy_server(Host& host);
   void cut_cluster_power();
   bool may_lack_quorum() const;
+  bool has_indispensable_server() const;
   void restart_servers(bool includes_destroyed_servers);
 
   Simulation& simulation_;
