@@ -33,12 +33,13 @@ class LogFile {
   virtual FileStatus get_status() const = 0;
   // Returns less than buffer.size() only at the end of the file.
   virtual std::size_t read_at(std::uint64_t offset, MutableByteView buffer) const = 0;
-  // Until sync_data() returns, a power loss keeps any subset of the written 512-byte sectors.
+  // Until sync_data() returns, a power loss keeps any subset of the written 512-byte sectors, and can destroy
+  // a block of LogFileSystem::get_block_size() that contains one.
   virtual void write_at(std::uint64_t offset, ByteView bytes) = 0;
   virtual void sync_data() = 0;
   // Makes later reads come from the device: after a failed sync, the cache has bytes that the device lacks.
   virtual void drop_cache() = 0;
-  // A hint for an empty file: this object will read nothing and write only whole sectors, the first one
+  // A hint for an empty file: this object will read nothing and write only whole blocks, the first one
   // included.
   virtual void bypass_cache() {}
 
@@ -69,6 +70,7 @@ class LogWorker {
 class LogFileSystem {
  public:
   static constexpr const char* kLockFileName = "lock";
+  static constexpr std::size_t kDefaultBlockSize = 4096;
 
   virtual ~LogFileSystem() = default;
 
@@ -77,6 +79,8 @@ class LogFileSystem {
   virtual std::unique_ptr<LogFile> lock_directory() = 0;
   virtual bool is_locked() const = 0;
   virtual std::string get_path() const = 0;
+  // The physical block of the device, which an interrupted write can destroy: a multiple of 512 bytes.
+  virtual std::size_t get_block_size() const { return kDefaultBlockSize; }
 
   virtual std::vector<std::string> list_files() const = 0;
   // Opens for reading and syncing. Returns null if neither the directory nor its archive has the file.

@@ -132,6 +132,21 @@ void MemoryDisk::lose_power() {
   }
 }
 
+void MemoryDisk::lose_power_within_block(std::size_t block_size) {
+  std::vector<std::pair<std::shared_ptr<Inode>, std::size_t>> sectors;
+  for (const auto& [name, inode] : entries_) {
+    for (const std::size_t index : inode->dirty_sectors) sectors.emplace_back(inode, index);
+  }
+  lose_power();
+  if (sectors.empty()) return;
+  const auto& [inode, index] = sectors[random_() % sectors.size()];
+  Bytes& bytes = inode->durable.bytes;
+  const std::size_t begin = std::min(index * kSectorSize / block_size * block_size, bytes.size());
+  std::ranges::generate(MutableByteView(bytes).subspan(begin, std::min(block_size, bytes.size() - begin)),
+                        std::ref(random_));
+  inode->cached = inode->durable;
+}
+
 void MemoryDisk::discard_unsynced_sectors() {
   for (const auto& [name, inode] : entries_) inode->dirty_sectors.clear();
 }

@@ -53,6 +53,11 @@ class MemoryDisk final : public LogFileSystem {
   // Every later read that includes the byte at `offset` of the file `name` throws, as at a bad sector.
   void fail_reads_at(const std::string& name, std::uint64_t offset);
 
+  // The physical block size that later logs are told. The default, one sector, keeps their files small.
+  void set_block_size(std::size_t size) { block_size_ = size; }
+  // Shifts get_time(), but no timer.
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
+
   // A log's workers run inside the call that wakes them, and syncs take no time, until this is called. Then
   // they run only in run_due_workers() and in blocking calls. A batch is written when its worker is free, and
   // synced one `sync_delay` later. An empty function restores the default.
@@ -70,6 +75,9 @@ class MemoryDisk final : public LogFileSystem {
   // The remaining faults require that no log is open.
   // Keeps a random subset of the unsynced sectors and directory changes.
   void lose_power();
+  // Like lose_power(), but also fills one aligned block of `block_size` bytes that has an unsynced sector
+  // with random bytes, as a device does that loses power while it rewrites a physical block.
+  void lose_power_within_block(std::size_t block_size);
   // Makes the next lose_power() keep none of the sectors that are unsynced now.
   void discard_unsynced_sectors();
   // Damages a random position of a random non-empty file, if there is one.
@@ -83,6 +91,7 @@ class MemoryDisk final : public LogFileSystem {
   std::unique_ptr<LogFile> lock_directory() override;
   bool is_locked() const override { return !lock_.expired(); }
   std::string get_path() const override { return "memory"; }
+  std::size_t get_block_size() const override { return block_size_; }
   std::vector<std::string> list_files() const override;
   std::unique_ptr<LogFile> open_file(const std::string& name) override;
   std::unique_ptr<LogFile> create_file(const std::string& name) override;
@@ -94,7 +103,7 @@ class MemoryDisk final : public LogFileSystem {
   std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) override {
     return scheduler_.create_worker(std::move(step));
   }
-  SystemTime get_time() const override { return SystemTime{clock_().time_since_epoch()}; }
+  SystemTime get_time() const override { return SystemTime{clock_().time_since_epoch() + clock_offset_}; }
   std::uint64_t generate_random() override { return random_(); }
 
  private:
@@ -113,6 +122,8 @@ class MemoryDisk final : public LogFileSystem {
   Entries entries_;
   Entries durable_entries_;
   std::weak_ptr<Inode> lock_;
+  std::size_t block_size_ = 512;
+  Duration clock_offset_{};
   std::uint64_t inode_count_ = 0;
   std::optional<std::uint64_t> operations_until_crash_;
   bool has_crashed_ = false;

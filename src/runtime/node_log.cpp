@@ -1,5 +1,8 @@
 #include "runtime/node_log.h"
 
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -12,6 +15,29 @@ constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{2} << 20;
 // A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
+
+// Returns the name of the empty file that marks the directories of `node`. Its status secret is the one value
+// that survives every rotation of credentials and differs between clusters.
+std::string verify_log_owner(const LogFileSystem& file_system, const ClusterNode& node,
+                             const Secret& status_secret) {
+  constexpr std::string_view kPrefix = "owner-";
+  constexpr std::size_t kFingerprintSize = 8;
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(status_secret.data(), status_secret.size(), digest.data());
+  std::string expected_name =
+      fmt::format("{}{:02x}", kPrefix, fmt::join(std::span(digest).first(kFingerprintSize), ""));
+  if (std::error_code error; !is_directory(node.log_directory, error)) return expected_name;
+  for (const std::string& name : file_system.list_files()) {
+    if (!name.starts_with(kPrefix) || name == expected_name) continue;
+    throw Error(
+        ErrorKind::kStorage,
+        fmt::format("log_directory {0} belongs to another cluster or node: it was not written with "
+                    "{1}.status-secret. Give {1} its own directory or an empty one. If only that secret "
+                    "was replaced, delete {0}/{2}",
+                    file_system.get_path(), node.name, name));
+  }
+  return expected_name;
+}
 
 std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, const std::string& name,
                                                   const DirectoryState& directory,
@@ -40,9 +66,15 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
 
 }  // namespace
 
-NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const DirectoryState& directory,
-                 std::unique_ptr<LogFileSystem> file_system)
-    : file_system_(std::move(file_system)), log_(open_log(settings, node.name, directory, *file_system_)) {
+NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
+                 const DirectoryState& directory, std::unique_ptr<LogFileSystem> file_system)
+    : file_system_(std::move(file_system)),
+      owner_file_name_(verify_log_owner(*file_system_, node, status_secret)),
+      log_(open_log(settings, node.name, directory, *file_system_)) {
+  if (!file_system_->find_inode(owner_file_name_)) {
+    file_system_->create_file(owner_file_name_);
+    file_system_->sync_directory();
+  }
   for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))
     log_warning("log recovery", {{"detail", warning}});
   std::error_code error;  // The capacity is then the largest value.

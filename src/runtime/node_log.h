@@ -10,9 +10,10 @@ namespace hst::runtime {
 // The log in a node's log_directory: a DeliveryLog if replica_count is 1, and otherwise a ReplicatedLog.
 class NodeLog {
  public:
-  // Recovers the log, which waits for the disk. Throws Error.
-  NodeLog(const NodeSettings& settings, const ClusterNode& node, const DirectoryState& directory,
-          std::unique_ptr<LogFileSystem> file_system);
+  // Recovers the log, which waits for the disk. Throws Error, also if a node with another `status_secret` has
+  // written the directory.
+  NodeLog(const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
+          const DirectoryState& directory, std::unique_ptr<LogFileSystem> file_system);
 
   void configure_server(ServerConfig& config);
   // Call it periodically, because the log keeps a bounded number of sync durations.
@@ -26,6 +27,7 @@ class NodeLog {
 
  private:
   std::unique_ptr<LogFileSystem> file_system_;
+  const std::string owner_file_name_;
   std::variant<DeliveryLog, ReplicatedLog> log_;
   std::uint64_t reserved_size_ = 0;
   DurationHistogram sync_duration_;

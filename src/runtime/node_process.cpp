@@ -57,7 +57,8 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
     auto file_system = make_posix_file_system(self_.log_directory, options.log_archive_directory);
     for (const FileSystemWrapper& wrapper : file_system_wrappers_)
       file_system = wrapper(std::move(file_system));
-    log_.emplace(cluster_.settings, self_, directory_.get_directory().get_state(), std::move(file_system));
+    log_.emplace(cluster_.settings, self_, load_status_secret(cluster_, self_.name),
+                 directory_.get_directory().get_state(), std::move(file_system));
   }
   server_.emplace(make_server_config(options), *application_);
   bind_sockets();

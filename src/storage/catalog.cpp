@@ -45,10 +45,13 @@ void Catalog::add_log_facts(const LogItem& item) {
   apply_item(item, {});
 }
 
-void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers) {
+void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers,
+                                      std::uint64_t max_expired_number) {
   const std::lock_guard lock(mutex_);
   if (segment_numbers.empty()) return;
-  remove_segments([&](std::uint64_t number) { return number < segment_numbers.front(); }, /*is_expiry=*/true);
+  remove_segments(
+      [&](std::uint64_t number) { return number < segment_numbers.front() && number <= max_expired_number; },
+      /*is_expiry=*/true);
   remove_segments([&](std::uint64_t number) { return !std::ranges::binary_search(segment_numbers, number); },
                   /*is_expiry=*/false);
   expired_segment_number_ = segment_numbers.front() - 1;
@@ -215,7 +218,7 @@ void Catalog::add_unreplicated_batches(const SegmentHeader& segment, const Batch
                                        std::uint64_t end_position) {
   // A node that starts without replication has left its groups.
   while (!generations_.empty()) apply_item(ReleaseItem{generations_.begin()->first}, {});
-  const bool is_start_of_directory = logs_.empty() && first_batch.offset == kSectorSize;
+  const bool is_start_of_directory = logs_.empty() && first_batch.offset == segment.get_first_batch_offset();
   Log& log = get_log(segment.incarnation);
   log.facts.is_own = true;
   if (is_start_of_directory) log.facts.expired_index = first_batch.header.position;
@@ -292,7 +295,9 @@ LogDescription Catalog::describe_log(const Log& log) const {
           .expired_index = facts.expired_index,
           .end_index = facts.end_index,
           .is_own = facts.is_own,
-          .end_time = log.end_time};
+          .end_time = log.end_time,
+          .has_unreplicated_origin = log.closed_extents.get_end_index() > 0 &&
+                                     log.closed_extents.get_last_extent().generation.number == 0};
 }
 
 }  // namespace hst::storage

@@ -32,6 +32,8 @@ struct LogDescription {
   bool is_own = false;
   MemberStatus member;  // Only LogSource sets it.
   SystemTime end_time;  // When this node first stored `end_index`, or zero. It is not encoded.
+  // Not sent. The entries were written without replication, whether or not repair has copied them since.
+  bool has_unreplicated_origin = false;
 
   std::uint64_t get_committed_index() const { return ranges.empty() ? 0 : ranges.back().end; }
   bool is_replicated() const { return !holder_names.empty(); }
@@ -49,8 +51,10 @@ class Catalog {
   void add_unread_batches(const SegmentHeader& segment, const Batch& first_batch, std::uint64_t end_position);
   // Ahead of the batch that contains `item`.
   void add_log_facts(const LogItem& item);
-  // Checkpoints also refer to segments that no longer exist. `segment_numbers` are those that do.
-  void remove_missing_segments(std::span<const std::uint64_t> segment_numbers);
+  // Checkpoints also refer to segments that no longer exist. `segment_numbers` are those that do. The
+  // missing ones before them have expired if their number is at most `max_expired_number`.
+  void remove_missing_segments(std::span<const std::uint64_t> segment_numbers,
+                               std::uint64_t max_expired_number = UINT64_MAX);
   // Records that the logs without replication end with their last batch so far.
   void end_unreplicated_logs();
   // Appends the items from which a reader of only each segment's first batch builds this catalog.

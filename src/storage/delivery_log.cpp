@@ -27,7 +27,7 @@ class DeliveryLog::Implementation {
           fmt::format("delivery log: invalid record: begin_offset={} end_offset={} payload_size={}",
                       record.begin_offset.get_value(), record.end_offset.get_value(), record.payload.size()));
     }
-    if (open_batch_.get_padded_size() + record.payload.size() > log_.get_max_segment_size()) submit_batch();
+    if (open_batch_.get_size() + record.payload.size() > log_.get_max_segment_size()) submit_batch();
     open_batch_.append_record(record);
     open_records_.push_back({record.connection, record.epoch, record.begin_offset, record.end_offset});
   }

@@ -14,7 +14,10 @@ class DiskHistory {
   // Call it in the order in which the processes started.
   void add_process(Incarnation process) { processes_.push_back(process); }
   // Data of the last added process or of an earlier one is corrupt or missing.
-  void mark_damaged() { damaged_count_ = processes_.size(); }
+  void mark_damaged() {
+    has_damage_ = true;
+    damaged_count_ = processes_.size();
+  }
 
   // Whether `process` has written the directory, and no damage affects it or a later process.
   bool is_intact_since(Incarnation process) const {
@@ -22,7 +25,7 @@ class DiskHistory {
                      process) != processes_.end();
   }
   // Any damage counts if `process` has not written the directory.
-  bool is_damaged_since(Incarnation process) const { return damaged_count_ > 0 && !is_intact_since(process); }
+  bool is_damaged_since(Incarnation process) const { return has_damage_ && !is_intact_since(process); }
   // Whether `process` is known to have started after `writer`, whose segments may have expired.
   bool is_later(Incarnation process, Incarnation writer) const {
     const auto position = std::ranges::find(processes_, process);
@@ -31,6 +34,7 @@ class DiskHistory {
 
  private:
   std::vector<Incarnation> processes_;
+  bool has_damage_ = false;  // It can precede the first process that is known.
   std::size_t damaged_count_ = 0;
 };
 

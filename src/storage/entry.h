@@ -19,7 +19,7 @@ struct IndexRange {
 // A part of a log that has fixed members.
 struct GenerationId {
   Incarnation log;
-  std::uint64_t number = 0;  // An abandoned generation's number is not used again.
+  std::uint64_t number = 0;  // Zero without replication. An abandoned one is not used again.
 
   auto operator<=>(const GenerationId&) const = default;
   HST_WIRE_FIELDS(log, number)

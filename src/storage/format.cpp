@@ -71,8 +71,9 @@ void encode_new_segment(const SegmentHeader& header, std::uint64_t offset, Mutab
 }
 
 std::optional<SegmentHeader> decode_segment_header(ByteView sector) {
-  const auto header = load_value<SegmentHeader>(sector);
+  auto header = load_value<SegmentHeader>(sector);
   if (header.magic != SegmentHeader{}.magic || header.checksum != compute_header_checksum(sector)) return {};
+  if (header.block_size == 0) header.block_size = kSectorSize;  // Before version 3.
   return header;
 }
 
@@ -86,13 +87,13 @@ void BatchBuffer::append_record(const DeliveryRecord& record) {
   append_bytes(record.payload);
 }
 
-ByteView BatchBuffer::encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset) {
+ByteView BatchBuffer::encode_batch(BatchHeader header, const SegmentHeader& segment, std::uint64_t offset) {
   const ByteView body = get_body();
   header.body_size = static_cast<std::uint32_t>(body.size());
   header.body_checksum = compute_checksum(body);
-  header.checksum = compute_header_checksum(view_value(header), salt + offset);
+  header.checksum = compute_header_checksum(view_value(header), segment.salt + offset);
   store_value(header, bytes_);
-  bytes_.resize(get_padded_size());
+  bytes_.resize(get_batch_size(segment, header));
   return bytes_;
 }
 

@@ -14,9 +14,9 @@ namespace hst::storage {
 
 static_assert(std::endian::native == std::endian::little, "the structures are stored in host byte order");
 
-// Version 2 adds the batch kinds of replicated logs.
-inline constexpr std::uint64_t kFormatVersion = 2;
-// The unit that a device writes atomically.
+// Version 2 adds the batch kinds of replicated logs, and version 3 the block size.
+inline constexpr std::uint64_t kFormatVersion = 3;
+// The unit that an interrupted write either stores or skips.
 inline constexpr std::size_t kSectorSize = 512;
 // The first and the last sector of a segment each hold a copy of its header.
 inline constexpr std::size_t kSegmentOverhead = 2 * kSectorSize;
@@ -31,8 +31,12 @@ struct SegmentHeader {
   // Random. It seeds the checksums and the filler, so that no payload can imitate a batch or a filler sector.
   std::uint64_t salt = 0;
   FileIdentity identity;
+  // Every batch starts on a multiple of it, and the header copies have their own blocks.
+  std::uint64_t block_size = kSectorSize;
+
+  std::uint64_t get_first_batch_offset() const { return block_size; }
 };
-static_assert(sizeof(SegmentHeader) == 72);
+static_assert(sizeof(SegmentHeader) == 80);
 
 enum class BatchKind : std::uint32_t {
   kIncarnationStart = 1,  // The body is one Predecessor.
@@ -50,7 +54,8 @@ constexpr bool has_items(BatchKind kind) {
   return kind == BatchKind::kReplicatedStart || kind == BatchKind::kItems;
 }
 
-// A batch is one write and one sync. It starts on a sector boundary and is padded with zeros to the next.
+// A batch is one write and one sync. It starts on a block boundary and is padded with zeros to the next, so
+// no commit writes to a block that holds an earlier one.
 struct BatchHeader {
   std::uint64_t checksum = 0;  // Of the rest of the header.
   std::uint64_t body_checksum = 0;
@@ -85,11 +90,11 @@ ByteView view_value(const Value& value) {
   return {reinterpret_cast<const std::uint8_t*>(&value), sizeof(Value)};
 }
 
-constexpr std::uint64_t round_up_to_sector(std::uint64_t size) {
-  return (size + kSectorSize - 1) / kSectorSize * kSectorSize;
+constexpr std::uint64_t round_up(std::uint64_t size, std::uint64_t block_size) {
+  return (size + block_size - 1) / block_size * block_size;
 }
-constexpr std::uint64_t get_batch_size(const BatchHeader& header) {
-  return round_up_to_sector(sizeof(BatchHeader) + header.body_size);
+constexpr std::uint64_t get_batch_size(const SegmentHeader& segment, const BatchHeader& header) {
+  return round_up(sizeof(BatchHeader) + header.body_size, segment.block_size);
 }
 
 std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed = 0);
@@ -116,9 +121,9 @@ class BatchBuffer {
   void append_item(const core::WireMessage auto& item) { core::append_tagged_message(bytes_, item); }
   ByteView get_body() const { return ByteView(bytes_).subspan(sizeof(BatchHeader)); }
   bool is_empty() const { return bytes_.size() == sizeof(BatchHeader); }
-  std::uint64_t get_padded_size() const { return round_up_to_sector(bytes_.size()); }
-  // Returns the sectors to write at `offset`, with the size and checksums of `header` filled in.
-  ByteView encode_batch(BatchHeader header, std::uint64_t salt, std::uint64_t offset);
+  std::uint64_t get_size() const { return bytes_.size(); }
+  // Returns the blocks to write at `offset`, with the size and checksums of `header` filled in.
+  ByteView encode_batch(BatchHeader header, const SegmentHeader& segment, std::uint64_t offset);
   // Keeps the capacity, unless that is far more than the batch has used.
   void clear();
 

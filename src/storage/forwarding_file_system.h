@@ -31,6 +31,7 @@ class ForwardingFileSystem : public LogFileSystem {
   std::unique_ptr<LogFile> lock_directory() override { return base_->lock_directory(); }
   bool is_locked() const override { return base_->is_locked(); }
   std::string get_path() const override { return base_->get_path(); }
+  std::size_t get_block_size() const override { return base_->get_block_size(); }
   std::vector<std::string> list_files() const override { return base_->list_files(); }
   std::unique_ptr<LogFile> open_file(const std::string& name) override { return base_->open_file(name); }
   std::unique_ptr<LogFile> create_file(const std::string& name) override { return base_->create_file(name); }

@@ -18,7 +18,13 @@ GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& 
     : file_system_(file_system),
       node_name_(std::move(node_name)),
       log_(file_system, config, &cache),
-      submitted_position_(log_.get_durable_position()) {}
+      submitted_position_(log_.get_durable_position()) {
+  // Naming their holder makes the logs that were written without replication subject to repair.
+  for (const LogDescription& log : log_.get_catalog().list_logs()) {
+    if (log.is_own && !log.is_replicated())
+      add_log_facts(log.log, {node_name_}, log.end_index, log.expired_index);
+  }
+}
 
 DeliveryAnswer GroupStorage::find_unreplicated_delivery(const OwnershipId& ownership,
                                                         DeliveryStore::ObservedPositions positions) {

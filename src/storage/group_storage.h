@@ -56,6 +56,8 @@ class GroupStorage {
   // For repair. Whether a log was sealed or got other members since the previous call.
   bool take_group_change() { return std::exchange(has_group_changed_, false); }
   const Catalog& get_catalog() { return log_.get_catalog(); }
+  // For repair. See ExpiryMark::due_time.
+  SystemTime get_expiry_time() const { return log_.get_expiry_time(); }
   const std::string& get_node_name() const { return node_name_; }
 
   // Never decreases, and stops at a failure.

@@ -34,7 +34,8 @@ std::optional<WriterProgress> read_writer_progress(LogFileSystem& file_system) {
   const auto file = file_system.open_file(get_segment_name(last_segment.number));
   for (const LogDescription& log : catalog.list_logs()) {
     if (!file || log.log != last_segment.incarnation || !log.is_replicated()) continue;
-    BatchReader reader(*file, last_segment, last_batch.offset + get_batch_size(last_batch.header));
+    BatchReader reader(*file, last_segment,
+                       last_batch.offset + get_batch_size(last_segment, last_batch.header));
     return WriterProgress{last_batch.header.position, reader.read_batch().has_value(), log};
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/entry_reader.h"
+#include "storage/expiry_mark.h"
 
 namespace hst::storage {
 namespace {
@@ -42,7 +43,7 @@ void visit_first_batch(LogFileSystem& file_system, std::uint64_t number, const B
   const auto file = file_system.open_file(get_segment_name(number));
   const auto header = file ? read_segment_header(*file, number) : std::nullopt;
   if (!header) return;
-  BatchReader reader(*file, *header, kSectorSize);
+  BatchReader reader(*file, *header, header->get_first_batch_offset());
   if (const auto batch = reader.read_batch()) callback(*header, *batch);
 }
 
@@ -137,7 +138,8 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
   for (auto& [incarnation, warning] : log.staleness_warnings)
     recovered.warnings.push_back(std::move(warning));
 
-  catalog.remove_missing_segments(numbers);
+  const std::optional<ExpiryMark> expiry_mark = find_expiry_mark(file_system);
+  catalog.remove_missing_segments(numbers, expiry_mark ? expiry_mark->segment_number : UINT64_MAX);
   catalog.end_unreplicated_logs();
   read_open_generations(file_system, catalog, recovered);
   return recovered;

@@ -103,8 +103,8 @@ class LogScanner {
     summary_.history.add_process(segment.header.incarnation);
 
     // Retention removes only the oldest files, so any other incarnation must start at position 0.
-    const bool is_start_of_log =
-        summary_.segments.empty() && first_batch && first_batch->offset == kSectorSize;
+    const bool is_start_of_log = summary_.segments.empty() && first_batch &&
+                                 first_batch->offset == segment.header.get_first_batch_offset();
     const std::uint64_t position = is_start_of_log ? first_batch->header.position : 0;
     if (is_start_of_log)
       summary_.is_prefix_removed = position > 0 || predecessor.incarnation != Incarnation{};

@@ -5,9 +5,12 @@
 namespace hst {
 
 LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storage::Catalog& catalog,
-                     const storage::EntryCache* cache, std::function<void()> read_callback)
+                     const storage::Retention& retention, const storage::EntryCache* cache,
+                     std::function<void()> read_callback)
     : incarnation_(incarnation),
+      file_system_(file_system),
       catalog_(catalog),
+      retention_(retention),
       cache_(cache),
       read_callback_(std::move(read_callback)),
       reader_(file_system),
@@ -15,8 +18,11 @@ LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storag
 
 std::vector<storage::LogDescription> LogSource::list_logs() const {
   std::vector<storage::LogDescription> logs = catalog_.list_logs();
-  if (!cache_) return logs;
+  storage::discard_early_expiry(logs, retention_.get_expiry_time(), file_system_.get_time());
   for (storage::LogDescription& log : logs) {
+    // Its entries name no predecessors, which a consumer must know to order them.
+    if (log.has_unreplicated_origin) log.holder_names.clear();
+    if (!cache_) continue;
     log.member = cache_->get_member_status(log.log);
     log.ranges.push_back(cache_->get_committed_range(log.log));
     log.ranges = storage::list_ranges(storage::make_index_set(log.ranges));

@@ -6,6 +6,7 @@
 #include "storage/catalog.h"
 #include "storage/entry_reader.h"
 #include "storage/mailbox.h"
+#include "storage/retention.h"
 
 namespace hst {
 namespace storage {
@@ -37,7 +38,8 @@ class LogSource {
  public:
   // `cache` may be null. `read_callback` runs on any thread after a read has finished.
   LogSource(LogFileSystem& file_system, Incarnation incarnation, storage::Catalog& catalog,
-            const storage::EntryCache* cache, std::function<void()> read_callback);
+            const storage::Retention& retention, const storage::EntryCache* cache,
+            std::function<void()> read_callback);
 
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
@@ -57,7 +59,9 @@ class LogSource {
   Duration serve_requests();
 
   const Incarnation incarnation_;
+  const LogFileSystem& file_system_;
   storage::Catalog& catalog_;
+  const storage::Retention& retention_;
   const storage::EntryCache* const cache_;
   const std::function<void()> read_callback_;
   storage::EntryReader reader_;  // The worker's own.

@@ -11,6 +11,8 @@ namespace hst::storage {
 namespace {
 
 constexpr std::uint64_t kMinSegmentSize = 4 << 10;
+// Three of them hold the header copies and the end marker.
+constexpr std::uint64_t kMinSegmentBlockCount = 8;
 constexpr std::uint64_t kMaxSegmentSize = 1 << 30;
 constexpr Duration kMaintenanceInterval = std::chrono::seconds{1};
 // Between the chunks of a spare that is ahead of the commits. A chunk occupies the CPU or the disk for about
@@ -23,7 +25,7 @@ constexpr Duration kLazyDelay = std::chrono::milliseconds{5};
 constexpr std::size_t kMaxSyncDurationCount = 8192;
 
 // Retention removes whole segments, so one segment must be a small part of `retention_size`.
-std::uint64_t select_max_segment_size(const DeliveryLogConfig& config) {
+std::uint64_t select_max_segment_size(const DeliveryLogConfig& config, std::uint64_t block_size) {
   if (config.segment_size < kMinSegmentSize || config.segment_size > kMaxSegmentSize) {
     throw Error(
         ErrorKind::kInvalidArgument,
@@ -34,7 +36,8 @@ std::uint64_t select_max_segment_size(const DeliveryLogConfig& config) {
                 fmt::format("delivery log: retention_size={} and retention_age={}ns must be positive",
                             config.retention_size, config.retention_age.count()));
   }
-  return std::clamp(config.retention_size / 4, kMinSegmentSize, config.segment_size);
+  return std::max(std::min(config.retention_size / 4, config.segment_size),
+                  kMinSegmentBlockCount * block_size);
 }
 
 }  // namespace
@@ -46,17 +49,17 @@ PhysicalLog::Workers::~Workers() {
 
 PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& config, const EntryCache* cache)
     : file_system_(file_system),
-      max_segment_size_(select_max_segment_size(config)),
+      max_segment_size_(select_max_segment_size(config, file_system.get_block_size())),
       data_kind_(cache ? BatchKind::kItems : BatchKind::kRecords),
       directory_lock_(file_system.lock_directory()),
       incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
       recovered_(recover_log(file_system, config, catalog_)),
-      retention_(file_system, catalog_, config),
+      retention_(file_system, catalog_, config, /*is_replicated=*/cache != nullptr),
       preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
       queue_(data_kind_, cache ? kLazyDelay : Duration::zero()),
       writer_(file_system, preparer_, catalog_, config.retention_age),
       sync_durations_(kMaxSyncDurationCount),
-      source_(file_system, incarnation_, catalog_, cache, [this] { report_progress(); }),
+      source_(file_system, incarnation_, catalog_, retention_, cache, [this] { report_progress(); }),
       workers_{create_worker(&PhysicalLog::run_sync_step),
                create_worker(&PhysicalLog::run_maintenance_step)} {
   start_incarnation();
@@ -79,7 +82,7 @@ void PhysicalLog::start_incarnation() {
   recovered_.history.add_process(incarnation_);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
-  retention_.set_active_size(SegmentPreparer::get_first_segment_size(max_segment_size_));
+  retention_.set_active_size(preparer_.get_first_segment_size());
   BatchBuffer buffer;
   buffer.append_bytes(view_value(recovered_.predecessor));
   submit_batch(data_kind_ == BatchKind::kItems ? BatchKind::kReplicatedStart : BatchKind::kIncarnationStart,

@@ -11,7 +11,6 @@
 
 #include "hst/error.h"
 #include "hst/log_file_system.h"
-#include "storage/format.h"
 #include "storage/thread_worker.h"
 
 namespace hst {
@@ -78,11 +77,11 @@ class PosixFile final : public LogFile {
     if (error_number != 0) throw_storage_error("drop the cache of", path_, error_number);
   }
 
-  // Before Linux 6.1, only a write shows whether the file system and the device accept single sectors.
+  // Before Linux 6.1, only a write shows whether the file system and the device accept single blocks.
   void bypass_cache() override {
     if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
     is_direct_ = true;
-    if (write_prefix(0, Bytes(storage::kSectorSize)) > 0) return;
+    if (write_prefix(0, Bytes(LogFileSystem::kDefaultBlockSize)) > 0) return;
     is_direct_ = false;
     if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
   }

@@ -46,10 +46,18 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
 
 // A node whose disk has failed is silent, so the others replace its copies after repair_delay.
 void RangeRepairer::handle_message(const std::string& node_name, ByteView message, TimePoint now) {
-  const auto decoded = core::decode_tagged_message<RepairMessage>(message);
+  auto decoded = core::decode_tagged_message<RepairMessage>(message);
   if (!decoded || storage_.get_failure()) return;
-  std::visit(Overloaded{[&](const InventoryRequest& request) { answer_request(node_name, request); },
-                        [&](const InventoryReply& reply) { handle_reply(node_name, reply, now); },
+  const auto trailer = core::decode_tagged_message<std::variant<InventoryTrailer>>(message);
+  const SystemTime expiry_time = trailer ? std::get<InventoryTrailer>(*trailer).expiry_time : SystemTime{};
+  std::visit(Overloaded{[&](InventoryRequest& request) {
+                          discard_early_expiry(request.logs, expiry_time, storage_.get_time());
+                          answer_request(node_name, request);
+                        },
+                        [&](InventoryReply& reply) {
+                          discard_early_expiry(reply.logs, expiry_time, storage_.get_time());
+                          handle_reply(node_name, reply, now);
+                        },
                         [&](const CopyRequest& request) { receiver_.store_copy(node_name, request, now); },
                         [&](const CopyConfirmation& confirmation) {
                           if (sender_.handle_confirmation(confirmation, now)) schedule_round(now);
@@ -134,7 +142,7 @@ void RangeRepairer::answer_request(const std::string& node_name, const Inventory
     learn_facts(own, *other);
     reply.logs.push_back(std::move(own));
   }
-  send_message(host_, node_name, reply);
+  send_message(host_, node_name, reply, InventoryTrailer{storage_.get_expiry_time()});
 }
 
 void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply, TimePoint now) {
@@ -181,6 +189,7 @@ bool RangeRepairer::is_leaving() const {
 std::vector<LogDescription> RangeRepairer::list_inventory_logs() const {
   if (storage_.get_failure()) return {};
   std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
+  discard_early_expiry(logs, storage_.get_expiry_time(), storage_.get_time());
   std::erase_if(logs, [](const LogDescription& log) {
     return !log.is_replicated() || (log.closed_ranges.empty() && !has_missing_prefix(log));
   });
@@ -222,7 +231,8 @@ void RangeRepairer::start_round(TimePoint now) {
     if (!peer.silence_start) peer.silence_start = now;
     peer.pending_reply_count = messages.size();
     pending_reply_count_ += messages.size();
-    for (const InventoryRequest& message : messages) send_message(host_, name, message);
+    for (const InventoryRequest& message : messages)
+      send_message(host_, name, message, InventoryTrailer{storage_.get_expiry_time()});
   }
 }
 

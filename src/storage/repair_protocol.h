@@ -69,9 +69,16 @@ struct CopyConfirmation {
 
 using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation>;
 
-void send_message(RepairHost& host, const std::string& node_name, const auto& message) {
+// It follows an InventoryRequest or InventoryReply, where earlier releases ignore it.
+struct InventoryTrailer {
+  static constexpr std::uint8_t kType = 5;
+  SystemTime expiry_time;  // The sender's ExpiryMark::due_time.
+  HST_WIRE_FIELDS(expiry_time)
+};
+
+void send_message(RepairHost& host, const std::string& node_name, const auto&... parts) {
   Bytes bytes;
-  core::append_tagged_message(bytes, message);
+  (core::append_tagged_message(bytes, parts), ...);
   host.send_repair_message(node_name, bytes);
 }
 

@@ -42,6 +42,7 @@ class Replay {
           if (!replayer_.replay_prefix(log)) break;
         }
       }
+      if (batch.header.kind == BatchKind::kRecords) scanned_logs_.insert(segment.incarnation);
       visit_records(batch, [&](const DeliveryRecord& record) {
         ++summary_.record_count;
         callback_({record, segment.incarnation, batch.header.time, {}, 0, batch.header.position});
@@ -102,8 +103,10 @@ class Replay {
 
   std::vector<LogDescription> list_logs() const {
     std::vector<LogDescription> logs = replayer_.list_logs();
-    if (is_limited_to_own_logs_)
-      std::erase_if(logs, [](const LogDescription& log) { return !log.is_own || !log.is_replicated(); });
+    if (!is_limited_to_own_logs_) return logs;
+    std::erase_if(logs, [&](const LogDescription& log) {
+      return !log.is_own || !log.is_replicated() || scanned_logs_.contains(log.log);
+    });
     return logs;
   }
 
@@ -125,8 +128,10 @@ class Replay {
       summary_.uncertain_ends.push_back(fmt::format(
           "log {:016x}: only its group knows whether its last records are committed", log.log.get_value()));
     } else {
-      summary_.warnings.push_back(fmt::format(
-          "log {:016x} is not sealed, so other members may hold later records", log.log.get_value()));
+      // A reader of several directories chooses them, and may have every member's.
+      (is_limited_to_own_logs_ ? summary_.uncertain_ends : summary_.warnings)
+          .push_back(fmt::format("log {:016x} is not sealed, so other members may hold later records",
+                                 log.log.get_value()));
     }
   }
 
@@ -134,6 +139,7 @@ class Replay {
   ReplaySummary summary_;
   EntryReplayer replayer_;
   bool is_limited_to_own_logs_ = false;
+  std::set<Incarnation> scanned_logs_;  // Without replication. The scan itself passes their records on.
   std::set<Incarnation> live_logs_;
   std::map<Incarnation, std::string> stale_ends_;
 };
@@ -149,7 +155,7 @@ ReplaySummary replay_delivery_log(const std::string& directory, const ReplayCall
   const auto file_system = make_posix_file_system(directory);
   const bool is_current = storage::wait_for_recorded_commits(*file_system);
   ReplaySummary summary = replay_delivery_log(*file_system, callback);
-  if (!is_current) summary.warnings.emplace_back("the node's disk is behind its log");
+  if (!is_current) summary.uncertain_ends.emplace_back("the node's disk is behind its log");
   return summary;
 }
 

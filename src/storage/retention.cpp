@@ -2,6 +2,22 @@
 
 namespace hst::storage {
 
+Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
+                     bool is_replicated)
+    : file_system_(file_system),
+      catalog_(catalog),
+      max_size_(config.retention_size),
+      max_age_(config.retention_age),
+      mark_(is_replicated ? find_expiry_mark(file_system) : std::nullopt) {
+  remove_expiry_marks(file_system, mark_);
+  if (is_replicated && !mark_) {
+    const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+    mark_ = ExpiryMark{numbers.empty() ? 0 : numbers.front() - 1};
+    store_expiry_mark(file_system, *mark_, *mark_);
+  }
+  if (mark_) expiry_time_ = mark_->due_time;
+}
+
 void Retention::add_finished_segment(const SegmentSummary& segment) {
   finished_size_ += segment.size;
   new_segments_.add_value(segment);
@@ -12,10 +28,17 @@ Retention::Result Retention::expire_segments() {
   Result result;
   for (; is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();
+    // Before the catalog reports the expiry.
+    if (mark_ && is_too_old(segment))
+      expiry_time_ = std::max(expiry_time_.load(), segment.last_write_time + max_age_);
     if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number); !expiry.is_expired) {
       result.blocking_generations = std::move(expiry.blocking_generations);
       result.blocked_segment_number = segment.number;
       break;
+    }
+    if (mark_) {
+      const ExpiryMark previous_mark = std::exchange(*mark_, {segment.number, expiry_time_});
+      store_expiry_mark(file_system_, *mark_, previous_mark);
     }
     // Each removal is durable before the next, so that a power loss leaves no gap.
     file_system_.expire_file(get_segment_name(segment.number));
@@ -26,9 +49,12 @@ Retention::Result Retention::expire_segments() {
   return result;
 }
 
+bool Retention::is_too_old(const SegmentSummary& segment) const {
+  return file_system_.get_time() - segment.last_write_time > max_age_;
+}
+
 bool Retention::is_oldest_segment_due() const {
-  return !segments_.empty() && (get_retained_size() > max_size_ ||
-                                file_system_.get_time() - segments_.front().last_write_time > max_age_);
+  return !segments_.empty() && (get_retained_size() > max_size_ || is_too_old(segments_.front()));
 }
 
 }  // namespace hst::storage

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <deque>
 
-#include "storage/catalog.h"
+#include "storage/expiry_mark.h"
 #include "storage/log_scanner.h"
 #include "storage/mailbox.h"
 
@@ -12,17 +12,16 @@ namespace hst::storage {
 // Removes the oldest finished segments. Only one worker calls expire_segments(); the rest is thread-safe.
 class Retention {
  public:
-  Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config)
-      : file_system_(file_system),
-        catalog_(catalog),
-        max_size_(config.retention_size),
-        max_age_(config.retention_age) {}
+  // Only a replicated node keeps an ExpiryMark, because only repair can restore what was lost.
+  Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
+            bool is_replicated);
 
   void add_finished_segment(const SegmentSummary& segment);
   void set_active_size(std::uint64_t size) { active_size_ = size; }
   void set_index_size(std::uint64_t size) { index_size_.store(size, std::memory_order_relaxed); }
   std::uint64_t get_retained_size() const { return finished_size_ + active_size_ + index_size_; }
   bool has_excess_segments() const { return finished_size_ > 0 && get_retained_size() > max_size_; }
+  SystemTime get_expiry_time() const { return expiry_time_; }
 
   struct Result {
     std::vector<SegmentSummary> expired_segments;
@@ -32,12 +31,15 @@ class Retention {
   Result expire_segments();
 
  private:
+  bool is_too_old(const SegmentSummary& segment) const;
   bool is_oldest_segment_due() const;
 
   LogFileSystem& file_system_;
   Catalog& catalog_;
   const std::uint64_t max_size_;
   const Duration max_age_;
+  std::optional<ExpiryMark> mark_;       // The worker's own.
+  std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   Mailbox<SegmentSummary> new_segments_;
   std::deque<SegmentSummary> segments_;  // The worker's own. Oldest first.
   std::atomic<std::uint64_t> finished_size_ = 0;

@@ -24,13 +24,14 @@ constexpr const char* kTemporaryName = "preparing";
 SegmentPreparer::SegmentPreparer(LogFileSystem& file_system, Incarnation incarnation,
                                  std::uint64_t first_number, std::uint64_t max_segment_size)
     : file_system_(file_system),
-      max_segment_size_(round_up_to_sector(max_segment_size)),
+      max_segment_size_(round_up(max_segment_size, file_system.get_block_size())),
       request_{.number = first_number,
-               .size = get_first_segment_size(max_segment_size),
-               .incarnation = incarnation} {}
+               .size = get_first_segment_size(),
+               .incarnation = incarnation,
+               .block_size = file_system.get_block_size()} {}
 
-std::uint64_t SegmentPreparer::get_first_segment_size(std::uint64_t max_segment_size) {
-  return std::min(kFirstSegmentSize, round_up_to_sector(max_segment_size));
+std::uint64_t SegmentPreparer::get_first_segment_size() const {
+  return std::min(kFirstSegmentSize, max_segment_size_);
 }
 
 void SegmentPreparer::request_spare() {
@@ -88,7 +89,7 @@ SegmentPreparer::StepResult SegmentPreparer::advance_job(Job& job) {
     if (job.written_size < header.size && job.written_size >= get_target_size(job)) return StepResult::kAhead;
   }
   if (job.written_size == header.size) {
-    file->lock_suffix(kSectorSize);
+    file->lock_suffix(header.get_first_batch_offset());
     file_system_.rename_file(kTemporaryName, name);
     file_system_.sync_directory();
     return finish_job(State::kReady);

@@ -21,7 +21,7 @@ class SegmentPreparer {
   SegmentPreparer(LogFileSystem& file_system, Incarnation incarnation, std::uint64_t first_number,
                   std::uint64_t max_segment_size);
 
-  static std::uint64_t get_first_segment_size(std::uint64_t max_segment_size);
+  std::uint64_t get_first_segment_size() const;
 
   // Requests the successor of the segment that was taken last.
   void request_spare();

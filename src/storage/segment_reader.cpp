@@ -45,16 +45,16 @@ std::optional<SegmentHeader> find_header_copy(const LogFile& file) {
 // The sectors of one segment, without the trailing header copy.
 struct SectorView {
   ByteView bytes;
-  std::uint64_t salt;
+  const SegmentHeader& segment;
 
   std::optional<BatchHeader> find_header(std::uint64_t offset) const {
     if (offset >= bytes.size()) return {};
-    return decode_batch_header(bytes.subspan(offset), salt, offset);
+    return decode_batch_header(bytes.subspan(offset), segment.salt, offset);
   }
 
   std::optional<Batch> find_batch(std::uint64_t offset) const {
     const auto header = find_header(offset);
-    if (!header || get_batch_size(*header) > bytes.size() - offset) return {};
+    if (!header || get_batch_size(segment, *header) > bytes.size() - offset) return {};
     const ByteView body = bytes.subspan(offset + sizeof(BatchHeader), header->body_size);
     if (!is_body_valid(*header, body)) return {};
     return Batch{*header, offset, body};
@@ -63,7 +63,7 @@ struct SectorView {
   std::uint64_t get_filler_size(std::uint64_t begin, std::uint64_t end) const {
     std::uint64_t size = 0;
     for (std::uint64_t offset = begin; offset < end; offset += kSectorSize) {
-      if (is_filler(bytes.subspan(offset, kSectorSize), salt, offset)) size += kSectorSize;
+      if (is_filler(bytes.subspan(offset, kSectorSize), segment.salt, offset)) size += kSectorSize;
     }
     return size;
   }
@@ -73,11 +73,12 @@ struct SectorView {
   bool is_unwritten_or_torn(std::uint64_t offset) const {
     if (offset >= bytes.size()) return true;
     if (const auto header = find_header(offset)) {
-      const std::uint64_t end = offset + get_batch_size(*header);
+      const std::uint64_t end = offset + get_batch_size(segment, *header);
       return end <= bytes.size() && get_filler_size(offset, end) > 0 &&
              get_filler_size(end, bytes.size()) == bytes.size() - end;
     }
-    for (std::uint64_t later_offset = offset; later_offset < bytes.size(); later_offset += kSectorSize) {
+    for (std::uint64_t later_offset = offset; later_offset < bytes.size();
+         later_offset += segment.block_size) {
       if (find_header(later_offset)) return false;
     }
     return get_filler_size(offset, offset + kSectorSize) > 0;
@@ -108,18 +109,18 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
 
   buffer.resize(std::min({status.size, header->size - kSectorSize, committed_size.value_or(UINT64_MAX)}));
   const std::size_t read_size = read_pages(file, 0, buffer);
-  const SectorView sectors{ByteView(buffer).first(read_size - read_size % kSectorSize), header->salt};
+  const SectorView sectors{ByteView(buffer).first(read_size - read_size % kSectorSize), *header};
 
   Segment segment{.header = *header, .status = status};
-  std::uint64_t tail_offset = kSectorSize;
-  for (std::uint64_t offset = kSectorSize; offset < sectors.bytes.size();) {
+  std::uint64_t tail_offset = header->get_first_batch_offset();
+  for (std::uint64_t offset = tail_offset; offset < sectors.bytes.size();) {
     if (const auto batch = sectors.find_batch(offset)) {
       segment.batches.push_back(*batch);
       segment.last_write_time = batch->header.time;
-      offset += get_batch_size(batch->header);
+      offset += get_batch_size(*header, batch->header);
       tail_offset = offset;
     } else {
-      offset += kSectorSize;
+      offset += header->block_size;
     }
   }
   if (const auto torn_header = sectors.find_header(tail_offset)) segment.last_write_time = torn_header->time;
@@ -130,11 +131,11 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
 std::optional<Batch> BatchReader::read_batch() {
   if (!fill_window(kSectorSize)) return {};
   const auto header = decode_batch_header(window_, header_.salt, offset_);
-  if (!header || !fill_window(get_batch_size(*header))) return {};
+  if (!header || !fill_window(get_batch_size(header_, *header))) return {};
   const Batch batch{*header, offset_, window_.subspan(sizeof(BatchHeader), header->body_size)};
   if (!is_body_valid(*header, batch.body)) return {};
-  offset_ += get_batch_size(*header);
-  window_ = window_.subspan(get_batch_size(*header));
+  offset_ += get_batch_size(header_, *header);
+  window_ = window_.subspan(get_batch_size(header_, *header));
   return batch;
 }
 

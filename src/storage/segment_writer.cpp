@@ -8,14 +8,11 @@
 #include "hst/error.h"
 
 namespace hst::storage {
-namespace {
 
 // The kSegmentEnd batch and the header copy must still fit after a batch.
-std::uint64_t get_required_size(const PendingBatch& batch) {
-  return batch.buffer.get_padded_size() + 2 * kSectorSize;
+std::uint64_t SegmentWriter::get_required_size(const PendingBatch& batch) const {
+  return round_up(batch.buffer.get_size(), block_size_) + 2 * block_size_;
 }
-
-}  // namespace
 
 SegmentWriter::StepResult SegmentWriter::advance_commit(PendingBatch& batch) {
   switch (state_) {
@@ -56,7 +53,7 @@ void SegmentWriter::add_checkpoint(PendingBatch& batch) const {
 
 SegmentWriter::StepResult SegmentWriter::start_rotation(PendingBatch& batch) {
   state_ = State::kAwaitingSpare;
-  std::optional<SegmentFile> spare = preparer_.take_spare(kSectorSize + get_required_size(batch));
+  std::optional<SegmentFile> spare = preparer_.take_spare(block_size_ + get_required_size(batch));
   if (!spare) return StepResult::kSpareNeeded;
   next_ = std::move(*spare);
   if (!active_.file) return start_segment(batch);
@@ -68,7 +65,7 @@ SegmentWriter::StepResult SegmentWriter::start_rotation(PendingBatch& batch) {
 
 SegmentWriter::StepResult SegmentWriter::start_segment(PendingBatch& batch) {
   active_ = std::exchange(next_, {});
-  write_offset_ = kSectorSize;
+  write_offset_ = active_.header.get_first_batch_offset();
   first_data_time_.reset();
   return write_batch(batch, State::kBatchWritten);
 }
@@ -79,7 +76,7 @@ SegmentWriter::StepResult SegmentWriter::write_batch(PendingBatch& batch, State 
                      .body_size = static_cast<std::uint32_t>(batch.buffer.get_body().size()),
                      .kind = batch.kind};
   active_.file->write_at(write_offset_,
-                         batch.buffer.encode_batch(written_header_, active_.header.salt, write_offset_));
+                         batch.buffer.encode_batch(written_header_, active_.header, write_offset_));
   state_ = next_state;
   return StepResult::kSyncNeeded;
 }
@@ -98,7 +95,7 @@ void SegmentWriter::publish_batch(const PendingBatch& batch) {
   catalog_.apply_batch(active_.header, {written_header_, write_offset_,
                                         batch.buffer.get_body().first(written_header_.body_size)});
   ++position_;
-  write_offset_ += get_batch_size(written_header_);
+  write_offset_ += get_batch_size(active_.header, written_header_);
   active_.file->lock_suffix(write_offset_);
   preparer_.set_used_fraction(static_cast<double>(write_offset_) / static_cast<double>(active_.header.size));
   if (has_data_ && !first_data_time_) first_data_time_ = written_header_.time;

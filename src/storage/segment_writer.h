@@ -20,7 +20,8 @@ class SegmentWriter {
       : file_system_(file_system),
         preparer_(preparer),
         catalog_(catalog),
-        max_segment_age_(max_segment_age) {}
+        max_segment_age_(max_segment_age),
+        block_size_(file_system.get_block_size()) {}
 
   enum class StepResult : std::uint8_t { kSyncNeeded, kSpareNeeded, kCommitted };
   // Call it with the same batch until that is committed.
@@ -35,6 +36,7 @@ class SegmentWriter {
  private:
   enum class State : std::uint8_t { kIdle, kAwaitingSpare, kMarkerWritten, kBatchWritten };
 
+  std::uint64_t get_required_size(const PendingBatch& batch) const;
   void add_checkpoint(PendingBatch& batch) const;
   StepResult start_rotation(PendingBatch& batch);
   StepResult start_segment(PendingBatch& batch);
@@ -46,6 +48,7 @@ class SegmentWriter {
   SegmentPreparer& preparer_;
   Catalog& catalog_;
   const Duration max_segment_age_;
+  const std::uint64_t block_size_;
   State state_ = State::kIdle;
   SegmentFile active_;
   SegmentFile next_;  // During a rotation.

@@ -4,6 +4,9 @@ import subprocess
 from pathlib import Path
 
 IMAGE_SIZE = "1G"
+# With data=journal, ext4 also buffers O_DIRECT writes, like a device's volatile write cache. The long commit
+# interval leaves it to fdatasync to store them.
+MOUNT_OPTIONS = "loop,noinit_itable,data=journal,commit=3600"
 
 
 def run_command(*arguments: str | Path) -> None:
@@ -20,7 +23,7 @@ class BlockDevice:
         self.mount_image()
 
     def mount_image(self) -> None:
-        run_command("mount", "-o", "loop,noinit_itable", self.image_path, self.mount_point)
+        run_command("mount", "-o", MOUNT_OPTIONS, self.image_path, self.mount_point)
 
     def unmount_image(self) -> None:
         run_command("umount", "--lazy", self.mount_point)

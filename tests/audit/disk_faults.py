@@ -11,6 +11,7 @@ from pathlib import Path
 
 SECTOR_SIZE = 512
 SALT_OFFSET = 48
+BLOCK_SIZE_OFFSET = 72
 BATCH_HEADER = struct.Struct("<QQQQII")
 RECORDS_KIND = 2
 
@@ -27,18 +28,19 @@ class Segment:
         self.path = path
         self.content = path.read_bytes()
         (self.salt,) = struct.unpack_from("<Q", self.content, SALT_OFFSET)
+        self.block_size = struct.unpack_from("<Q", self.content, BLOCK_SIZE_OFFSET)[0] or SECTOR_SIZE
         self.batches: list[range] = []
         self.next_position = 0
-        self.end_offset = SECTOR_SIZE
+        self.end_offset = self.block_size
         while self.count_free_sectors() > 0 and not self.is_filler(self.end_offset):
             _, _, position, _, size, _ = BATCH_HEADER.unpack_from(self.content, self.end_offset)
             batch = range(self.end_offset, self.end_offset + BATCH_HEADER.size + size)
             self.batches.append(batch)
             self.next_position = position + 1
-            self.end_offset = batch.stop + -batch.stop % SECTOR_SIZE
+            self.end_offset = batch.stop + -batch.stop % self.block_size
 
     def count_free_sectors(self) -> int:
-        return (len(self.content) - self.end_offset) // SECTOR_SIZE - 1
+        return int(len(self.content) - self.end_offset - self.block_size) // SECTOR_SIZE
 
     def get_seed(self, offset: int) -> int:
         return int((self.salt + offset) % 2**64)

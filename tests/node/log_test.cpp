@@ -46,6 +46,36 @@ TEST_F(LogTest, SecondNodeIsRefusedAfterLockFileIsDeleted) {
   EXPECT_THAT(second.read_errors(), HasSubstr("locked by a running node"));
 }
 
+TEST_F(LogTest, DirectoryOfAnotherClusterIsRefused) {
+  create_cluster(1);
+  start_node("gateway-0");
+  stop_node("gateway-0", SIGKILL);
+  remove_all(cluster_.credentials_directory);
+  create_cluster(1);
+  RunningProgram node({"node", "--cluster", cluster_.path, "--name", "gateway-0"});
+  run_loop_until([&] { return !node.read_output().empty() || node.get_process().poll_exit(); });
+  ASSERT_THAT(node.read_errors(), HasSubstr("belongs to another cluster or node"));
+
+  for (const auto& file : std::filesystem::directory_iterator(cluster_.get_node("gateway-0").log_directory)) {
+    if (node.read_errors().find("delete " + file.path().string()) != std::string::npos) remove(file.path());
+  }
+  start_node("gateway-0");
+}
+
+TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
+  start_cluster(3, kOneCopy);
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  exchange_order(terminal);
+  for (const ClusterNode& node : cluster_.nodes) stop_node(node.name, SIGKILL);
+  write_cluster_file(cluster_.path, cluster_.nodes, {});
+  for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
+  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
+  ASSERT_EQ(drain.exit_status, 0) << drain.errors;
+  stop_node("gateway-0", SIGTERM);
+  remove_all(cluster_.get_node("gateway-0").log_directory);
+  EXPECT_EQ(read_feed(), to_text(terminal.order_bytes));
+}
+
 TEST_F(LogTest, SingleCopyAcknowledgesNothingAfterDirectoryIsReplaced) {
   Terminal& terminal = start_trading(kOneCopy);
   std::filesystem::copy(log_directory, get_path("copy"));

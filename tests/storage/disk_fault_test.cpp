@@ -47,6 +47,35 @@ TEST(TornWriteTest, EverySubsetOfSectorsResolves) {
   }
 }
 
+// Returns whether the acknowledged records survive a power loss that destroys a 4 KiB block of the next
+// commit.
+bool survives_torn_block(std::size_t reported_block_size, std::uint64_t seed) {
+  LogHarness harness(seed);
+  harness.disk.set_block_size(reported_block_size);
+  harness.config.segment_size = 32 << 10;
+  const Incarnation incarnation = harness.restart_log();
+  const std::string text(1 + seed % 20, 'x');
+  harness.commit_each_byte(1, text);
+  harness.disk.crash_after(1);
+  EXPECT_THROW(harness.commit_text(1, std::string(1 + seed * 97, 'y')), Error);
+  harness.log.reset();
+  harness.disk.clear_faults();
+  harness.disk.lose_power_within_block(4096);
+  harness.restart_log();
+  EXPECT_THAT(harness.find_delivery(1, incarnation),
+              testing::AnyOf(kUnknownAnswer, make_delivered_answer(text.size())));
+  return replay_text(harness.disk).text == text;
+}
+
+TEST(TornWriteTest, DestroyedBlockHoldsNoCommittedBatch) {
+  std::size_t sector_loss_count = 0;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    EXPECT_TRUE(survives_torn_block(4096, seed)) << "seed=" << seed;
+    if (!survives_torn_block(kSectorSize, seed)) ++sector_loss_count;
+  }
+  EXPECT_GT(sector_loss_count, 0) << "the fault must destroy batches that share a block, as in version 2";
+}
+
 TEST(CorruptionTest, ReadErrorDamagesOnlyItsPage) {
   struct TestCase {
     const char* name;
@@ -141,9 +170,11 @@ TEST_F(DiskFaultTest, SecondHeaderCopyReplacesFirst) {
 
 TEST_F(DiskFaultTest, NewerFormatVersionIsRefused) {
   edit_device(*this, [](Snapshot& files) {
-    storage::encode_new_segment({.version = 3, .number = 1, .size = 4096}, 0, get_sector(files, 1, 0));
+    storage::encode_new_segment({.version = storage::kFormatVersion + 1, .number = 1, .size = 4096}, 0,
+                                get_sector(files, 1, 0));
   });
-  EXPECT_THAT([&] { restart_log(); }, match_error("format version 3"));
+  EXPECT_THAT([&] { restart_log(); },
+              match_error("format version " + std::to_string(storage::kFormatVersion + 1)));
 }
 
 TEST_F(DiskFaultTest, EmptyDiskIsUnknown) {

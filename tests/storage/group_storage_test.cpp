@@ -132,6 +132,27 @@ TEST_F(GroupStorageTest, ClosedRangeWithAReadErrorLeavesTheCatalog) {
   EXPECT_THAT(get_source().list_logs().at(0).ranges, IsEmpty());
 }
 
+TEST_F(GroupStorageTest, UnreadableFirstSegmentIsDamage) {
+  restart_storage();
+  const Incarnation first_process = group->get_incarnation();
+  restart_storage();
+  const Incarnation second_process = group->get_incarnation();
+  group.reset();
+  sim::MemoryDisk::Snapshot files = disk.take_snapshot();
+  std::ranges::fill(files.at(storage::get_segment_name(1)).bytes, 0);
+  disk.restore_snapshot(files, sim::MemoryDisk::RestoreMode::kBlockLevel);
+  restart_storage();
+  EXPECT_TRUE(group->get_disk_history().is_damaged_since(first_process));
+  EXPECT_TRUE(group->get_disk_history().is_intact_since(second_process));
+}
+
+TEST_F(GroupStorageTest, ReplayOfOwnLogWithoutSealHasAnUncertainEnd) {
+  restart_storage();
+  write_closed_generation(kFirst, 0, "ab");
+  group.reset();
+  EXPECT_THAT(replay_text(disk).uncertain_ends, ElementsAre(HasSubstr("not sealed")));
+}
+
 TEST_F(GroupStorageTest, OpenGenerationBlocksRetentionUntilRewritten) {
   config.retention_size = 4 * config.segment_size;
   open_first_generation();
@@ -190,6 +211,8 @@ TEST_F(GroupStorageTest, SkippedGenerationIsNoDamage) {
   restart_storage();
   write_closed_generation(kFirst, 0, "ab");
   write_closed_generation({kLog, 3}, 4, "ef");
+  group->mark_sealed(kLog, 6);
+  group->flush_changes();
   const ReplayedText replayed = replay_text(disk);
   EXPECT_THAT(replayed.damage, IsEmpty());
   EXPECT_THAT(replayed.uncertain_ends, ElementsAre(HasSubstr("entries [2, 4)")));
@@ -247,8 +270,8 @@ TEST_F(GroupStorageTest, ReaderOfRunningNodeWaitsForCommitMarkAndNoticesFailedDi
   group->flush_changes();
   group->mark_committed(id, 1);
   const ReplayedText replayed = replay_text(directory.get_path());
-  EXPECT_TRUE(replayed.text == "a" || !replayed.warnings.empty());
-  EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
+  EXPECT_TRUE(replayed.text == "a" || !replayed.uncertain_ends.empty());
+  EXPECT_THAT(replayed.uncertain_ends, testing::Each(HasSubstr("behind its log")));
 
   is_failing = true;
   append_each_byte(id, 1, "b");

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -115,6 +116,20 @@ TEST_F(RealDirectoryTest, KilledWriterResolves) {
   EXPECT_THAT(summary.record_count, testing::AnyOf(acknowledged_count, acknowledged_count + 1));
   EXPECT_EQ(log.find_delivery(make_ownership(1, incarnation), {}),
             make_delivered_answer(summary.record_count * payload.size()));
+}
+
+TEST_F(RealDirectoryTest, CommitLeavesTheBlocksOfEarlierCommitsUnchanged) {
+  constexpr std::size_t kBlockSize = 4096;
+  DeliveryLog log(directory);
+  const auto commit_and_read = [&](std::uint64_t connection, std::string_view text) {
+    log.append_record(make_record(connection, 0, text));
+    log.flush_records();
+    std::ifstream file(directory + "/000000000001.segment");
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  const std::string before = commit_and_read(1, "first order");
+  const std::size_t committed_size = (before.find("first order") / kBlockSize + 1) * kBlockSize;
+  EXPECT_TRUE(commit_and_read(2, "second order").starts_with(before.substr(0, committed_size)));
 }
 
 TEST_F(RealDirectoryTest, RenamedDirectoryResolves) {

@@ -21,7 +21,7 @@ struct CrashHistory : LogHarness {
     std::uint64_t appended = 0;
   };
 
-  CrashHistory() : LogHarness(draw_below(1'000'000)) {}
+  CrashHistory() : LogHarness(draw_below(1'000'000)) { disk.set_block_size(draw_below(2) == 0 ? 512 : 4096); }
 
   void run_until_crash() {
     disk.crash_after(draw_below(81));

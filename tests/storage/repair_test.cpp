@@ -292,6 +292,69 @@ TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
   EXPECT_EQ(list_reporters(), "");
 }
 
+TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
+  constexpr std::chrono::days kRetentionAge{7};
+  for (const bool is_clock_corrected : {true, false}) {
+    SCOPED_TRACE(is_clock_corrected);
+    for (auto& [name, node] : nodes) {
+      node.config.retention_age = kRetentionAge;
+      node.kill_process();
+      node.start_process();
+    }
+    Node& node = nodes.at("a");
+    node.disk.set_clock_offset(kRetentionAge + (is_clock_corrected ? 24h : 24h * 100));
+    node.advance_time(8s);
+    ASSERT_EQ(list_holders(), "bc");
+    run_for(8s);
+    if (is_clock_corrected) node.disk.set_clock_offset({});
+    node.kill_process();
+    node.start_process();
+    run_for(25s);
+    ASSERT_EQ(list_holders(), "abc");
+    if (!is_clock_corrected) continue;
+    EXPECT_EQ(node.get_source().list_logs().at(0).expired_index, 0);
+    for (const char* name : {"b", "c"}) {
+      restart_with_empty_disk(name);
+      run_for(25s);
+      ASSERT_EQ(list_holders(), "abc");
+    }
+  }
+}
+
+TEST_F(RepairTest, DeletedFirstSegmentsAreRestored) {
+  Node& node = nodes.at("a");
+  node.kill_process();
+  node.start_process();
+  node.kill_process();
+  const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(node.disk.list_files());
+  for (const std::uint64_t number : std::span(numbers).first(numbers.size() - storage::kWritableSegmentCount))
+    node.disk.remove_file(storage::get_segment_name(number));
+  node.start_process();
+  ASSERT_EQ(list_holders(), "bc");
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "abc");
+}
+
+TEST_F(RepairTest, LogWrittenWithOneCopyIsCopiedBeforeItsNodeIsDrained) {
+  Node& owner = nodes.at("e");
+  owner.kill_process();
+  const Incarnation log = owner.restart_log();
+  owner.commit_each_byte(1, "single copy");
+  owner.membership = Membership::kDraining;
+  owner.start_process();
+  EXPECT_EQ(list_reporters(), "e");
+  run_for(5s);
+  EXPECT_EQ(list_reporters(), "");
+  EXPECT_EQ(list_nodes([&](Node& node) { return node.read_text(log) == "single copy"; }), "abce");
+  EXPECT_EQ(replay_text(owner.disk).text, "single copy");
+  EXPECT_FALSE(nodes.at("a").get_source().list_logs().at(1).is_replicated());
+
+  owner.membership = Membership::kServing;
+  restart_with_empty_disk("e");
+  run_for(25s);
+  EXPECT_EQ(replay_text(owner.disk).text, "single copy");
+}
+
 TEST_F(RepairTest, HolderOfRepairedSuffixPersistsExpiredIndex) {
   expire_entries("b");
   for (const char* name : {"b", "c"}) nodes.at(name).write_closed_generation({kLog, 2}, kText.size(), "xyz");
