@@ -11,23 +11,19 @@ namespace {
 // The pause after a rendering, as a multiple of its CPU time.
 constexpr int kRenderPauseFactor = 100;
 
-HttpResponse render_readiness(const Server& server) {
-  const NodeState state = server.get_state();
-  if (state == NodeState::kServing && !server.can_commit())
-    return HttpResponse{kHttpUnavailable, "no_quorum\n"};
-  return HttpResponse{state == NodeState::kServing ? kHttpOk : kHttpUnavailable,
-                      fmt::format("{}\n", to_string(state))};
-}
-
 }  // namespace
 
 MetricsServer::MetricsServer(EventLoop& node_loop, std::string address,
-                             const std::function<std::string()>& get_metrics, const Server& server)
+                             const std::function<std::string()>& get_metrics,
+                             const std::function<std::optional<std::string>()>& find_unreadiness)
     : node_loop_(node_loop),
       listener_(loop_, std::move(address), std::bind_front(&MetricsServer::schedule_page, this)) {
   pages_["/metrics"].render_response = [get_metrics] { return HttpResponse{kHttpOk, get_metrics()}; };
   pages_["/healthz"].render_response = [] { return HttpResponse{kHttpOk, "ok\n"}; };
-  pages_["/readyz"].render_response = [&server] { return render_readiness(server); };
+  pages_["/readyz"].render_response = [find_unreadiness] {
+    const std::optional<std::string> cause = find_unreadiness();
+    return HttpResponse{cause ? kHttpUnavailable : kHttpOk, cause.value_or("serving") + '\n'};
+  };
   thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
 }
 

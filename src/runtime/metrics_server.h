@@ -1,8 +1,9 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <thread>
 
-#include "hst/server.h"
 #include "runtime/http_listener.h"
 
 namespace hst::runtime {
@@ -13,8 +14,9 @@ namespace hst::runtime {
 class MetricsServer {
  public:
   // `address` is "HOST:PORT". `node_loop` must not run after this object's destruction.
+  // `find_unreadiness` returns why /readyz fails, if it does.
   MetricsServer(EventLoop& node_loop, std::string address, const std::function<std::string()>& get_metrics,
-                const Server& server);
+                const std::function<std::optional<std::string>()>& find_unreadiness);
 
  private:
   struct Page {

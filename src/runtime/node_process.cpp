@@ -18,6 +18,7 @@ namespace hst::runtime {
 namespace {
 
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
+constexpr Duration kCertificateCheckInterval = std::chrono::seconds{1};
 // Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
 constexpr double kHeapTrimCpuShare = 0.0002;
 constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
@@ -68,6 +69,7 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
 
 bool NodeProcess::run_until_stopped() try {
   loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); });
+  check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
   if (log_) log_->close_log();
@@ -144,7 +146,7 @@ void NodeProcess::bind_sockets() {
     const auto name = self_.named_addresses.find(AddressKind::kMetrics);
     metrics_server_.emplace(
         loop_, name == self_.named_addresses.end() ? to_string(*self_.metrics_address) : name->second.text,
-        [this] { return format_metrics(); }, *server_);
+        [this] { return format_metrics(); }, [this] { return find_unreadiness(); });
   }
 }
 
@@ -181,6 +183,30 @@ std::string NodeProcess::format_metrics() {
                      credentials_.tls->get_expiry().time_since_epoch().count());
   collect_process_metrics(writer);
   return writer.format_text();
+}
+
+std::optional<std::string> NodeProcess::find_unreadiness() const {
+  if (is_certificate_expired()) return "certificate_expired";
+  if (const NodeState state = server_->get_state(); state != NodeState::kServing)
+    return std::string{to_string(state)};
+  if (!server_->can_commit()) return "no_quorum";
+  return std::nullopt;
+}
+
+bool NodeProcess::is_certificate_expired() const {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) >=
+         credentials_.tls->get_expiry();
+}
+
+// It polls, because the wall clock can be set.
+void NodeProcess::check_certificate() {
+  loop_.add_timer(read_clock() + kCertificateCheckInterval, [this] { check_certificate(); });
+  const bool is_expired = is_certificate_expired();
+  if (std::exchange(is_expiry_logged_, is_expired) || !is_expired) return;
+  log_error(
+      "the certificate or its authority has expired, so logons, new peer links and hst ctl fail; renew it, "
+      "as with hst init --rotate-certificates, and send SIGHUP",
+      {{"expiry_unix_time", credentials_.tls->get_expiry().time_since_epoch().count()}});
 }
 
 void NodeProcess::check_disk_space() {

@@ -36,6 +36,9 @@ class NodeProcess final : private Runtime {
   void handle_signal(int signal);
   void reload_credentials();
   std::string format_metrics();
+  std::optional<std::string> find_unreadiness() const;
+  bool is_certificate_expired() const;
+  void check_certificate();
   void check_disk_space();
   void trim_heap();
 
@@ -57,6 +60,7 @@ class NodeProcess final : private Runtime {
   std::optional<MetricsServer> metrics_server_;
   double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
+  bool is_expiry_logged_ = false;
   bool is_stopping_ = false;
   bool must_move_connections_ = false;  // After SIGTERM.
   BackgroundWorker credentials_worker_;
