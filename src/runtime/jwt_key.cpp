@@ -1,6 +1,6 @@
 #include "runtime/jwt_key.h"
 
-#include <openssl/ec.h>
+#include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
@@ -12,53 +12,68 @@ namespace {
 
 constexpr int kMinRsaBitCount = 2048;
 
-// Other curves have the same sizes.
-bool has_supported_curve(const EVP_PKEY& key) {
-  char name[64] = "";
-  EVP_PKEY_get_group_name(&key, name, sizeof name, nullptr);
-  return std::string_view{name} == SN_X9_62_prime256v1 || std::string_view{name} == SN_secp384r1;
+// Returns the parameter `name` of `key` in big-endian order, padded to `min_size` bytes.
+Bytes read_key_integer(const EVP_PKEY& key, const char* name, int min_size = 0) {
+  BIGNUM* integer = nullptr;
+  if (EVP_PKEY_get_bn_param(&key, name, &integer) != 1) throw std::bad_alloc();
+  const std::unique_ptr<BIGNUM, decltype(&BN_free)> owner{integer, BN_free};
+  Bytes bytes(std::max(BN_num_bytes(integer), min_size));
+  BN_bn2binpad(integer, bytes.data(), static_cast<int>(bytes.size()));
+  return bytes;
 }
 
-// A token has the two integers of an ECDSA signature side by side, and OpenSSL takes them in DER.
-Bytes encode_ecdsa_signature(ByteView signature) {
-  const int size = static_cast<int>(signature.size() / 2);
-  const std::unique_ptr<ECDSA_SIG, decltype(&ECDSA_SIG_free)> integers{ECDSA_SIG_new(), ECDSA_SIG_free};
-  if (!integers || ECDSA_SIG_set0(integers.get(), BN_bin2bn(signature.data(), size, nullptr),
-                                  BN_bin2bn(signature.data() + size, size, nullptr)) != 1) {
-    throw std::bad_alloc();
-  }
-  Bytes encoded(i2d_ECDSA_SIG(integers.get(), nullptr));
-  std::uint8_t* output = encoded.data();
-  i2d_ECDSA_SIG(integers.get(), &output);
-  return encoded;
+// Returns null if `key` is too short.
+cjose_jwk_t* convert_rsa_key(const EVP_PKEY& key) {
+  if (EVP_PKEY_get_bits(&key) < kMinRsaBitCount) return nullptr;
+  Bytes exponent = read_key_integer(key, OSSL_PKEY_PARAM_RSA_E);
+  Bytes modulus = read_key_integer(key, OSSL_PKEY_PARAM_RSA_N);
+  const cjose_jwk_rsa_keyspec parameters{
+      .e = exponent.data(), .elen = exponent.size(), .n = modulus.data(), .nlen = modulus.size()};
+  return cjose_jwk_create_RSA_spec(&parameters, nullptr);
+}
+
+// Returns null for an unsupported curve.
+cjose_jwk_t* convert_ec_key(const EVP_PKEY& key) {
+  char curve_name[64] = "";
+  EVP_PKEY_get_group_name(&key, curve_name, sizeof curve_name, nullptr);
+  const int curve = OBJ_sn2nid(curve_name);
+  if (curve != CJOSE_JWK_EC_P_256 && curve != CJOSE_JWK_EC_P_384) return nullptr;
+  const int coordinate_size = EVP_PKEY_get_bits(&key) / 8;
+  Bytes x = read_key_integer(key, OSSL_PKEY_PARAM_EC_PUB_X, coordinate_size);
+  Bytes y = read_key_integer(key, OSSL_PKEY_PARAM_EC_PUB_Y, coordinate_size);
+  const cjose_jwk_ec_keyspec parameters{.crv = static_cast<cjose_jwk_ec_curve>(curve),
+                                        .x = x.data(),
+                                        .xlen = x.size(),
+                                        .y = y.data(),
+                                        .ylen = y.size()};
+  return cjose_jwk_create_EC_spec(&parameters, nullptr);
 }
 
 }  // namespace
 
 JwtKey::JwtKey(const std::string& pem) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> input{BIO_new_mem_buf(pem.c_str(), -1), BIO_free};
-  key_.reset(PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
-  const int type = key_ ? EVP_PKEY_get_id(key_.get()) : EVP_PKEY_NONE;
-  const int bit_count = key_ ? EVP_PKEY_get_bits(key_.get()) : 0;
-  if (type == EVP_PKEY_EC && has_supported_curve(*key_)) {
-    coordinate_size_ = bit_count / 8;
-  } else if (type != EVP_PKEY_RSA || bit_count < kMinRsaBitCount) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key{
+      PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free};
+  const int type = key ? EVP_PKEY_get_id(key.get()) : EVP_PKEY_NONE;
+  if (type == EVP_PKEY_RSA) {
+    key_.reset(convert_rsa_key(*key), cjose_jwk_release);
+    algorithm_ = CJOSE_HDR_ALG_RS256;
+  } else if (type == EVP_PKEY_EC) {
+    key_.reset(convert_ec_key(*key), cjose_jwk_release);
+    algorithm_ = EVP_PKEY_get_bits(key.get()) == 256 ? CJOSE_HDR_ALG_ES256 : CJOSE_HDR_ALG_ES384;
+  }
+  if (!key_) {
     throw_invalid_input(
         "jwt-keys.pem must have only PUBLIC KEY blocks: P-256, P-384, or RSA of at least {} bits",
         kMinRsaBitCount);
   }
-  digest_ = bit_count == 384 ? EVP_sha384() : EVP_sha256();
 }
 
-bool JwtKey::check_signature(std::string_view text, std::string_view signature) const {
-  if (coordinate_size_ > 0 && signature.size() != 2 * coordinate_size_) return false;
-  const Bytes encoded = coordinate_size_ > 0 ? encode_ecdsa_signature(to_bytes(signature))
-                                             : Bytes(signature.begin(), signature.end());
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+bool JwtKey::check_signature(cjose_jws_t& token) const {
+  const char* algorithm = cjose_header_get(cjose_jws_get_protected(&token), CJOSE_HDR_ALG, nullptr);
   const bool is_valid =
-      context && EVP_DigestVerifyInit(context.get(), nullptr, digest_, nullptr, key_.get()) == 1 &&
-      EVP_DigestVerify(context.get(), encoded.data(), encoded.size(), to_bytes(text).data(), text.size()) ==
-          1;
+      algorithm != nullptr && algorithm == algorithm_ && cjose_jws_verify(&token, key_.get(), nullptr);
   ERR_clear_error();
   return is_valid;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <openssl/types.h>
+#include <cjose/jws.h>
 
 #include <memory>
 #include <string>
@@ -15,12 +15,12 @@ class JwtKey {
   // Throws Error unless `pem` has a key of those types.
   explicit JwtKey(const std::string& pem);
 
-  bool check_signature(std::string_view text, std::string_view signature) const;
+  // Returns false if the header of `token` names another algorithm than the key's.
+  bool check_signature(cjose_jws_t& token) const;
 
  private:
-  std::shared_ptr<EVP_PKEY> key_;
-  const EVP_MD* digest_ = nullptr;
-  std::size_t coordinate_size_ = 0;  // Zero for RSA.
+  std::shared_ptr<cjose_jwk_t> key_;
+  std::string_view algorithm_;
 };
 
 }  // namespace hst::runtime

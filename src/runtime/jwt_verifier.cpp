@@ -1,7 +1,7 @@
 #include "runtime/jwt_verifier.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <jansson.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -31,18 +31,19 @@ JwtVerifier::JwtVerifier(JwtSettings settings, std::string_view keys_pem) : sett
 
 AuthenticationResult JwtVerifier::verify_token(const std::string& token,
                                                std::chrono::system_clock::time_point now) const try {
-  const std::vector<std::string> parts = absl::StrSplit(token, '.');
-  std::string payload;
-  std::string signature;
-  if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[1], &payload) ||
-      !absl::WebSafeBase64Unescape(parts[2], &signature) || signature.empty())
-    return make_rejection("is not a signed JSON Web Token");
-  const std::string signed_text = parts[0] + '.' + parts[1];
-  if (std::ranges::none_of(keys_,
-                           [&](const JwtKey& key) { return key.check_signature(signed_text, signature); }))
+  const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> parsed{
+      cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release};
+  if (!parsed || token.ends_with('.')) return make_rejection("is not a signed JSON Web Token");
+  // RFC 7515, section 4.1.11. cjose leaves this check to its caller, and HST supports no extension.
+  if (json_object_get(cjose_jws_get_protected(parsed.get()), "crit") != nullptr)
+    return make_rejection("has a \"crit\" header, which requires an unsupported extension");
+  std::uint8_t* payload = nullptr;
+  std::size_t payload_size = 0;
+  if (std::ranges::none_of(keys_, [&](const JwtKey& key) { return key.check_signature(*parsed); }) ||
+      !cjose_jws_get_plaintext(parsed.get(), &payload, &payload_size, nullptr))
     return make_rejection("has no valid signature from a key in jwt-keys.pem");
 
-  const auto claims = nlohmann::json::parse(payload);
+  const auto claims = nlohmann::json::parse(payload, payload + payload_size);
   const double seconds = std::chrono::duration<double>(now.time_since_epoch()).count();
   if (claims.at("exp").get<double>() <= seconds) return make_rejection("has expired");
   if (claims.value("nbf", 0.0) > seconds + kNotBeforeAllowanceSeconds)

@@ -8,8 +8,8 @@
 
 namespace hst::runtime {
 
-// Verifies the JSON Web Tokens of an identity provider (RFC 7519). A key's type decides the algorithm, and
-// the token's header is never read.
+// Verifies the JSON Web Tokens of an identity provider (RFC 7519). cjose parses a token and checks its
+// signature, and this class checks the claims.
 class JwtVerifier {
  public:
   // Throws Error unless `keys_pem` has at least one public key, and only keys that JwtKey accepts.

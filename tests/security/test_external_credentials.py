@@ -15,7 +15,7 @@ def encode_base64(data: bytes) -> str:
     return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
 
-def encode_unsigned_token(algorithm: str, **changes: object) -> str:
+def encode_unsigned_token(algorithm: str, header: dict[str, object] | None = None, **changes: object) -> str:
     claims = {
         "iss": "provider",
         "aud": ["mail", "venue"],
@@ -23,7 +23,10 @@ def encode_unsigned_token(algorithm: str, **changes: object) -> str:
         "exp": time.time() + 600,
         **changes,
     }
-    parts = ({"alg": algorithm}, {name: value for name, value in claims.items() if value is not None})
+    parts = (
+        {"alg": algorithm, **(header or {})},
+        {name: value for name, value in claims.items() if value is not None},
+    )
     return ".".join(encode_base64(json.dumps(part).encode()) for part in parts)
 
 
@@ -69,16 +72,22 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
             self.assertIn(expected_text, self.run_command("node --name gateway-0", expected_status=1))
 
     def sign_token(self, key_file: str = "provider.key", **changes: object) -> str:
-        text = encode_unsigned_token("RS256", **changes)
+        return self.sign_text(encode_unsigned_token("RS256", None, **changes), key_file)
+
+    def sign_text(self, text: str, key_file: str = "provider.key") -> str:
         return f"{text}.{encode_base64(self.run_openssl(f'dgst -sha256 -sign {key_file}', text.encode()))}"
 
-    def sign_es256_token(self) -> str:
-        text = encode_unsigned_token("ES256", aud="venue")
-        signature = self.run_openssl("dgst -sha256 -sign next.key", text.encode())
+    def sign_ecdsa_token(self, bit_count: int) -> str:
+        text = encode_unsigned_token(f"ES{bit_count}", {"typ": "at+jwt", "kid": "1"}, aud="venue")
+        signature = self.run_openssl(f"dgst -sha{bit_count} -sign p{bit_count}.key", text.encode())
         integers = re.findall(
             r":([0-9A-F]{32,})", self.run_openssl("asn1parse -inform DER", signature).decode()
         )
-        return text + "." + encode_base64(b"".join(int(integer, 16).to_bytes(32) for integer in integers))
+        return (
+            text
+            + "."
+            + encode_base64(b"".join(int(integer, 16).to_bytes(bit_count // 8) for integer in integers))
+        )
 
     def connect_with_token(self, token: str, expected_status: int = 0) -> str:
         (self.credentials / "token").write_text(token)
@@ -92,7 +101,12 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
 
     async def test_tokens_of_an_identity_provider(self) -> None:
         public_keys = b""
-        for name, algorithm in (("other", "rsa"), ("next", P256), ("provider", "rsa")):
+        for name, algorithm in (
+            ("other", "rsa"),
+            ("p256", P256),
+            ("p384", P256.replace("256", "384")),
+            ("provider", "rsa"),
+        ):
             self.run_openssl(f"genpkey -algorithm {algorithm} -out {name}.key")
             public_keys += b"" if name == "other" else self.run_openssl(f"pkey -pubout -in {name}.key")
         (self.credentials / "jwt-keys.pem").write_bytes(public_keys.replace(b"\n", b"\r\n"))
@@ -101,7 +115,8 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
         self.add_node_settings('jwt = { issuer = "provider", audience = "venue" }')
         self.start_cluster()
         self.assertEqual(self.connect_with_token(self.sign_token(groups=["trading"] * 200)), "order")
-        self.assertEqual(self.connect_with_token(self.sign_es256_token()), "order")
+        for bit_count in (256, 384):
+            self.assertEqual(self.connect_with_token(self.sign_ecdsa_token(bit_count)), "order")
 
         text = encode_unsigned_token("HS256")
         for token, expected_text in (
@@ -112,6 +127,16 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
                 f"{text}.{encode_base64(hmac.digest(public_keys, text.encode(), 'sha256'))}",
                 "no valid signature",
             ),
+            (
+                self.sign_text(encode_unsigned_token("RS256", {"crit": ["policy"], "policy": 1})),
+                "unsupported extension",
+            ),
+            (self.sign_text(encode_unsigned_token("RS256", {"crit": "policy"})), "unsupported extension"),
+            (self.sign_text(encode_unsigned_token("ES256")), "no valid signature"),
+            (self.sign_text(encode_unsigned_token("RS256", {"alg": 7})), "not a signed JSON Web Token"),
+            (self.sign_token() + ".e30", "not a signed JSON Web Token"),
+            ("..a", "not a signed JSON Web Token"),
+            ("W10.e30.e30", "not a signed JSON Web Token"),
             (self.sign_token("other.key"), "no valid signature"),
             (self.sign_token(exp=time.time() - 1), "has expired"),
             (self.sign_token(exp=None), "'exp' not found"),
