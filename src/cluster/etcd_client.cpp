@@ -19,7 +19,10 @@ constexpr std::chrono::seconds kRequestTimeout{2};
 // An idle watch is reopened after this long, because a paused or unreachable member looks the same. The JSON
 // gateway cannot request progress on an open watch.
 constexpr std::chrono::seconds kWatchIdleTimeout{3};
-constexpr std::size_t kMaxTransactionSize = 128;
+constexpr std::size_t kMaxTransactionSize = 128;  // etcd's default limit.
+// Every transaction writes its ID here. A deleted key has no mod_revision, so only this one shows all
+// changes.
+constexpr const char* kLastTransactionKey = "last-transaction";
 constexpr int kHttpOk = 200;
 constexpr int kHttpNotFound = 404;
 constexpr int kHttpPort = 80;
@@ -133,6 +136,24 @@ Json make_key_range(const std::string& prefix) {
   return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
 }
 
+// It applies `values`, whose keys are absolute, unless one of them was written after `revision`. Otherwise it
+// reads `failure_key`.
+Json make_transaction(const std::map<std::string, std::string>& values, std::int64_t revision,
+                      const std::string& failure_key) {
+  Json transaction;
+  for (const auto& [key, value] : values) {
+    Json operation{{"key", absl::Base64Escape(key)}};
+    transaction["compare"].push_back({{"key", operation["key"]},
+                                      {"target", "MOD"},
+                                      {"result", "LESS"},
+                                      {"mod_revision", std::to_string(revision + 1)}});
+    if (!value.empty()) operation["value"] = absl::Base64Escape(value);
+    transaction["success"].push_back({{value.empty() ? "request_delete_range" : "request_put", operation}});
+  }
+  transaction["failure"].push_back({{"request_range", {{"key", absl::Base64Escape(failure_key)}}}});
+  return transaction;
+}
+
 // Returns whether `snapshot` changed.
 bool apply_watch_response(const Json& response, std::size_t prefix_size, EtcdSnapshot& snapshot) {
   // etcd cancels a watch whose start revision it has compacted.
@@ -188,15 +209,30 @@ EtcdSnapshot EtcdClient::read_snapshot() {
 
 void EtcdClient::write_values(const std::map<std::string, std::string>& values) {
   for (auto entry = values.begin(); entry != values.end();) {
-    Json operations = Json::array();
-    for (; entry != values.end() && operations.size() < kMaxTransactionSize; ++entry) {
-      const auto& [key, value] = *entry;
-      Json operation{{"key", absl::Base64Escape(config_.prefix + key)}};
-      if (!value.empty()) operation["value"] = absl::Base64Escape(value);
-      operations.push_back({{value.empty() ? "request_delete_range" : "request_put", operation}});
-    }
-    post_request("/v3/kv/txn", Json{{"success", operations}}.dump());
+    std::map<std::string, std::string> batch;
+    for (; entry != values.end() && batch.size() + 1 < kMaxTransactionSize; ++entry)
+      batch[config_.prefix + entry->first] = entry->second;
+    while (!try_transaction(batch)) continue;
   }
+}
+
+bool EtcdClient::try_transaction(std::map<std::string, std::string> values) {
+  const std::string id_key = config_.prefix + kLastTransactionKey;
+  std::random_device random;
+  const std::string id = values[id_key] = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
+  const Json range =
+      Json::parse(post_request("/v3/kv/range", Json{{"key", absl::Base64Escape(id_key)}}.dump()));
+  const Json transaction = make_transaction(values, decode_integer(range.at("header"), "revision"), id_key);
+  const std::size_t first_endpoint_index = endpoint_index_;
+  Json response = Json::parse(post_request("/v3/kv/txn", transaction.dump()));
+  if (response.value("succeeded", false)) return true;
+  const bool was_repeated = endpoint_index_ != first_endpoint_index;
+  if (!was_repeated) return false;
+  const Json& last_transaction = response["responses"][0]["response_range"]["kvs"][0];
+  if (last_transaction.is_object() && decode_bytes(last_transaction, "value") == id) return true;
+  throw_etcd_error(
+      "a write's outcome is unknown, and the directory has changed since; check it, and repeat the command "
+      "if necessary");
 }
 
 void EtcdClient::watch_changes(EtcdSnapshot& snapshot, const std::stop_token& stop,

@@ -20,7 +20,8 @@ class EtcdClient {
   explicit EtcdClient(EtcdConfig config);
 
   EtcdSnapshot read_snapshot();
-  // An empty value deletes its key. Each 128 keys are one transaction, which is etcd's default limit.
+  // An empty value deletes its key. Each 127 keys are one transaction, which takes effect at most once, and
+  // never after a later transaction.
   void write_values(const std::map<std::string, std::string>& values);
   // Applies every later change to `snapshot` and reports it. Returns if the stream ends or is idle, or `stop`
   // is requested; the watch can then be resumed. After an exception, the caller must read a new snapshot.
@@ -29,6 +30,8 @@ class EtcdClient {
 
  private:
   std::string post_request(const std::string& path, const std::string& body);
+  // Returns false if another writer came first. The keys of `values` include the prefix.
+  bool try_transaction(std::map<std::string, std::string> values);
   const std::string& get_endpoint() const {
     return config_.endpoints[endpoint_index_ % config_.endpoints.size()];
   }
