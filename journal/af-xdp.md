@@ -44,14 +44,14 @@ The alternatives were reasoned, not measured.
 | Question | Choice | Alternative, and why not |
 |---|---|---|
 | Replace the UDP socket? | The driver keeps it and has a list of `DatagramSocket`s, which also replaced the special case of the second address family | Loopback, ARP, fragments and the reservation of the port would all need code of their own |
-| Next hop | The Ethernet addresses of the host's last frame, for 500 ms; otherwise the kernel sends | Routes and neighbors by netlink: a query for each terminal costs as much as the socket call that it saves, and the kernel does not refresh a neighbor to which it sends nothing |
+| Next hop | Routes and neighbors by netlink, cached for 500 ms. The kernel sends while a neighbor is stale, which makes it confirm the entry | The source of the host's last frame, as at first: one unauthenticated frame redirected that host's replies. Only authenticated frames: the address would have to follow each datagram through the endpoint's queues. `bpf_fib_lookup` needs forwarding enabled |
 | XDP program | Instructions generated from a list of byte comparisons | libxdp's default program takes every frame of the queue. A C program needs Clang in every build |
 | Attachment | A BPF link, which the kernel removes when the process dies | libxdp's dispatcher allows several programs on an interface, but outlives a crash |
 | Selection | A key of one node | A cluster-wide key: privileges and interfaces belong to a machine |
 | Checksums | Written, not verified | veth delivers frames without them, and every HST datagram has a MAC or tag |
 | Library | The server library | The transport library would need libxdp, libbpf and libelf for every client |
 
-All terminals of the benchmark have one IP address, so the hop table is always in the cache there. Real terminals add one store to a table of 640 KiB for each datagram.
+All terminals of the benchmark have one IP address, so the hop table is always in the cache there. Real terminals add one load from a table of 2 MiB for each datagram, and two netlink requests in 500 ms.
 
 The first version took its buffers from `aligned_alloc`. The kernel releases a queue asynchronously, so a zero-copy device could have written to reused heap memory. We found that by reading
 the code, and the buffers are now a mapping of their own. The same delay makes a restart's `bind` fail with `EBUSY`, so the socket retries.

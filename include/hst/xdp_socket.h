@@ -11,8 +11,7 @@ namespace hst {
 // Returns one socket for each receive queue of the Ethernet interface that has `address`. Pass them all to
 // add_socket() of the UdpDriver on `loop` that has bound `address`; its own socket carries what they cannot.
 // `buffer_size` is as in SocketConfig. Throws Error.
-std::vector<std::unique_ptr<DatagramSocket>> open_xdp_sockets(const EventLoop& loop,
-                                                              const SocketAddress& address,
+std::vector<std::unique_ptr<DatagramSocket>> open_xdp_sockets(EventLoop& loop, const SocketAddress& address,
                                                               std::size_t buffer_size);
 
 }  // namespace hst

@@ -107,14 +107,17 @@ void FrameQueue::queue_frame(std::size_t size) {
   send_buffers_.pop_back();
 }
 
-void FrameQueue::send_queued_frames() {
-  // In copy mode, one call sends at most 32 frames.
+bool FrameQueue::send_queued_frames() {
+  bool is_blocked = false;
+  // In copy mode, one call sends at most 32 frames. EAGAIN means either that or a busy device.
   for (std::uint32_t previous_count = UINT32_MAX; xsk_ring_prod__needs_wakeup(&send_ring_) != 0;) {
     const std::uint32_t queued_count = kSendBufferCount - xsk_prod_nb_free(&send_ring_, kSendBufferCount);
-    if (queued_count == 0 || std::exchange(previous_count, queued_count) == queued_count) break;
+    is_blocked = std::exchange(previous_count, queued_count) == queued_count;
+    if (queued_count == 0 || is_blocked) break;
     send(get_descriptor(), nullptr, 0, MSG_DONTWAIT);
   }
   collect_sent_buffers();
+  return !is_blocked;
 }
 
 void FrameQueue::collect_sent_buffers() {

@@ -34,8 +34,8 @@ class FrameQueue {
   MutableByteView get_send_buffer();
   // The first `size` bytes of that buffer are a frame.
   void queue_frame(std::size_t size);
-  // Frames that a busy device rejects wait for the next call.
-  void send_queued_frames();
+  // Returns false if the device was busy, so that frames wait for another call.
+  [[nodiscard]] bool send_queued_frames();
 
   std::uint64_t read_drop_count() const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <optional>
 #include <vector>
 
 #include "support/mix_bits.h"
@@ -8,32 +9,29 @@
 
 namespace hst::xdp {
 
-// The hop over which each host has recently sent a frame. A reply returns over the same hop, so it needs no
-// routing table or neighbor discovery. The table is a direct-mapped cache: after a miss, the kernel sends.
+// A direct-mapped cache of the MAC address of each host's next hop, or of the fact that it has none.
 class HopTable {
  public:
-  // Longer than a commit or a delayed acknowledgement. A failed router delays a silent host's data by at most
-  // this.
+  // A change of a route or a neighbor takes effect after at most this.
   static constexpr Duration kLifetime = std::chrono::milliseconds{500};
 
-  void set_hop(const SocketAddress& host, const Hop& hop, TimePoint now) {
-    entries_[get_index(host)] = {host.ip, hop, now + kLifetime};
-  }
-  // Returns null if it is unknown or has expired.
-  const Hop* find_hop(const SocketAddress& host, TimePoint now) const {
-    const Entry& entry = entries_[get_index(host)];
-    return entry.ip == host.ip && now < entry.expiry_time ? &entry.hop : nullptr;
+  // After a miss, stores and returns `look_up_hop(host)`.
+  std::optional<MacAddress> find_hop(const SocketAddress& host, TimePoint now, const auto& look_up_hop) {
+    Entry& entry = entries_[get_index(host)];
+    if (entry.ip != host.ip || now >= entry.expiry_time)
+      entry = {host.ip, look_up_hop(host), now + kLifetime};
+    return entry.hop;
   }
 
  private:
   struct Entry {
     decltype(SocketAddress::ip) ip{};
-    Hop hop;
+    std::optional<MacAddress> hop;
     TimePoint expiry_time = TimePoint::min();
   };
 
-  // The 160 other hosts that a saturated core serves during a commit of 1 ms evict 1% of the entries.
-  static constexpr std::size_t kEntryCount = 16'384;
+  // Of 1,000 busy hosts, 1.5% share an entry.
+  static constexpr std::size_t kEntryCount = 65'536;
 
   static std::size_t get_index(const SocketAddress& host) {
     const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(host.ip);

@@ -62,6 +62,7 @@ NetworkInterface find_interface(const SocketAddress& address) {
   if (read_property(SIOCGIFHWADDR).ifr_hwaddr.sa_family != ARPHRD_ETHER)
     throw_invalid_input("AF_XDP needs an Ethernet interface, but {} is on {}", to_string(address),
                         interface.name);
+  std::copy_n(request.ifr_hwaddr.sa_data, interface.mac_address.size(), interface.mac_address.begin());
   interface.index = read_property(SIOCGIFINDEX).ifr_ifindex;
   interface.mtu = read_property(SIOCGIFMTU).ifr_mtu;
 

@@ -2,13 +2,14 @@
 
 #include <string>
 
-#include "hst/address.h"
+#include "xdp/udp_frame.h"
 
 namespace hst::xdp {
 
 struct NetworkInterface {
   std::string name;
   int index = 0;
+  MacAddress mac_address{};
   std::size_t mtu = 0;
   std::uint32_t receive_queue_count = 0;
 };

@@ -66,7 +66,7 @@ void write_ip_header(bool is_ipv4, std::uint16_t udp_size, std::uint8_t* bytes) 
 
 }  // namespace
 
-std::optional<ReceivedFrame> parse_frame(ByteView frame, const SocketAddress& local_address) {
+std::optional<ReceivedDatagram> parse_frame(ByteView frame, const SocketAddress& local_address) {
   const FrameLayout& layout = get_layout(local_address);
   if (frame.size() < layout.get_payload_offset()) return std::nullopt;
   const auto udp = load_value<udphdr>(&frame[layout.get_udp_offset()]);
@@ -76,9 +76,7 @@ std::optional<ReceivedFrame> parse_frame(ByteView frame, const SocketAddress& lo
   SocketAddress source{local_address.ip, ntohs(udp.source)};
   std::copy_n(&frame[layout.source_offset], layout.address_size, source.ip.end() - layout.address_size);
   if (&get_layout(source) != &layout || !is_valid_source(source)) return std::nullopt;
-  const auto ethernet = load_value<EthernetHeader>(frame.data());
-  return ReceivedFrame{{ethernet.destination, ethernet.source},
-                       {source, frame.subspan(layout.get_payload_offset(), udp_size - sizeof udp)}};
+  return ReceivedDatagram{source, frame.subspan(layout.get_payload_offset(), udp_size - sizeof udp)};
 }
 
 std::size_t write_frame(const Hop& hop, const SocketAddress& source, const SocketAddress& destination,

@@ -13,8 +13,6 @@ using MacAddress = std::array<std::uint8_t, 6>;
 struct Hop {
   MacAddress local{};
   MacAddress remote{};
-
-  bool operator==(const Hop&) const = default;
 };
 
 // The offsets in a frame that has no VLAN tag, IP option or extension header.
@@ -42,15 +40,10 @@ inline const FrameLayout& get_layout(const SocketAddress& address) {
   return address.is_ipv4() ? kIpv4Layout : kIpv6Layout;
 }
 
-struct ReceivedFrame {
-  Hop hop;
-  ReceivedDatagram datagram;
-};
-
 // For a frame that the filter program has matched with `local_address`. Returns nothing if its length is
 // inconsistent, or if no reply may go to its source. It verifies no checksum: virtual interfaces leave
 // them unset, and the Endpoint authenticates every datagram.
-std::optional<ReceivedFrame> parse_frame(ByteView frame, const SocketAddress& local_address);
+std::optional<ReceivedDatagram> parse_frame(ByteView frame, const SocketAddress& local_address);
 
 // Returns the size of the frame, which `frame` must be able to hold. Both addresses have the same family.
 std::size_t write_frame(const Hop& hop, const SocketAddress& source, const SocketAddress& destination,

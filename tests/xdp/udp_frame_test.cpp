@@ -27,10 +27,9 @@ TEST(UdpFrameTest, PaddingIsRemovedAndEveryTruncationIsRejected) {
     for (std::size_t size = 0; size < frame.size(); ++size)
       EXPECT_FALSE(parse_frame(ByteView{frame}.first(size), address)) << size;
     frame.resize(frame.size() + 13);
-    const ReceivedFrame parsed = parse_frame(frame, address).value();
-    EXPECT_EQ(to_text(parsed.datagram.payload), "order");
-    EXPECT_EQ(parsed.datagram.source, source);
-    EXPECT_EQ(parsed.hop, (Hop{kHop.remote, kHop.local}));
+    const ReceivedDatagram parsed = parse_frame(frame, address).value();
+    EXPECT_EQ(to_text(parsed.payload), "order");
+    EXPECT_EQ(parsed.source, source);
   }
 }
 
@@ -53,14 +52,17 @@ TEST(UdpFrameTest, SourcesThatMustGetNoReplyAreRejected) {
 TEST(HopTableTest, FindsOnlyTheSameHostUntilItsEntryExpires) {
   HopTable table;
   const TimePoint now;
-  table.set_hop(kIpv6Address, kHop, now);
-  EXPECT_THAT(table.find_hop({kIpv6Address.ip, 1}, now), testing::Pointee(kHop));
-  EXPECT_EQ(table.find_hop(kIpv6Address, now + HopTable::kLifetime), nullptr);
-  // About 16 of these have the same index.
+  const auto find_remote = [](const SocketAddress&) { return kHop.remote; };
+  const auto find_nothing = [](const SocketAddress&) { return std::nullopt; };
+  table.find_hop(kIpv6Address, now, find_remote);
+  EXPECT_EQ(table.find_hop({kIpv6Address.ip, 1}, now, find_nothing), kHop.remote);
+  EXPECT_EQ(table.find_hop(kIpv6Address, now + HopTable::kLifetime, find_nothing), std::nullopt);
+  // Most of these have the index of an earlier one.
   SocketAddress other = kIpv6Address;
   for (std::uint32_t number = 1; number <= 1 << 18; ++number) {
     std::memcpy(&other.ip[8], &number, sizeof number);
-    ASSERT_EQ(table.find_hop(other, now), nullptr);
+    const MacAddress hop{2, other.ip[8], other.ip[9], other.ip[10]};
+    ASSERT_EQ(table.find_hop(other, now, [&](const SocketAddress&) { return hop; }), hop);
   }
 }
 

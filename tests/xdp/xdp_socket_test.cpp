@@ -1,6 +1,8 @@
 // The other end is a socket of the kernel, which checks the headers and the checksums.
 #include "hst/xdp_socket.h"
 
+#include <fmt/core.h>
+
 #include <random>
 #include <set>
 
@@ -8,11 +10,18 @@
 #include "tests/xdp/veth_test.h"
 
 namespace hst {
+
+// The linker's --wrap option defines these symbol names.
+ssize_t call_real_send(int descriptor, const void* data, std::size_t size, int flags) asm("__real_send");
+ssize_t intercept_send(int descriptor, const void* data, std::size_t size, int flags) asm("__wrap_send");
+
 namespace {
 
 using testing::HasSubstr;
 
 constexpr std::uint16_t kXdpPort = 7000;
+
+int busy_descriptor = -1;  // send() fails on it with EAGAIN.
 
 class PlainSocket {
  public:
@@ -31,6 +40,8 @@ class PlainSocket {
                      reinterpret_cast<sockaddr*>(&storage), size),
               std::ssize(payload));
   }
+
+  int get_descriptor() const { return descriptor_.get(); }
 
   Bytes receive_payload() const {
     Bytes payload(kMaxDatagramSize);
@@ -57,9 +68,23 @@ struct XdpSocketTest : VethTest, testing::WithParamInterface<bool> {
     veth_pair->enter_side(Side::kClient);
     client.emplace(client_address);
     veth_pair->enter_side(Side::kServer);
+    // The kernel resolves the neighbor.
+    kernel_socket->send_payload(client_address, {});
+    client->receive_payload();
   }
 
-  std::vector<std::unique_ptr<DatagramSocket>> open_sockets(const SocketAddress& address) const {
+  std::string format_ip(const SocketAddress& address) const {
+    const std::string text = to_string(address);
+    return is_ipv4 ? text.substr(0, text.find(':')) : text.substr(1, text.find(']') - 1);
+  }
+
+  void send_reply(const SocketAddress& destination, std::string_view text) {
+    const Transmit transmit{destination, text.size()};
+    ASSERT_TRUE(sockets.front()->can_send(transmit));
+    sockets.front()->send_datagrams({{&transmit, 1}, to_bytes(text)});
+  }
+
+  std::vector<std::unique_ptr<DatagramSocket>> open_sockets(const SocketAddress& address) {
     return open_xdp_sockets(loop, address, /*buffer_size=*/0);
   }
 
@@ -159,12 +184,57 @@ TEST_P(XdpSocketTest, KernelGetsOtherPortsFragmentsAndLargeFrames) {
   EXPECT_EQ(poll_sockets(), 0);
 }
 
-TEST_P(XdpSocketTest, KernelSendsToUnknownAndSilentHosts) {
+TEST_P(XdpSocketTest, KernelSendsUnlessItHasAConfirmedNeighborOnTheInterface) {
+  SocketAddress unknown_address = client_address;
+  ++unknown_address.ip.back();
+  for (const SocketAddress& address :
+       {unknown_address, server_address, VethPair::make_address(Side::kClient, kXdpPort, !is_ipv4)})
+    EXPECT_FALSE(sockets.front()->can_send({address, 1})) << to_string(address);
+
   const auto is_left_to_kernel = [&] { return !sockets.front()->can_send({client_address, 1}); };
-  EXPECT_TRUE(is_left_to_kernel());
-  expect_arrival(*client, client_address, {});
   EXPECT_FALSE(is_left_to_kernel());
+  ASSERT_TRUE(
+      run_ip_command(fmt::format("neighbor change {} dev server nud stale", format_ip(client_address))));
   EXPECT_TRUE(run_until(loop, is_left_to_kernel));
+  kernel_socket->send_payload(client_address, {});
+  EXPECT_TRUE(run_until(loop, [&] { return !is_left_to_kernel(); }));
+}
+
+TEST_P(XdpSocketTest, RepliesFollowTheRouteToARouter) {
+  const SocketAddress remote_address = parse_address(is_ipv4 ? "198.18.0.1:7000" : "[2001:2:0:1::1]:7000");
+  ASSERT_TRUE(run_ip_command(
+      fmt::format("route add {} via {}", format_ip(remote_address), format_ip(client_address))));
+  veth_pair->enter_side(Side::kClient);
+  ASSERT_TRUE(run_ip_command(
+      fmt::format("address add {} dev client{}", format_ip(remote_address), is_ipv4 ? "" : " nodad")));
+  const PlainSocket remote_socket(remote_address);
+  send_reply(remote_address, "reply");
+  EXPECT_EQ(to_text(remote_socket.receive_payload()), "reply");
+}
+
+TEST_P(XdpSocketTest, ReceivedFrameDoesNotSetTheMacAddressOfReplies) {
+  ASSERT_TRUE(run_ip_command(
+      fmt::format("neighbor replace {} dev server lladdr 02:00:00:00:00:01", format_ip(client_address))));
+  veth_pair->enter_side(Side::kClient);
+  ASSERT_TRUE(run_ip_command("link set client address 02:00:00:00:00:02"));
+  ASSERT_TRUE(run_ip_command(
+      fmt::format("neighbor replace {} dev client lladdr 02:00:00:00:00:03", format_ip(server_address))));
+  expect_arrival(*client, client_address, make_payload(10));
+  ASSERT_TRUE(run_ip_command("link set client address 02:00:00:00:00:01"));
+  send_reply(client_address, "reply");
+  EXPECT_EQ(to_text(client->receive_payload()), "reply");
+}
+
+TEST_P(XdpSocketTest, SendIsRetriedAfterEagain) {
+  expect_arrival(*client, client_address, {});
+  busy_descriptor = sockets.front()->get_descriptor();
+  send_reply(client_address, "reply");
+  loop.run_once(read_clock() + std::chrono::milliseconds{10});
+  busy_descriptor = -1;
+  const auto has_reply = [&] { return recv(client->get_descriptor(), nullptr, 0, MSG_PEEK) >= 0; };
+  EXPECT_FALSE(has_reply());
+  ASSERT_TRUE(run_until(loop, has_reply));
+  EXPECT_EQ(to_text(client->receive_payload()), "reply");
 }
 
 TEST_P(XdpSocketTest, OverflowIsCounted) {
@@ -199,4 +269,11 @@ INSTANTIATE_TEST_SUITE_P(Family, XdpSocketTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "Ipv4" : "Ipv6"; });
 
 }  // namespace
+
+ssize_t intercept_send(int descriptor, const void* data, std::size_t size, int flags) {
+  if (descriptor != busy_descriptor) return call_real_send(descriptor, data, size, flags);
+  errno = EAGAIN;
+  return -1;
+}
+
 }  // namespace hst
