@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import os
 from collections.abc import Callable
 
 from . import _native
@@ -18,6 +19,7 @@ class Driver:
         error_callback: Callable[[BaseException], None],
     ) -> None:
         self._loop = asyncio.get_running_loop()
+        self._process_id = os.getpid()
         self._event_callback = event_callback
         self._flush_callback = flush_callback
         self._error_callback = error_callback
@@ -44,8 +46,9 @@ class Driver:
             self._replace_timer(None)
             if self._requested_run is not None:
                 self._requested_run.cancel()
-            self._loop.remove_reader(_native.get_descriptor(self.endpoint))
-            _native.destroy_endpoint(self.endpoint)
+            if os.getpid() == self._process_id:  # A child of fork() shares the loop's epoll instance.
+                self._loop.remove_reader(_native.get_descriptor(self.endpoint))
+                _native.destroy_endpoint(self.endpoint)
             self.endpoint.value = None
 
     def _dispatch_event(
@@ -65,6 +68,13 @@ class Driver:
         self._run_once()
 
     def _run_once(self) -> None:
+        if os.getpid() != self._process_id:
+            # asyncio.run() still runs the loop in an exiting child. It must neither take the parent's
+            # datagrams nor send with the parent's packet numbers.
+            if self.endpoint:
+                self._error_callback(OSError(f"the connection belongs to process {self._process_id}"))
+                self.destroy_endpoint()
+            return
         try:
             self._flush_callback()
             _native.check_status(_native.run_once(self.endpoint, 0))

@@ -139,7 +139,10 @@ def _has_route(family: int, address: Any) -> bool:
 
 async def resolve_addresses(host: str, port: int) -> list[str]:
     """Addresses to which this machine has a route come first, and among them IPv4."""
-    results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_DGRAM)
+    try:  # As for TCP, a numeric address needs no executor thread.
+        results = socket.getaddrinfo(host, None, type=socket.SOCK_DGRAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_DGRAM)
     if len(results) > 1:
         results.sort(key=lambda result: (not _has_route(result[0], result[4]), result[0] != socket.AF_INET))
     hosts = (

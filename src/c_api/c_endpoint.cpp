@@ -51,6 +51,8 @@ hst_status hst_endpoint::run_once(std::int64_t timeout_ns) noexcept {
 }
 
 void hst_endpoint::request_destruction() noexcept {
+  // A child of fork() lacks the log's threads, and must not end its parent's log.
+  if (log_ && getpid() != process_id_) return;
   is_destruction_requested_ = true;
   if (!is_running_) delete this;
 }

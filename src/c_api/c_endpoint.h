@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <unordered_map>
 
@@ -68,6 +70,7 @@ struct hst_endpoint {
   std::unordered_map<hst::ConnectionHandle, std::unique_ptr<hst::Connector>> connectors_;
   hst_connection resumed_connection_ = 0;  // By the callback that is running.
   std::string local_address_;
+  pid_t process_id_ = getpid();
   hst_status failure_ = HST_OK;
   std::array<char, 512> failure_message_{};
   bool is_running_ = false;

@@ -1,5 +1,6 @@
 #include "io/poller.h"
 
+#include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 
@@ -12,9 +13,18 @@ void minimize_timer_slack() {
   if (!std::exchange(is_minimized, true)) prctl(PR_SET_TIMERSLACK, 1UL);
 }
 
+// It is larger in a child than in its parent. Unlike getpid(), it costs no system call.
+unsigned get_fork_depth() {
+  static unsigned depth = 0;
+  [[maybe_unused]] static const int kRegistration = pthread_atfork(nullptr, nullptr, [] { ++depth; });
+  return depth;
+}
+
 }  // namespace
 
-Poller::Poller() : epoll_(check_result(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
+Poller::Poller()
+    : epoll_(check_result(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
+      fork_depth_(get_fork_depth()) {}
 
 void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callback) {
   if (descriptor < 0) throw_system_error(EBADF, fmt::format("watch descriptor {}", descriptor));
@@ -28,6 +38,7 @@ void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callb
     const int error = errno;
     throw_system_error(error, fmt::format("watch descriptor {}", descriptor));
   }
+  fork_depth_ = get_fork_depth();
   watch.interest = interest;
   watch.callback = std::make_shared<Callback>(std::move(callback));
 }
@@ -35,13 +46,14 @@ void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callb
 void Poller::unwatch_descriptor(int descriptor) {
   const auto index = static_cast<std::size_t>(descriptor);
   if (index >= watches_.size() || !watches_[index].callback) return;
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  if (fork_depth_ == get_fork_depth()) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   ++watches_[index].generation;
   watches_[index].callback.reset();
 }
 
 void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
   minimize_timer_slack();
+  fork_depth_ = get_fork_depth();
   constexpr std::chrono::seconds kSecond{1};
   const timespec relative_timeout{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
   epoll_event events[kMaxReadyCount];

@@ -6,6 +6,7 @@
 namespace hst::io {
 
 // Level-triggered epoll. A callback may watch or unwatch any descriptor, including its own.
+// fork() shares the epoll instance, so a child that only destroys its copies leaves the registrations alone.
 class Poller {
  public:
   // epoll rotates through the ready descriptors, so those beyond the limit are first in the next call.
@@ -33,6 +34,7 @@ class Poller {
 
   Descriptor epoll_;
   std::vector<Watch> watches_;  // Indexed by descriptor.
+  unsigned fork_depth_;         // Of the process that last polled or watched a descriptor.
   bool has_backlog_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -163,6 +164,20 @@ TEST_F(CApiTest, FinishOfAFrozenConnectionIsPassedOnWithoutAGuarantee) {
   EXPECT_EQ(hst_freeze(source.endpoint, source.connection, 2, "a", 1), HST_OK);
   EXPECT_EQ(hst_finish(source.endpoint, source.connection), HST_ERROR_FROZEN);
   run_until([&] { return hst_peek(client.endpoint, client.connection).is_finished; });
+}
+
+TEST_F(CApiTest, ConnectionContinuesAfterAChildProcessDestroysTheEndpoints) {
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(10);
+    for (Host* host : hosts) host->stop_endpoint();
+    _exit(0);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  client.write_text("three");
+  run_until([&] { return source.peek_text() == "onetwothree"; });
 }
 
 TEST_F(CApiTest, HandoffMovesTheApplicationStateAndTheUnreadBytes) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -23,6 +24,19 @@ struct EventLoopTest : testing::Test {
   EventLoop loop;
   std::vector<int> calls;
 };
+
+TEST_F(EventLoopTest, ChildProcessDoesNotRemoveItsParentsWatch) {
+  const io::Descriptor event{eventfd(1, EFD_CLOEXEC)};
+  loop.watch_descriptor(event.get(), {.is_readable = true}, make_recorder(1));
+  const pid_t child = fork();
+  if (child == 0) {
+    loop.unwatch_descriptor(event.get());
+    _exit(0);
+  }
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  run_without_waiting();
+  EXPECT_THAT(calls, ElementsAre(1));
+}
 
 TEST_F(EventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
   const TimePoint start_time = read_clock();
