@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "apps/connect/tcp_peer.h"
@@ -38,9 +39,12 @@ Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, Callbacks callbacks)
       connector_(client.start_logon([this](const ConnectorEvent& event) { handle_event(event); })),
       logon_servers_(client.get_logon_options().servers),
       written_offset_(client.get_logon_options().initial_offset),
-      result_{.saved_offset = written_offset_, .sent_offset = written_offset_} {}
+      result_{.saved_offset = written_offset_, .sent_offset = written_offset_} {
+  follow_admission_addresses();
+}
 
 Bridge::~Bridge() {
+  loop_.cancel_timer(address_timer_);
   loop_.cancel_timer(end_timer_);
   loop_.unwatch_descriptor(socket_.get());
 }
@@ -58,6 +62,22 @@ void Bridge::discard_output() {
 }
 
 // --- The connection ---
+
+// A logon can start before the lookup that reports an admission node's new address.
+void Bridge::follow_admission_addresses() {
+  address_timer_ = loop_.add_timer(read_clock() + client_.get_logon_options().attempt_interval, [this] {
+    if (is_logged_on_ || has_result_) return;
+    for (const ServerAddress& server : client_.list_servers()) {
+      if (std::ranges::any_of(logon_servers_, [&](const ServerAddress& known) {
+            return known.name == server.name && known.address == server.address;
+          }))
+        continue;
+      logon_servers_.push_back(server);
+      connector_.add_server(server);
+    }
+    follow_admission_addresses();
+  });
+}
 
 void Bridge::handle_event(const ConnectorEvent& event) {
   const Overloaded handle_details{

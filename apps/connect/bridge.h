@@ -48,6 +48,7 @@ class Bridge {
   enum class Flow : std::uint8_t { kAwaitingSocket, kAwaitingConnection, kFinished };
 
   bool is_copying() const { return socket_.get() >= 0; }
+  void follow_admission_addresses();
   void handle_event(const ConnectorEvent& event);
   void handle_close(const Closed& closed);
   void handle_final_offset(std::optional<StreamOffset> final_offset);
@@ -65,7 +66,7 @@ class Bridge {
   OwnedDescriptor socket_;
   Callbacks callbacks_;
   Connector connector_;
-  const std::vector<ServerAddress> logon_servers_;
+  std::vector<ServerAddress> logon_servers_;
   Flow input_ = Flow::kAwaitingConnection;   // From the socket to the venue.
   Flow output_ = Flow::kAwaitingConnection;  // From the venue to the socket.
   Readiness watched_interest_;
@@ -76,6 +77,7 @@ class Bridge {
   StreamOffset written_offset_;
   BridgeResult result_;
   std::optional<SocketCloser> closer_;
+  TimerId address_timer_;
   TimerId end_timer_;
 };
 

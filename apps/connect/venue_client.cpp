@@ -38,7 +38,7 @@ VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOpt
 }
 
 // The nodes are in random order, and each one's preferred address precedes its others.
-void VenueClient::update_servers() {
+std::vector<ServerAddress> VenueClient::list_servers() {
   addresses_.update_nodes(admission_nodes_);
   std::ranges::shuffle(admission_nodes_, std::random_device{});
   std::vector<ServerAddress> servers;
@@ -49,13 +49,14 @@ void VenueClient::update_servers() {
          is_numeric ? std::vector{node.public_address} : entry->second.addresses)
       servers.push_back({node.name, address});
   }
-  if (servers.empty()) throw Error(ErrorKind::kSystem, "cannot resolve the host name of any admission node");
-  logon_options_.servers = std::move(servers);
-  logon_options_.first_server_index = 0;
+  return servers;
 }
 
 Connector VenueClient::start_logon(Connector::EventHandler handler) {
-  update_servers();
+  logon_options_.servers = list_servers();
+  if (logon_options_.servers.empty())
+    throw Error(ErrorKind::kSystem, "cannot resolve the host name of any admission node");
+  logon_options_.first_server_index = 0;
   logon_options_.token = get_token_();
   return {client_, logon_options_, read_clock(), std::move(handler)};
 }

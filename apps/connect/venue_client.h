@@ -18,14 +18,14 @@ class VenueClient {
 
   EventLoop& get_loop() { return loop_; }
   const LogonOptions& get_logon_options() const { return logon_options_; }
+  // The admission nodes' current addresses.
+  std::vector<ServerAddress> list_servers();
   // Updates the servers of get_logon_options() to the admission nodes' current addresses. Throws Error.
   Connector start_logon(Connector::EventHandler handler);
   // Runs the loop briefly, so that servers receive the last packets of ended connections.
   void flush_packets();
 
  private:
-  void update_servers();
-
   EventLoop& loop_;
   std::vector<ClusterNode> admission_nodes_;
   AddressWatcher addresses_;

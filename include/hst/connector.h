@@ -85,6 +85,10 @@ class Connector {
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;
 
+  // Appends `server` to LogonOptions::servers, as when a name has a new address, and tries it next. Does
+  // nothing once the logon has ended.
+  void add_server(ServerAddress server);
+
   // Accepts nothing during the logon or between Closed and resume(). Writable follows both.
   WriteResult write(ByteView data);
   std::size_t get_send_capacity() const;

@@ -65,6 +65,12 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
   client_.set_timer(*this, logon_->attempts.get_deadline());
 }
 
+void Connector::add_server(ServerAddress server) {
+  if (!logon_) return;
+  logon_->attempts.add_server(std::move(server), client_.now_);
+  client_.set_timer(*this, logon_->attempts.get_deadline());
+}
+
 void Connector::send_logon_request(ConnectionHandle handle) {
   const WriteResult result = get_endpoint().write(handle, logon_->request);
   if (result.status != Status::kOk) return;  // Closed follows.

@@ -37,6 +37,13 @@ void LogonAttempts::start_due_attempt(TimePoint now) {
   next_attempt_time_ = now + attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
 }
 
+void LogonAttempts::add_server(ServerAddress server, TimePoint now) {
+  next_server_index_ = servers_.size();
+  servers_.push_back(std::move(server));
+  retry_times_.push_back(now);
+  if (next_attempt_time_ != kNever) next_attempt_time_ = now;
+}
+
 void LogonAttempts::start_attempt(std::size_t server_index) {
   // A second handshake would only add to the server's overload.
   for (const Attempt& attempt : attempts_) {

@@ -24,6 +24,8 @@ class LogonAttempts {
   // When start_due_attempt() has work, or kNever.
   TimePoint get_deadline() const;
   void start_due_attempt(TimePoint now);
+  // Its attempt is the next, and is due at `now` unless another one is selected.
+  void add_server(ServerAddress server, TimePoint now);
   // Abandons the other attempts, and starts none while this one lasts. Returns its server's index.
   std::size_t select_attempt(ConnectionHandle handle);
   // The attempt's server is tried again after `retry_delay`, or never if that is zero. Returns its index.

@@ -85,6 +85,17 @@ class NameTest(IsolatedClusterTestCase):
         write_hosts()
         await self.check_echo(*await asyncio.open_connection("127.0.0.1", 9000))
 
+    async def test_bridge_logons_that_start_with_the_old_address_succeed(self) -> None:
+        await self.create_cluster()
+        await self.start_process(
+            "bridge", "hst", "connect", "--account", "alice", "--listen", "127.0.0.1:9000"
+        )
+        streams = [await asyncio.open_connection("127.0.0.1", 9000) for _ in range(3)]
+        write_hosts(DEFAULT_HOSTS | {"admission-0": "127.0.2.1"})
+        await self.start_nodes()
+        for reader, writer in streams:
+            await self.check_echo(reader, writer)
+
 
 class AddressFamilyTest(IsolatedClusterTestCase):
     async def test_clients_without_ipv4_log_on_move_and_resume(self) -> None:
