@@ -6,6 +6,15 @@ from isolated_cluster import IsolatedClusterTestCase, run_init
 # Release 0.1.0 wrote it, and it is never regenerated: `hst init`, `hst up`, `hst ctl move alice gateway-1`,
 # one line from alice, and `hst ctl drain gateway-2`. The certificates were then deleted, because they expire.
 ARCHIVE = pathlib.Path(__file__).with_name("released_cluster.tar.gz")
+# Commit e07677a wrote it, with three copies of each log, and it is never regenerated. Its certificates expire in
+# 2037. alice moved after 50 of her 100 lines, and `hst log` then saved the cursor. bob resumed after 50 of his,
+# because gateway-2 was killed. That node was restarted and drained, and mallory was revoked. The other two
+# gateways were killed at the end.
+REPLICATED_ARCHIVE = pathlib.Path(__file__).with_name("replicated_cluster.tar.gz")
+
+
+def format_lines(account: str) -> str:
+    return "".join(f"{account} {number}\n" for number in range(1, 101))
 
 
 class ReleasedDirectoryTest(IsolatedClusterTestCase):
@@ -21,3 +30,27 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
         )
         self.assertEqual(await self.run_command("log", "--name", "gateway-1", "--raw"), "first\norder")
         self.assertIn("first\n", await self.run_command("log", "--raw"))
+
+    async def test_replicated_logs_cursor_credentials_and_directory_are_kept(self) -> None:
+        await self.create_cluster()
+        shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
+        self.cluster_file = self.directory / "replicated_cluster/cluster.toml"
+        await self.start_nodes("admission-0", "gateway-0", "gateway-1", "gateway-2")
+        for account in ("alice", "bob"):
+            self.assertEqual(
+                await self.run_command("log", "--raw", "--account", account), format_lines(account)
+            )
+        cursor_file, token_file = (
+            str(self.cluster_file.with_name(name)) for name in ("cursor", "alice.token")
+        )
+        self.assertEqual(
+            await self.run_command("log", "--raw", "--cursor-file", cursor_file), format_lines("bob")
+        )
+        self.assertEqual(
+            await self.run_command("connect", "--token-file", token_file, input_text="order"), "order"
+        )
+        self.assertEqual(await self.run_command("log", "--raw", "--cursor-file", cursor_file), "order")
+        self.assertIn("revoked", await self.run_command("connect", "--account", "mallory", expected_status=1))
+        self.assertRegex(
+            await self.run_command("ctl", "--reply-timeout", "20s", "status"), "gateway-2 +drain"
+        )
