@@ -23,10 +23,8 @@ def encode_unsigned_token(algorithm: str, header: dict[str, object] | None = Non
         "exp": time.time() + 600,
         **changes,
     }
-    parts = (
-        {"alg": algorithm, **(header or {})},
-        {name: value for name, value in claims.items() if value is not None},
-    )
+    header = {"alg": algorithm, **(header or {})}
+    parts = (header, {name: value for name, value in claims.items() if value is not None})
     return ".".join(encode_base64(json.dumps(part).encode()) for part in parts)
 
 
