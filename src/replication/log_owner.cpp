@@ -8,6 +8,10 @@ namespace {
 // A generation stays in the memory of each member. A change delays the batches of one commit, which is under
 // 0.1% of them at this size and one order per batch.
 constexpr std::uint64_t kMinGenerationSize = std::uint64_t{8} << 20;
+// A log that fills slowly closes its generations by age, so that memory follows the load and not the uptime.
+// A gateway of the venue reaches kMinGenerationSize sooner. An idle log stays below kMinOldGenerationSize.
+constexpr Duration kMaxGenerationAge = std::chrono::seconds{20};
+constexpr std::uint64_t kMinOldGenerationSize = std::uint64_t{64} << 10;
 // Snapshots add at most a third to the bytes written.
 constexpr std::uint64_t kMinGenerationToSnapshotRatio = 4;
 // Each expiry scans the table, and an ownership is kept for up to one interval more than answer_retention.
@@ -71,6 +75,7 @@ void LogOwner::run_tick() {
   context_.selected_members = next_members_.value_or(std::vector<Member>{});
   if (!log) {
     if (!next_members_ || is_seal_requested_) return;
+    generation_start_time_ = context_.schedule.get_time();
     log = &registry_.create_own_log({.log = context_.incarnation,
                                      .number = 1,
                                      .begin_index = 0,
@@ -126,11 +131,14 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
 bool LogOwner::is_generation_complete(const Replica& replica) const {
   const std::uint64_t size = replica.get_size_from(replica.get_begin_index());
   const std::uint64_t snapshot_size = replica.get_entry(replica.get_begin_index()).data->size();
-  return size >= std::max(kMinGenerationSize, kMinGenerationToSnapshotRatio * snapshot_size) ||
+  const bool is_old = context_.schedule.get_time() >= generation_start_time_ + kMaxGenerationAge;
+  return size >= std::max(is_old ? kMinOldGenerationSize : kMinGenerationSize,
+                          kMinGenerationToSnapshotRatio * snapshot_size) ||
          replica.get_generation().number == obsolete_generation_;
 }
 
 void LogOwner::close_generation(Leader& leader, std::vector<Member> next_members) {
+  generation_start_time_ = context_.schedule.get_time();
   const HeldLog& log = *find_log();
   std::vector<Incarnation> joined_members;
   for (std::size_t slot = 0; slot < log.get_group().get_member_count(); ++slot) {

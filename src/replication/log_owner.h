@@ -65,6 +65,7 @@ class LogOwner {
   std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
   std::deque<ExpiryMark> expiry_marks_;
+  TimePoint generation_start_time_;
   TimePoint restart_time_ = kNever;
   bool is_established_ = false;
   bool has_quorum_ = false;

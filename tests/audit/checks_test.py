@@ -241,7 +241,7 @@ PLANTED_VIOLATIONS = {
     },
     "check_resource_growth": {
         "memory": set_fields("samples", -1, memory_size=7 << 20),
-        "replicated": edit_replicated(set_fields("samples", -1, memory_size=31 << 20)),
+        "replicated": edit_replicated(set_fields("samples", -1, memory_size=7 << 20)),
         "descriptors": set_fields("samples", -1, descriptor_count=11),
     },
     "check_incidents": {"crash": lambda record: record.incidents.append(Incident(1, "exited"))},

@@ -12,7 +12,6 @@ from .record import Command, Fault, Record
 HANDOFF_LIMIT_S = 2
 MIN_SOAK_DURATION_S = 600
 MAX_MEMORY_GROWTH = 1 << 20
-MAX_GENERATION_SIZE = 8 << 20  # A node holds one open generation in memory for each of its groups.
 MAX_DIRECTORY_VIEW_SIZE = 64 << 10
 
 
@@ -95,10 +94,8 @@ def compare_medians(record: Record, node: str, quantity: str) -> tuple[int, int]
 def check_resource_growth(record: Record) -> Iterator[str]:
     if record.settings.duration_s < MIN_SOAK_DURATION_S or record.settings.is_sequential:
         return
-    group_count = record.settings.replica_count if record.settings.is_replicated else 0
-    memory_limit = MAX_MEMORY_GROWTH + group_count * MAX_GENERATION_SIZE
     for node in LONG_LIVED_NODES:
-        for quantity, limit in (("memory_size", memory_limit), ("descriptor_count", 0)):
+        for quantity, limit in (("memory_size", MAX_MEMORY_GROWTH), ("descriptor_count", 0)):
             early, late = compare_medians(record, node, quantity)
             if late - early > limit:
                 yield f"{quantity} of {node} grew from {early} to {late}"

@@ -126,6 +126,19 @@ TEST(CommitTest, PausedMemberMissesGenerationsAndIsRepaired) {
   group.workload.check_disks({1});
 }
 
+TEST(CommitTest, SlowLogClosesItsGenerationsByAgeAndAnIdleLogDoesNot) {
+  GroupFixture group;
+  const auto get_generation = [&] { return group.cluster.get_log(0).get_status().generation; };
+  const std::uint64_t first_generation = get_generation();
+  for (int second = 0; second < 50; ++second) {
+    ASSERT_TRUE(group.commit_order(10ms, 5000));
+    group.cluster.run_for(1s);
+  }
+  EXPECT_EQ(get_generation(), first_generation + 2);
+  group.cluster.run_for(60s);
+  EXPECT_EQ(get_generation(), first_generation + 2);
+}
+
 TEST(CommitTest, IdleCostIsIndependentOfTheClusterSize) {
   const auto count_idle_messages = [](std::size_t node_count) {
     GroupFixture group({.node_count = node_count});
