@@ -22,8 +22,8 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   const auto require = [](bool condition, const std::string& message) {
     if (!condition) throw Error(ErrorKind::kInvalidArgument, "replicated log: " + message);
   };
-  require(config.replica_count >= 1 && config.replica_count <= LogGroup::kMaxReplicaCount,
-          fmt::format("replica_count={} is not between 1 and {}", config.replica_count,
+  require(config.replica_count >= 2 && config.replica_count <= LogGroup::kMaxReplicaCount,
+          fmt::format("replica_count={} is not between 2 and {}", config.replica_count,
                       LogGroup::kMaxReplicaCount));
   require(std::ranges::count(config.nodes, config.node_name, &LogNode::name) == 1,
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));

@@ -46,6 +46,7 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
   const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
                                   .retention_size = settings.log_retention_size,
                                   .retention_age = settings.log_retention};
+  if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
 
   ReplicatedLogConfig config{.node_name = name,
                              .nodes = list_log_nodes(directory),

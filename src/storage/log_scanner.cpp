@@ -129,7 +129,6 @@ class LogScanner {
     if (current_->expects_next_segment) report_missing_segment();
     const bool has_ended = is_end_verified || current_->is_closed;
     if (!has_ended && !current_->is_damaged) {
-      summary_.history.mark_damaged();  // No other member of a group of one can expose an old disk.
       summary_.staleness_warnings.emplace_back(
           current_->summary.incarnation,
           fmt::format("incarnation {:016x}: {} was copied, restored or changed, and may lack later commits",
