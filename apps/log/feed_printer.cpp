@@ -20,7 +20,9 @@ constexpr Duration kBlockerReportDelay = std::chrono::seconds{5};
 FeedCursor load_cursor(const std::filesystem::path& path) {
   if (path.empty() || !exists(path)) return {};
   const std::string text = read_file(path);
-  if (text.empty()) return {};  // As mktemp creates it.
+  if (text.empty())
+    throw_invalid_input("{}: the cursor file is empty; remove it to read the feed from its start",
+                        path.native());
   try {
     return parse_feed_cursor(text);
   } catch (const Error& error) {

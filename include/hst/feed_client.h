@@ -8,6 +8,14 @@
 
 namespace hst {
 
+struct FeedNode {
+  std::string name;
+  SocketAddress address;
+  // As in LogNode. Without it, the consumer assumes that the node can share a log group with any other.
+  std::string failure_domain;
+  bool has_drain_mark = false;
+};
+
 class FeedClient {
  public:
   // `endpoint` has an operator's credentials, and must outlive the client. `replica_count` is the cluster's.
@@ -16,7 +24,8 @@ class FeedClient {
              FeedCallback callback);
   ~FeedClient();
 
-  // All nodes of the cluster, by name.
+  // All nodes of the cluster.
+  void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now);
   void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now);
   // Ignores the events of other connections.
   void handle_event(const Event& event, TimePoint now);

@@ -103,6 +103,8 @@ void DirectoryWatcher::handle_stored_state(DirectoryState state) {
 }
 
 void DirectoryWatcher::set_stored_state(DirectoryState state) {
+  // The first list can be empty, and then changes nothing else in the view.
+  if (!has_revocation_list_ && change_callback_) post_to_loop(change_callback_);
   stored_state_ = std::move(state);
   local_changes_.add_revocations(stored_state_);
   has_revocation_list_ = true;

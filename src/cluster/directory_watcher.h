@@ -30,7 +30,7 @@ class DirectoryWatcher {
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Directory& get_directory() const { return directory_; }
-  // False while the view is only the cluster file's membership.
+  // False while the view is only the cluster file's membership. Its change counts as one of the view.
   bool has_revocation_list() const { return has_revocation_list_; }
   // Adds a local change. With etcd, which every node shares, a mark or override lasts only until the next
   // change there. `callback` runs later, on the loop, when the view file is synced or has failed.

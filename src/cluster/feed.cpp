@@ -4,6 +4,7 @@
 #include "cluster/directory_watcher.h"
 #include "hst/cluster_credentials.h"
 #include "hst/feed_client.h"
+#include "hst/server.h"
 #include "support/logging.h"
 
 namespace hst {
@@ -11,8 +12,6 @@ namespace {
 
 // A consumer runs for longer than its certificate is valid, and needs the renewed one only to reconnect.
 constexpr Duration kCredentialsReloadInterval = std::chrono::seconds{10};
-// A directory on the local network answers within a few of these.
-constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds{20};
 
 }  // namespace
 
@@ -40,15 +39,13 @@ class Feed::Implementation {
 
  private:
   void update_nodes() {
-    if (!directory_.has_revocation_list()) {
-      loop_.cancel_timer(timer_);
-      timer_ = loop_.add_timer(read_clock() + kDirectoryPollInterval, [this] { update_nodes(); });
-      return;
-    }
-    std::map<std::string, SocketAddress> addresses;
-    for (const ClusterNode& node : directory_.get_directory().get_state().members)
-      addresses[node.name] = node.control_address;
-    client_.set_nodes(addresses, read_clock());
+    if (!directory_.has_revocation_list()) return;
+    const Directory& directory = directory_.get_directory();
+    std::vector<FeedNode> nodes;
+    for (const LogNode& node : list_log_nodes(directory.get_state()))
+      nodes.push_back({node.name, directory.find_node(node.name)->control_address, node.failure_domain,
+                       node.is_draining});
+    client_.set_nodes(nodes, read_clock());
     for (const auto& [handle, fingerprint] : key_fingerprints_) abort_if_revoked(handle);
     schedule_client();
   }

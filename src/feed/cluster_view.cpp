@@ -12,6 +12,20 @@ constexpr Duration kSilenceTimeout = std::chrono::seconds{2};
 
 }  // namespace
 
+std::string_view LogView::get_owner_name() const {
+  const auto is_replicated = [](const auto& holder) { return holder.second.is_replicated(); };
+  if (holders.empty() || !std::ranges::all_of(holders, is_replicated)) return {};
+  return holders.begin()->second.holder_names.front();
+}
+
+SystemTime LogView::get_end_time() const {
+  SystemTime end_time = SystemTime::max();
+  for (const auto& [name, log] : holders) {
+    if (log.end_time != SystemTime{}) end_time = std::min(end_time, log.end_time);
+  }
+  return end_time;
+}
+
 std::uint64_t LogView::get_committed_index() const {
   return std::max(
       {find_maximum(&storage::LogDescription::get_committed_index), get_expired_index(), get_end_index()});
@@ -36,15 +50,18 @@ std::uint64_t LogView::find_gap_end(std::uint64_t index) const {
   return std::max(end, index);
 }
 
-void ClusterView::set_nodes(const std::vector<std::string>& names, TimePoint now) {
-  const std::set<std::string> members(names.begin(), names.end());
+void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
+  std::set<std::string> members;
+  for (const FeedNode& node : nodes) members.insert(node.name);
   for (const auto& [name, node] : nodes_) {
     if (!members.contains(name)) forget_inventory(name);
   }
   std::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
-  for (const std::string& name : names) {
-    if (nodes_.try_emplace(name, Node{.last_reply_time = now}).second) open_channel(name);
+  for (const FeedNode& node : nodes) {
+    if (nodes_.try_emplace(node.name, Node{.last_reply_time = now}).second) open_channel(node.name);
+    nodes_.at(node.name).has_drain_mark = node.has_drain_mark;
   }
+  topology_ = GroupTopology(nodes, replica_count_);
 }
 
 void ClusterView::open_channel(const std::string& name) {
@@ -59,9 +76,13 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   Node& node = nodes_.at(name);
   node.answered_round = inventory.round;
   writer_names_[inventory.live_log] = name;
-  for (const storage::LogDescription& log : inventory.changed_logs) {
+  const std::optional<Inventory::Extension>& extension = inventory.extension;
+  node.history_start_time = extension ? std::optional(extension->history_start_time) : std::nullopt;
+  for (std::size_t index = 0; index < inventory.changed_logs.size(); ++index) {
+    storage::LogDescription& log = logs_[inventory.changed_logs[index].log].holders[name];
+    log = inventory.changed_logs[index];
+    if (extension && index < extension->end_times.size()) log.end_time = extension->end_times[index];
     node.logs.insert(log.log);
-    logs_[log.log].holders[name] = log;
     has_expired_entries_ = has_expired_entries_ || log.expired_index > 0;
   }
   for (const Incarnation log : inventory.removed_logs) {
@@ -131,9 +152,38 @@ bool ClusterView::covers_log(Incarnation log) const {
   return has_all_holders;
 }
 
-// A log that began while a member was down is known only to a majority of its group.
-bool ClusterView::knows_all_logs(std::size_t replica_count) const {
-  return list_unreachable_nodes().size() <= std::min(replica_count, nodes_.size()) / 2;
+// A log that began while the other nodes were down is known only to one quorum: docs/feed.md, "Completeness".
+std::vector<std::string> ClusterView::list_required_nodes() const {
+  std::vector<std::string> names = list_unreachable_nodes();
+  if (names.empty()) return names;
+  std::map<std::string_view, SystemTime> last_seen_times = find_last_seen_times();
+  // A drain has told other nodes of the node's logs, and it has taken no connection since.
+  std::erase_if(names, [&](const std::string& name) {
+    return nodes_.at(name).has_drain_mark && last_seen_times.contains(name);
+  });
+  const std::set<std::string> unreachable_names(names.begin(), names.end());
+  const bool requires_two_domains = std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return is_unreachable(entry.second) || entry.second.history_start_time.has_value();
+  });
+  std::erase_if(names, [&](const std::string& name) {
+    // A node whose disk is newer may have lost a log that it shared with this one.
+    std::set<std::string> possible_holders = unreachable_names;
+    for (const auto& [other_name, other] : nodes_) {
+      if (other.history_start_time > last_seen_times[name]) possible_holders.insert(other_name);
+    }
+    return !topology_.can_commit(possible_holders, name, requires_two_domains);
+  });
+  return names;
+}
+
+std::map<std::string_view, SystemTime> ClusterView::find_last_seen_times() const {
+  std::map<std::string_view, SystemTime> times;
+  for (const auto& [id, log] : logs_) {
+    if (!covers_log(id)) continue;
+    SystemTime& time = times[log.get_owner_name()];
+    time = std::max(time, log.get_end_time());
+  }
+  return times;
 }
 
 bool ClusterView::is_unreachable(const Node& node) const {

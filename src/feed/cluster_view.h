@@ -5,6 +5,7 @@
 
 #include "feed/feed_protocol.h"
 #include "feed/frame_channel.h"
+#include "feed/group_topology.h"
 
 namespace hst::feed {
 
@@ -24,6 +25,10 @@ struct LogView {
   std::uint64_t get_generation() const {
     return find_maximum([](const auto& log) { return log.member.generation; });
   }
+  // Empty if the log is not replicated.
+  std::string_view get_owner_name() const;
+  // The earliest that any holder reports, or SystemTime::max().
+  SystemTime get_end_time() const;
   // The entries before it are known to be committed, whether or not they are held.
   std::uint64_t get_committed_index() const;
   std::vector<std::string> list_holders(std::uint64_t index) const;
@@ -34,9 +39,10 @@ struct LogView {
 // A consumer's connections to the nodes, and their inventories.
 class ClusterView {
  public:
-  explicit ClusterView(Subscription subscription) : subscription_(std::move(subscription)) {}
+  ClusterView(Subscription subscription, std::size_t replica_count)
+      : subscription_(std::move(subscription)), replica_count_(replica_count) {}
 
-  void set_nodes(const std::vector<std::string>& names, TimePoint now);
+  void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now);
   // Starts a new connection's stream, and forgets what the node has reported.
   void open_channel(const std::string& name);
   FrameChannel& get_channel(const std::string& name) { return nodes_.at(name).channel; }
@@ -60,8 +66,8 @@ class ClusterView {
   std::vector<std::string> list_unreachable_nodes() const;
   // Whether the reachable nodes know of every committed entry of `log`.
   bool covers_log(Incarnation log) const;
-  // Whether the reachable nodes know of every log.
-  bool knows_all_logs(std::size_t replica_count) const;
+  // The unreachable nodes that may hold a log of which no reachable node knows.
+  std::vector<std::string> list_required_nodes() const;
 
  private:
   struct Node {
@@ -69,13 +75,19 @@ class ClusterView {
     std::uint64_t answered_round = 0;
     TimePoint last_reply_time;  // Or when the node was added.
     std::set<Incarnation> logs;
+    bool has_drain_mark = false;
+    std::optional<SystemTime> history_start_time;  // An older node reports none.
   };
 
   bool is_unreachable(const Node& node) const;
+  // By owner: until when its logs show that it has been running.
+  std::map<std::string_view, SystemTime> find_last_seen_times() const;
   void forget_inventory(const std::string& name);
   void forget_log(const std::string& name, Incarnation log);
 
   const Subscription subscription_;
+  const std::size_t replica_count_;
+  GroupTopology topology_;
   std::map<std::string, Node> nodes_;
   std::map<Incarnation, LogView> logs_;
   std::map<Incarnation, std::string> writer_names_;

@@ -20,18 +20,16 @@ class FeedClient::Implementation {
     for (const auto& [handle, name] : node_names_) (void)endpoint_.abort(handle);
   }
 
-  void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
+  void set_nodes(const std::vector<FeedNode>& members, TimePoint now) {
+    std::map<std::string, SocketAddress> addresses;
+    for (const FeedNode& member : members) addresses[member.name] = member.address;
     for (auto& [name, node] : nodes_) {
       const auto address = addresses.find(name);
       if (address == addresses.end() || address->second != node.address) disconnect_node(name, now);
     }
     std::erase_if(nodes_, [&](const auto& entry) { return !addresses.contains(entry.first); });
-    std::vector<std::string> names;
-    for (const auto& [name, address] : addresses) {
-      nodes_[name].address = address;
-      names.push_back(name);
-    }
-    reader_.set_nodes(names, now);
+    for (const auto& [name, address] : addresses) nodes_[name].address = address;
+    reader_.set_nodes(members, now);
     deadline_ = now;
   }
 
@@ -94,8 +92,13 @@ FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size
           std::make_unique<Implementation>(endpoint, options, replica_count, std::move(callback))) {}
 FeedClient::~FeedClient() = default;
 
+void FeedClient::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
+  implementation_->set_nodes(nodes, now);
+}
 void FeedClient::set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
-  implementation_->set_nodes(addresses, now);
+  std::vector<FeedNode> nodes;
+  for (const auto& [name, address] : addresses) nodes.push_back({name, address});
+  set_nodes(nodes, now);
 }
 void FeedClient::handle_event(const Event& event, TimePoint now) {
   implementation_->handle_event(event, now);

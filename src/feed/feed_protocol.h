@@ -47,6 +47,12 @@ struct Inventory {
   Incarnation live_log;     // The log that the node writes.
   std::vector<storage::LogDescription> changed_logs;
   std::vector<Incarnation> removed_logs;
+  struct Extension {
+    SystemTime history_start_time;
+    std::vector<SystemTime> end_times;  // Of `changed_logs`.
+    HST_WIRE_FIELDS(history_start_time, end_times)
+  };
+  std::optional<Extension> extension;
   HST_WIRE_FIELDS(round, live_log, changed_logs, removed_logs)
 };
 
@@ -85,6 +91,12 @@ struct ReadReply {
   Incarnation log;
   std::uint64_t begin_index = 0;
   std::vector<SelectedEntry> entries;
+  struct Extension {
+    bool ends_with_lossy_seal =
+        false;  // The last entry is a seal before which committed entries may be lost.
+    HST_WIRE_FIELDS(ends_with_lossy_seal)
+  };
+  std::optional<Extension> extension;
   HST_WIRE_FIELDS(log, begin_index, entries)
 };
 

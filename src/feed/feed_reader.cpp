@@ -13,9 +13,8 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
     : subscription_{options.share_index, options.share_count, options.account},
       skips_missing_records_(options.skip_missing_records),
       has_initial_cursor_(!options.cursor.positions.empty()),
-      replica_count_(replica_count),
       callback_(std::move(callback)),
-      cluster_(subscription_),
+      cluster_(subscription_, replica_count),
       cursor_(options.cursor) {
   if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {
     throw Error(
@@ -31,7 +30,10 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
 
 void FeedReader::open_channel(const std::string& node_name) {
   cluster_.open_channel(node_name);
-  for (auto& [id, log] : logs_) log.fetcher.handle_reconnection(node_name);
+  for (auto& [id, log] : logs_) {
+    log.fetcher.handle_reconnection(node_name);
+    log.scanner.handle_reconnection(node_name);
+  }
 }
 
 bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
@@ -49,30 +51,49 @@ bool FeedReader::advance_time(TimePoint now) {
   cluster_.advance_time(now);
   bool has_progressed = false;
   while (deliver_ready_entries() || resolve_unknown_predecessor()) has_progressed = true;
-  if (std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; }))
+  if (streams_ && status_.is_caught_up &&
+      std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; }))
     streams_.reset();
-  for (auto& [id, log] : logs_) log.fetcher.request_entries(cluster_, now);
+  for (auto& [id, log] : logs_) request_entries(id, log, now);
   if (!status_.is_caught_up) update_catch_up();
   return has_progressed;
 }
 
+void FeedReader::request_entries(Incarnation id, ActiveLog& log, TimePoint now) {
+  if (!log.fetcher.is_full()) return log.fetcher.request_entries(cluster_, now);
+  std::uint64_t index = std::max(log.scanner.get_end_index(), log.fetcher.get_end_index());
+  if (index >= log.resolution_index) return;
+  if (may_skip(index < cluster_.get_log(id).get_expired_index()))
+    index = cluster_.get_log(id).find_gap_end(index);
+  if (index > log.scanner.get_end_index()) log.scanner.skip_to(index);
+  log.scanner.request_entries(cluster_, now);
+}
+
 FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
   if (const auto entry = logs_.find(id); entry != logs_.end()) return entry->second;
-  return logs_.emplace(id, ActiveLog{{id, cursor_.positions[id].entry_index}}).first->second;
+  return logs_.emplace(id, ActiveLog{{id, cursor_.positions[id].entry_index}, {id, 0}}).first->second;
 }
 
 void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
   cluster_.handle_inventory(node_name, inventory);
   for (const storage::LogDescription& log : inventory.changed_logs) {
     if (cursor_.positions[log.log].is_complete) continue;
-    activate_log(log.log).is_replicated = log.is_replicated();
-    if (!log.is_replicated() && !streams_) streams_.emplace();
+    if (!log.is_replicated()) activate_log(log.log).is_replicated = false;
+    if (!activate_log(log.log).is_replicated && !streams_) streams_.emplace();
   }
+  if (!streams_ && !status_.is_caught_up && may_skip(cluster_.has_expired_entries())) streams_.emplace();
 }
 
 void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply) {
   const auto log = logs_.find(reply.log);
-  if (log == logs_.end() || !log->second.fetcher.is_expected(reply)) return;
+  if (log == logs_.end()) return;
+  LogFetcher& scanner = log->second.scanner;
+  if (streams_ && log->second.fetcher.is_full() && scanner.is_expected(reply) &&
+      reply.begin_index >= log->second.fetcher.get_end_index()) {
+    for (const SelectedEntry& entry : reply.entries) streams_->add_scanned_entry(entry);
+    return scanner.skip_to(reply.entries.back().index + 1);
+  }
+  if (!log->second.fetcher.is_expected(reply)) return;
   // The initial cursor can point into an entry.
   if (const FeedCursor::Position& position = cursor_.positions.at(reply.log);
       position.entry_index == reply.entries.front().index) {
@@ -88,7 +109,10 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
 bool FeedReader::deliver_ready_entries() {
   const std::uint64_t previous_entry_count = status_.entry_count;
   for (auto& [id, log] : logs_) {
+    if (log.backlog_end_index == 0 && cluster_.has_initial_inventories())
+      log.backlog_end_index = cluster_.get_log(id).get_committed_index();
     while (const FetchedEntry* entry = log.fetcher.get_first_entry()) {
+      if (entry->is_lossy_seal && !skips_missing_records_) break;
       if (const Dependency* dependency = find_unmet_dependency(*entry)) {
         if (skip_unknown_log(dependency->log, *entry)) continue;
         break;
@@ -118,12 +142,18 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   for (const SelectedRecord& record : entry.records) {
     if (record.record_index < position.record_index) continue;  // The callback has thrown before.
     position.record_index = record.record_index + 1;
+    // Behind a skipped range, only commit times have ordered the record, and their clocks can be wrong.
+    const bool is_overtaken =
+        streams_ && may_skip(cluster_.has_expired_entries()) && streams_->is_overtaken(record);
     if (streams_) streams_->add_delivered_record(record);
     if (!is_selected(record)) continue;
+    status_.has_skipped_records |= is_overtaken;
+    if (is_overtaken) continue;
     const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
     callback_({payload.account, payload.stream_bytes, record.connection, record.epoch, record.begin_offset,
                record.end_offset, id, entry.time});
   }
+  status_.has_skipped_records |= entry.is_lossy_seal;
   position = {entry.index + 1, 0, std::max(position.committed_position, entry.position)};
   log.fetcher.pop_entry();
   ++status_.entry_count;
@@ -140,6 +170,8 @@ void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log) {
       !cluster_.has_initial_inventories())
     return;
   if (!skips_missing_records_) end_index = std::min(end_index, view.get_expired_index());
+  // Retention has overtaken a new consumer.
+  if (!skips_missing_records_ && end_index > log.backlog_end_index) return;
   position = {end_index, 0, position.committed_position};
   log.fetcher.skip_to(end_index);
   status_.has_skipped_records = true;
@@ -163,8 +195,7 @@ void FeedReader::abandon_log(Incarnation id) {
 }
 
 // A record's predecessor was committed before it. So if no log has one after a later round, it was delivered
-// before the initial cursor or no longer exists. Only where a full buffer hides the rest of a log does the
-// choice of the oldest entry rely on the nodes' clocks.
+// before the initial cursor or no longer exists.
 bool FeedReader::resolve_unknown_predecessor() {
   if (!streams_) return false;
   std::optional<std::pair<SystemTime, Incarnation>> oldest;
@@ -193,7 +224,7 @@ bool FeedReader::has_fetched_round(std::uint64_t round) {
   return std::ranges::all_of(logs_, [&](const auto& entry) {
     const ActiveLog& log = entry.second;
     if (cluster_.get_log(entry.first).holders.empty()) return is_abandoned(entry.first);
-    return log.fetcher.is_full() || log.fetcher.get_end_index() >= log.resolution_index;
+    return std::max(log.fetcher.get_end_index(), log.scanner.get_end_index()) >= log.resolution_index;
   });
 }
 
@@ -257,16 +288,16 @@ bool FeedReader::may_skip(bool is_expired) const {
 }
 
 void FeedReader::update_catch_up() {
-  if (!cluster_.has_initial_inventories() || !cluster_.knows_all_logs(replica_count_)) return;
-  status_.is_caught_up = true;
+  if (!cluster_.has_initial_inventories()) return;
+  bool is_complete = true;
   for (auto& [id, log] : logs_) {
     const LogView& view = cluster_.get_log(id);
     if (view.holders.empty()) {
-      status_.is_caught_up = status_.is_caught_up && is_abandoned(id);
+      is_complete = is_complete && is_abandoned(id);
       continue;
     }
     if (!cluster_.covers_log(id) && !skips_missing_records_) {
-      status_.is_caught_up = false;
+      is_complete = false;
       continue;
     }
     // A generation that a lost writer had started may have entries behind those reported first.
@@ -278,17 +309,18 @@ void FeedReader::update_catch_up() {
     if (view.get_end_index() == 0 && !cluster_.find_writer(id))
       saved_index = std::max(saved_index, view.find_maximum(&storage::LogDescription::appended_index));
     log.catch_up_index = std::min(log.catch_up_index, saved_index);
-    if (cursor_.positions.at(id).entry_index < log.catch_up_index) status_.is_caught_up = false;
+    if (cursor_.positions.at(id).entry_index < log.catch_up_index) is_complete = false;
   }
+  status_.is_caught_up = is_complete && cluster_.list_required_nodes().empty();
 }
 
 FeedStatus FeedReader::get_status() const {
   FeedStatus status = status_;
   status.unreachable_nodes = cluster_.list_unreachable_nodes();
   if (!cluster_.has_initial_inventories()) return status;
-  if (!cluster_.knows_all_logs(replica_count_)) {
-    status.blockers.push_back(fmt::format("records may exist only on the unreachable nodes {}",
-                                          fmt::join(status.unreachable_nodes, ", ")));
+  if (const std::vector<std::string> names = cluster_.list_required_nodes(); !names.empty()) {
+    status.blockers.push_back(
+        fmt::format("records may exist only on the unreachable nodes {}", fmt::join(names, ", ")));
   }
   for (const auto& [id, log] : logs_) {
     if (const auto blocker = describe_blocker(id, log))
@@ -299,6 +331,8 @@ FeedStatus FeedReader::get_status() const {
 
 std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const ActiveLog& log) const {
   if (const FetchedEntry* entry = log.fetcher.get_first_entry()) {
+    if (entry->is_lossy_seal)
+      return "a quorum of its group has lost its disks, so its last committed records may be missing";
     const Dependency* dependency = find_unmet_dependency(*entry);
     if (!dependency)
       return fmt::format("entry {} continues a stream whose earlier records have not been found",

@@ -15,7 +15,7 @@ class FeedReader {
   // Throws Error if `options` are invalid.
   FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback);
 
-  void set_nodes(const std::vector<std::string>& names, TimePoint now) { cluster_.set_nodes(names, now); }
+  void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) { cluster_.set_nodes(nodes, now); }
   // After the connection to a node has ended: starts the stream of the next one.
   void open_channel(const std::string& node_name);
   FrameChannel& get_channel(const std::string& node_name) { return cluster_.get_channel(node_name); }
@@ -33,11 +33,13 @@ class FeedReader {
   // A log that has not been delivered to its end.
   struct ActiveLog {
     LogFetcher fetcher;
+    LogFetcher scanner;  // Runs ahead of a full `fetcher` up to `resolution_index`, and keeps no entry.
     bool is_replicated = true;
-    // What it must have fetched before `resolution_round_` resolves an unknown predecessor.
+    // What it must have fetched or scanned before `resolution_round_` resolves an unknown predecessor.
     std::uint64_t resolution_index = 0;
     std::uint64_t generation = 0;               // The newest when `catch_up_index` was set.
     std::uint64_t catch_up_index = UINT64_MAX;  // The entries saved before the start are before it.
+    std::uint64_t backlog_end_index = 0;        // The committed index when the log was first seen.
   };
   using Continuity = StreamTracker::Continuity;
 
@@ -49,6 +51,7 @@ class FeedReader {
   bool deliver_ready_entries();
   bool skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry);
   bool resolve_unknown_predecessor();
+  void request_entries(Incarnation id, ActiveLog& log, TimePoint now);
   bool has_reached_end(Incarnation id) const;
   void deliver_entry(Incarnation id, ActiveLog& log);
   void skip_missing_range(Incarnation id, ActiveLog& log);
@@ -73,12 +76,11 @@ class FeedReader {
   const Subscription subscription_;
   const bool skips_missing_records_;
   const bool has_initial_cursor_;
-  const std::size_t replica_count_;
   const FeedCallback callback_;
   ClusterView cluster_;
   FeedCursor cursor_;
   std::map<Incarnation, ActiveLog> logs_;
-  std::optional<StreamTracker> streams_;  // While an active log is not replicated.
+  std::optional<StreamTracker> streams_;  // While an active log is not replicated, or may_skip() holds.
   std::uint64_t resolution_round_ = 0;
   FeedStatus status_;  // Without its lists.
 };

@@ -1,6 +1,7 @@
 #include "feed/feed_session.h"
 
 #include "hst/log_payload.h"
+#include "replication/entry.h"
 #include "storage/records.h"
 
 namespace hst::feed {
@@ -13,6 +14,13 @@ constexpr Duration kInventoryInterval = std::chrono::milliseconds{50};
 constexpr std::size_t kMaxOutputSize = 1 << 20;
 constexpr std::size_t kMaxRunningReadCount = 4;
 constexpr std::size_t kMaxRequestSize = 1024;
+
+bool is_lossy_seal(const storage::Entry& entry) {
+  if (entry.kind != replication::kCommandEntryKind) return false;
+  const std::optional<replication::Command> command = replication::decode_command(entry.data);
+  const auto* seal = command ? std::get_if<replication::SealCommand>(&*command) : nullptr;
+  return seal != nullptr && seal->may_lack_entries;
+}
 
 }  // namespace
 
@@ -48,10 +56,14 @@ bool FeedSession::read_requests(TimePoint now) {
 
 void FeedSession::send_inventory() {
   Inventory inventory{round_, source_.get_incarnation()};
+  inventory.extension = {source_.get_history_start_time()};
   auto previous_logs = std::exchange(reported_logs_, {});
   for (storage::LogDescription& log : source_.list_logs()) {
     const auto previous = previous_logs.extract(log.log);
-    if (!previous || previous.mapped() != log) inventory.changed_logs.push_back(log);
+    if (!previous || previous.mapped() != log) {
+      inventory.changed_logs.push_back(log);
+      inventory.extension->end_times.push_back(log.end_time);
+    }
     reported_logs_.emplace(log.log, std::move(log));
   }
   for (const auto& [log, description] : previous_logs) {
@@ -94,6 +106,9 @@ bool FeedSession::finish_read(Incarnation log) {
     if (selected.is_empty() && !reply.entries.empty() && reply.entries.back().is_empty())
       reply.entries.pop_back();
     reply.entries.push_back(std::move(selected));
+    if (!is_lossy_seal(entry)) continue;
+    reply.extension = {.ends_with_lossy_seal = true};
+    break;
   }
   channel_.write_message(reply);
   reads_.erase(log);

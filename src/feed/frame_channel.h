@@ -5,7 +5,8 @@
 
 namespace hst::feed {
 
-// Buffers both directions of a stream of messages, each after its size in four bytes.
+// Buffers both directions of a stream of messages, each after its size in four bytes. A message's optional
+// `extension` follows its fields, where an older receiver ignores it.
 class FrameChannel {
  public:
   void append_input(ByteView bytes);
@@ -15,7 +16,16 @@ class FrameChannel {
     std::optional<ByteView> frame = read_frame();
     if (!frame) return std::nullopt;
     auto message = core::decode_tagged_message<Messages>(*frame);
-    is_valid_ = message.has_value();
+    core::Reader reader(*frame);
+    if (message && !frame->empty()) {
+      std::visit(
+          [&](auto& body) {
+            if constexpr (requires { body.extension; }) reader.read(body.extension.emplace());
+          },
+          *message);
+    }
+    is_valid_ = message && reader.is_valid();
+    if (!is_valid_) message.reset();
     return message;
   }
   bool is_valid() const { return is_valid_; }
@@ -26,6 +36,9 @@ class FrameChannel {
     const std::size_t offset = output_.size();
     output_.resize(offset + kHeaderSize);
     core::append_tagged_message(output_, message);
+    if constexpr (requires { message.extension; }) {
+      if (message.extension) core::append_values(output_, *message.extension);
+    }
     core::Writer(MutableByteView(output_).subspan(offset))
         .write_fixed<kHeaderSize>(output_.size() - offset - kHeaderSize);
   }

@@ -37,6 +37,7 @@ void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::u
     buffered_size_ += core::get_max_encoded_size(entry);
     entries_.push_back({std::move(entry), next_round});
   }
+  entries_.back().is_lossy_seal = reply.extension && reply.extension->ends_with_lossy_seal;
 }
 
 void LogFetcher::handle_reconnection(const std::string& node_name) {

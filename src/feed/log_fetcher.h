@@ -8,6 +8,7 @@ namespace hst::feed {
 
 struct FetchedEntry : SelectedEntry {
   std::uint64_t next_round = 0;  // The first round that starts after the entry was committed.
+  bool is_lossy_seal = false;
 };
 
 // Keeps the next entries of one log buffered, from whichever node has them.

@@ -31,8 +31,7 @@ async def restart_laggard_first(group: LaggingGroup, role: str, variant: str) ->
     first_nodes = {group.laggard} if variant == "keep" else {group.laggard, getattr(group, role)}
     start = asyncio.create_task(group.start_nodes(*first_nodes))  # A single node does not become ready.
     await asyncio.sleep(ELECTION_DELAY_S)
-    if variant != "empty":  # A limit in docs/feed.md: no running node then knows that the log exists.
-        await group.check_feed("plain", "--timeout=3s")
+    await group.check_feed("plain", "--timeout=3s")
     await asyncio.gather(start, group.start_nodes(*(set(group.cluster.nodes) - first_nodes)))
 
 

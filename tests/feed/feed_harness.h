@@ -92,7 +92,7 @@ struct FeedHarness {
       received[std::string(record.account)] += to_text(record.data);
       if (record_callback) record_callback();
     });
-    reader->set_nodes(names, now);
+    reader->set_nodes({{"a"}, {"b"}, {"c"}}, now);
   }
   void restart_consumer(FeedOptions options = {}) {
     options.cursor = parse_feed_cursor(format_feed_cursor(reader->get_cursor()));

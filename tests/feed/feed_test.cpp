@@ -1,3 +1,4 @@
+#include "replication/entry.h"
 #include "tests/feed/feed_harness.h"
 
 namespace hst {
@@ -16,6 +17,19 @@ struct FeedTest : testing::TestWithParam<bool>, FeedHarness {
       node.config.retention_size = 4 * node.config.segment_size;
       restart_node(name);
     }
+  }
+
+  // Node b commits "w". Then node a, whose clock is `clock_step` later, continues until its first records
+  // have expired.
+  std::string read_across_expired_link(Duration clock_step) {
+    limit_retention();
+    now += 2h;
+    commit_orders("b", "alice", "w", /*is_copied=*/false);
+    now += clock_step;
+    for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
+    start_consumer();
+    run_for(1s);
+    return received["alice"];
   }
 };
 INSTANTIATE_TEST_SUITE_P(, FeedTest, testing::Bool(),
@@ -108,24 +122,29 @@ TEST_P(FeedTest, NewConsumerStartsBehindExpiredRecords) {
 }
 
 TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseLinkHasExpired) {
-  limit_retention();
-  commit_orders("b", "alice", "w", /*is_copied=*/false);
-  now += 1ms;
-  for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
-  start_consumer();
-  run_for(1s);
-  EXPECT_THAT(received["alice"], testing::MatchesRegex("wx{5,40}"));
+  EXPECT_THAT(read_across_expired_link(/*clock_step=*/1ms), testing::MatchesRegex("wx{5,40}"));
 }
 
 TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseFirstLogHasExpired) {
-  limit_retention();
   streams["alice"].position = {kLog, 1};  // No node holds that log.
-  commit_orders("b", "alice", "w", /*is_copied=*/false);
-  now += 1ms;
-  for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
+  EXPECT_THAT(read_across_expired_link(/*clock_step=*/1ms), testing::MatchesRegex("wx{5,40}"));
+}
+
+TEST_P(FeedTest, WrongClockDoesNotReorderOwnershipsWhoseLinkHasExpired) {
+  EXPECT_THAT(read_across_expired_link(/*clock_step=*/-1h), testing::MatchesRegex("w?x{5,40}"));
+}
+
+TEST_P(FeedTest, NewConsumerDoesNotSkipRecordsThatWereSavedAfterItsStart) {
+  limit_retention();
+  commit_orders("a", "alice", "w");
+  nodes.at("b").is_paused = nodes.at("c").is_paused = true;  // The consumer cannot catch up.
   start_consumer();
-  run_for(1s);
-  EXPECT_THAT(received["alice"], testing::MatchesRegex("wx{5,40}"));
+  run_for(5s);
+  for (int index = 0; index < 50; ++index) commit_orders("a", "alice", "x");
+  disconnect_node("a");
+  run_for(5s);
+  EXPECT_EQ(received["alice"], "w");
+  EXPECT_THAT(reader->get_status().blockers, Contains(HasSubstr("retention has removed")));
 }
 
 TEST_P(FeedTest, ExpiredRangeBehindCursorBlocksUnlessSkipped) {
@@ -215,15 +234,42 @@ TEST(ReplicatedFeedTest, RestartedMemberIsNoPartOfMajority) {
   EXPECT_TRUE(harness.reader->get_status().is_caught_up);
 }
 
-TEST(ClusterViewTest, MajorityOfAGroupMayBeAloneInKnowingALog) {
-  TimePoint now;
-  feed::ClusterView view({});
-  view.set_nodes({"a", "b", "c", "d", "e"}, now);
-  for (const TimePoint end_time = now + 5s; now < end_time;) view.advance_time(now += 100ms);
-  for (const char* name : {"a", "b", "c"}) view.record_reply(name, now);
-  EXPECT_FALSE(view.knows_all_logs(/*replica_count=*/3));
-  view.record_reply("d", now);
-  EXPECT_TRUE(view.knows_all_logs(/*replica_count=*/3));
+TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
+  FeedHarness harness(/*has_replication=*/true);
+  storage::GroupStorage& member = *harness.nodes.at("b").group;
+  member.open_generation({kLog, 1}, 0, {"a", "b"});
+  const storage::Entry seal{
+      .kind = replication::kCommandEntryKind,
+      .data = replication::encode_command(replication::SealCommand{.may_lack_entries = true})};
+  member.append_entry({kLog, 1}, 0, view_entry(seal));
+  member.mark_committed({kLog, 1}, 1);
+  member.mark_sealed(kLog, 1);
+  member.flush_changes();
+  harness.start_consumer();
+  harness.run_for(5s);
+  EXPECT_FALSE(harness.reader->get_status().is_caught_up);
+  EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
+  harness.restart_consumer({.skip_missing_records = true});
+  harness.run_for(1s);
+  EXPECT_TRUE(harness.reader->get_status().is_caught_up);
+  EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
+}
+
+// The predecessor lies behind more entries than the consumer buffers, and has the later commit time.
+TEST(OneCopyFeedTest, RestartedConsumerOrdersLongBacklogWithoutClocks) {
+  FeedHarness harness(/*has_replication=*/false);
+  harness.nodes.at("a").now += 1h;
+  harness.commit_orders("a", "alice", "a");
+  harness.commit_orders("a", "bob", "a");
+  harness.start_consumer();
+  harness.run_for(1s);
+  for (int index = 0; index < 40; ++index) harness.commit_orders("a", "bob", std::string(1000, 'x'));
+  harness.commit_orders("a", "alice", "b");
+  harness.commit_orders("b", "alice", "c");
+  harness.restart_consumer();
+  harness.run_for(30s);
+  EXPECT_EQ(harness.received["alice"], "abc");
+  EXPECT_THAT(harness.reader->get_status().blockers, testing::IsEmpty());
 }
 
 TEST(FeedSessionTest, RejectsInvalidRequests) {

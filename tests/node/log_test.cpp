@@ -125,6 +125,49 @@ TEST_F(LogTest, InvalidOptionsAndStoppedClusterAreErrors) {
   EXPECT_THAT(result.errors, HasSubstr("the feed is incomplete"));
 }
 
+TEST_F(LogTest, EmptyCursorFileIsAnError) {
+  start_trading();
+  const ProgramResult result = run_command({"log", "--cursor-file", directory_.write_file("cursor", "")});
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_EQ(result.output, "");
+  EXPECT_THAT(result.errors, HasSubstr("the cursor file is empty"));
+}
+
+TEST_F(LogTest, FeedIsCompleteWithoutTwoDrainedNodes) {
+  start_cluster(11);
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  for (const char* name : {"gateway-0", "gateway-7"}) {
+    exchange_order(terminal);
+    ASSERT_EQ(run_command({"ctl", "drain", name}).exit_status, 0);
+    ASSERT_EQ(stop_node(name, SIGTERM), 0);
+  }
+  EXPECT_TRUE(read_feed() == to_text(terminal.order_bytes));
+}
+
+TEST_F(LogTest, FeedIsIncompleteWithoutTheNodesThatTradedAlone) {
+  start_cluster(3);
+  wait_for_log_groups();
+  for (const ClusterNode& node : cluster_.nodes) nodes_.at(node.name).get_process().send_signal(SIGINT);
+  for (const ClusterNode& node : cluster_.nodes) wait_for_exit(node.name);
+  const auto start_nodes = [&](std::vector<std::string> names) {
+    for (const std::string& name : names) {
+      nodes_.erase(name);
+      nodes_.try_emplace(name, std::vector<std::string>{"node", "--cluster", cluster_.path, "--name", name});
+    }
+    for (const std::string& name : names)
+      run_loop_until([&] { return !nodes_.at(name).read_output().empty(); });
+  };
+  start_nodes({"admission-0", "gateway-0"});
+  exchange_order(log_on(choose_account("gateway-0")));
+  stop_node("admission-0", SIGKILL);
+  stop_node("gateway-0", SIGKILL);
+  remove_all(cluster_.get_node("admission-0").log_directory);
+  start_nodes({"admission-0", "gateway-1", "gateway-2"});
+  const ProgramResult result = run_command({"log", "--timeout", "3s"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.errors, HasSubstr("records may exist only on the unreachable nodes gateway-0"));
+}
+
 // The parameter is the cluster's settings.
 struct FeedCommandTest : LogTest, testing::WithParamInterface<std::string_view> {};
 INSTANTIATE_TEST_SUITE_P(, FeedCommandTest, testing::Values("", kOneCopy),

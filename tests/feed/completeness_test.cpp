@@ -1,0 +1,87 @@
+// Which unreachable nodes a consumer must wait for.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "feed/cluster_view.h"
+
+namespace hst::feed {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each node has written one log, which ended at 2 h. The disks date from 1 h.
+struct CompletenessCase {
+  const char* name;
+  int node_count = 12;
+  int domain_count = 1;
+  std::set<int> unreachable;
+  std::set<int> drained;
+  std::set<int> never_started;
+  std::set<int> erased;  // At 3 h.
+  bool has_older_nodes = false;
+  std::size_t expected_count = 0;
+};
+
+std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) {
+  std::vector<FeedNode> nodes;
+  Inventory inventory{.round = 1, .extension = Inventory::Extension{}};
+  for (int index = 0; index < test_case.node_count; ++index) {
+    nodes.push_back({.name = fmt::format("node-{}", index),
+                     .failure_domain = std::to_string(index % test_case.domain_count),
+                     .has_drain_mark = test_case.drained.contains(index)});
+    if (!test_case.unreachable.contains(index) || test_case.never_started.contains(index)) continue;
+    inventory.changed_logs.push_back(
+        {.log = Incarnation(index + 1), .holder_names = {nodes.back().name}, .end_index = 1});
+    inventory.extension->end_times.emplace_back(2h);
+  }
+  if (test_case.has_older_nodes) inventory.extension.reset();
+  TimePoint now;
+  ClusterView view({}, /*replica_count=*/3);
+  view.set_nodes(nodes, now);
+  for (const TimePoint end_time = now + 5s; now < end_time;) view.advance_time(now += 100ms);
+  for (int index = 0; index < test_case.node_count; ++index) {
+    if (test_case.unreachable.contains(index)) continue;
+    if (inventory.extension)
+      inventory.extension->history_start_time = SystemTime{test_case.erased.contains(index) ? 3h : 1h};
+    view.record_reply(nodes[index].name, now);
+    view.handle_inventory(nodes[index].name, inventory);
+  }
+  return view.list_required_nodes();
+}
+
+TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
+  const CompletenessCase test_cases[] = {
+      {.name = "one is down", .unreachable = {0}},
+      {.name = "two are down", .unreachable = {0, 5}, .expected_count = 2},
+      {.name = "two are drained", .unreachable = {0, 5}, .drained = {0, 5}},
+      {.name = "one is drained, one is down", .unreachable = {0, 5}, .drained = {0}},
+      {.name = "drain marks on unknown nodes",
+       .unreachable = {0, 5},
+       .drained = {0, 5},
+       .never_started = {0, 5},
+       .expected_count = 2},
+      {.name = "one is down, one is erased", .unreachable = {0}, .erased = {5}, .expected_count = 1},
+      {.name = "one is drained, one is erased", .unreachable = {0}, .drained = {0}, .erased = {5}},
+      {.name = "one is unknown",
+       .node_count = 3,
+       .unreachable = {0},
+       .never_started = {0},
+       .expected_count = 1},
+      {.name = "a domain is down", .domain_count = 3, .unreachable = {0, 3, 6, 9}},
+      {.name = "a domain of older nodes is down",
+       .domain_count = 3,
+       .unreachable = {0, 3, 6, 9},
+       .has_older_nodes = true,
+       .expected_count = 4},
+      {.name = "two domains are affected", .domain_count = 3, .unreachable = {0, 1}, .expected_count = 2},
+      {.name = "two distant nodes of 640 are down",
+       .node_count = 640,
+       .domain_count = 160,
+       .unreachable = {0, 301}},
+  };
+  for (const CompletenessCase& test_case : test_cases)
+    EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count) << test_case.name;
+}
+
+}  // namespace
+}  // namespace hst::feed
