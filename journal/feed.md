@@ -13,7 +13,7 @@ Logs with one copy and logs of format version 1 have no activations.
 | Record activations there too | It does nothing for version 1. An owner that delivers nothing would have to sync before it hands off, or the chain breaks |
 | Merge by commit time | Wrong whenever clocks differ by more than a cutover, which is about a millisecond |
 | Every connection's offset in the cursor | Exact, but 6 MB for 400,000 connections, and no record says when a connection has ended |
-| Offsets in memory, and a round of all nodes for an unknown one (kept) | Exact within the look-ahead of 1 MiB for each log; by commit time beyond it |
+| Offsets in memory, and a round of all nodes for an unknown one (kept) | Exact. At first it looked only 1 MiB ahead and then trusted commit times; now it scans the rest, which reads a backlog twice |
 
 The seeded test runs both kinds of log with clocks up to 1,000 s apart, paused and restarted nodes, and a consumer that restarts in the middle of an entry.
 
