@@ -56,7 +56,7 @@ bool FeedSession::read_requests(TimePoint now) {
 
 void FeedSession::send_inventory() {
   Inventory inventory{round_, source_.get_incarnation()};
-  inventory.extension = {source_.get_history_start_time()};
+  inventory.extension = {source_.get_history_start_time(), source_.is_history_new()};
   auto previous_logs = std::exchange(reported_logs_, {});
   for (storage::LogDescription& log : source_.list_logs()) {
     const auto previous = previous_logs.extract(log.log);

@@ -44,6 +44,8 @@ class LogSource {
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
+  // Whether that history began with this process.
+  bool is_history_new() const { return get_history_start_time() >= start_time_; }
   std::vector<storage::LogDescription> list_logs() const;
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.
   std::optional<storage::EntryRead> start_read(Incarnation log, std::uint64_t index);
@@ -59,6 +61,7 @@ class LogSource {
   Duration serve_requests();
 
   const Incarnation incarnation_;
+  const SystemTime start_time_;
   const LogFileSystem& file_system_;
   storage::Catalog& catalog_;
   const storage::Retention& retention_;
