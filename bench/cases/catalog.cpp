@@ -14,13 +14,17 @@ std::vector<CaseImplementation> bind_implementations(MeasureFunction measure,
   return result;
 }
 
-// The first of `implementations` is HST with its default number of log copies. The peers keep one copy.
-std::vector<CaseImplementation> add_one_copy_variant(std::vector<CaseImplementation> implementations) {
-  const auto measure = [measure_default = implementations.front().measure](RunOptions options) {
-    options.node_settings += "replica_count = 1\n";
-    return measure_default(options);
-  };
-  implementations.insert(implementations.begin() + 1, {"hst_one_copy", measure});
+// Follows each of `names` with a variant that keeps one copy of the log instead of the default number.
+std::vector<CaseImplementation> add_one_copy_variant(std::vector<CaseImplementation> implementations,
+                                                     std::initializer_list<std::string> names = {"hst"}) {
+  for (const std::string& name : names) {
+    const auto entry = std::ranges::find(implementations, name, &CaseImplementation::name);
+    const auto measure = [measure_default = entry->measure](RunOptions options) {
+      options.node_settings += "replica_count = 1\n";
+      return measure_default(options);
+    };
+    implementations.insert(entry + 1, {name + "_one_copy", measure});
+  }
   return implementations;
 }
 
@@ -80,10 +84,12 @@ std::vector<BenchmarkCase> list_cases() {
   handoff_cpu.push_back({"tcp_repair", measure_tcp_repair});
   auto order_rate = bind_implementations(measure_order_rate, transports);
   order_rate.insert(order_rate.begin() + 1, {"hst_xdp", measure_xdp_order_rate});
-  auto order_rate_log = add_one_copy_variant(bind_implementations(measure_order_rate_log, transports));
+  auto order_rate_log = add_one_copy_variant(bind_implementations(measure_order_rate_log, transports),
+                                             {"hst", "tcp_exported_keys"});
   order_rate_log.push_back({"hst_owner_core", measure_owner_order_rate});
   // Only the cost of three copies depends on the terminals' RTT.
-  auto order_cpu = add_one_copy_variant(bind_implementations(measure_order_cpu, transports));
+  auto order_cpu =
+      add_one_copy_variant(bind_implementations(measure_order_cpu, transports), {"hst", "tcp_exported_keys"});
   order_cpu.front().name = "hst_colocated";
   order_cpu.insert(order_cpu.begin(), {"hst", std::bind_front(measure_order_cpu_at, kClientRtt, kHst)});
   std::vector<BenchmarkCase> cases{
@@ -93,7 +99,10 @@ std::vector<BenchmarkCase> list_cases() {
        1,
        {{"hst", std::bind_front(measure_venue, VenueVariant::kSuddenLoss)},
         {"hst_loss_1", std::bind_front(measure_venue, VenueVariant::kSteadyLoss)},
-        {"no_handoffs", std::bind_front(measure_venue, VenueVariant::kNoHandoffs)}}},
+        {"no_handoffs", std::bind_front(measure_venue, VenueVariant::kNoHandoffs)},
+        {"hst_relay", std::bind_front(measure_relayed_venue, kHst, 1)},
+        {"quic_x3", std::bind_front(measure_relayed_venue, kQuic, 3)},
+        {"tcp_pipelined_x3", std::bind_front(measure_relayed_venue, kTcpPipelined, 3)}}},
       {"recovery",
        "Goodput and recovery time of gateways at 70% CPU after 5 s of 30% loss",
        {},
@@ -107,7 +116,8 @@ std::vector<BenchmarkCase> list_cases() {
        {{"hst", std::bind_front(measure_slow_node, std::nullopt)},
         {"hst_tenth_core", std::bind_front(measure_slow_node, 0.1)}}},
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
-       add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods))},
+       add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods),
+                            {"hst", "tcp_pipelined"})},
       make_loss_case("0", "through the packet relay, without loss", {}),
       make_loss_case("0_2", "at 0.2% loss on client links", {.client_loss = 0.002}),
       make_loss_case("1", "at 1%", {.client_loss = 0.01}),

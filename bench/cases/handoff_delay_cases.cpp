@@ -25,6 +25,31 @@ ServerLayout make_layout(Implementation implementation, Duration rtt) {
 
 Duration get_round_duration(Duration rtt) { return 5 * rtt + kWindowAfterCompletion + 20ms; }
 
+// The source learns of completion half an RTT after the terminal. kNever if the handoff did not complete.
+TimePoint find_completion_time(const TerminalTrace& trace, std::size_t handoff_index, Duration rtt) {
+  return handoff_index < trace.handoff_times.size() ? trace.handoff_times[handoff_index] + rtt / 2 : kNever;
+}
+
+// The delay is infinite if the handoff or one of its orders did not complete.
+void record_delay(const TerminalTrace& trace, TimePoint request_time, TimePoint completion_time, Duration rtt,
+                  LatencyHistogram& delays) {
+  if (completion_time == kNever) return delays.record_infinite();
+  const TimePoint end_time = completion_time + kWindowAfterCompletion;
+  const Duration latency = find_max_latency(trace.orders, request_time, end_time);
+  if (latency >= kNever - end_time) return delays.record_infinite();
+  if (latency > 0s) delays.record(latency - rtt);  // Otherwise no order was outstanding.
+}
+
+// Returns the indexes below `terminal_count` whose remainder by `gateway_count` is in [first, end).
+std::vector<std::uint32_t> select_terminals(std::uint32_t terminal_count, std::uint32_t gateway_count,
+                                            std::uint32_t first, std::uint32_t end) {
+  std::vector<std::uint32_t> terminals;
+  for (std::uint32_t index = 0; index < terminal_count; ++index) {
+    if (index % gateway_count >= first && index % gateway_count < end) terminals.push_back(index);
+  }
+  return terminals;
+}
+
 // In each round, every busy terminal moves to the other gateway.
 class HandoffRounds {
  public:
@@ -102,27 +127,13 @@ class HandoffRounds {
     testbed_.set_rate_factor(0);
   }
 
-  // Empty if the handoff or one of its orders did not complete.
-  std::optional<Duration> find_delay(const TerminalTrace& trace, std::size_t round,
-                                     TimePoint request_time) const {
-    if (!is_no_op_ && round >= trace.handoff_times.size()) return std::nullopt;
-    // The source learns of completion half an RTT after the terminal.
-    const TimePoint end_time =
-        (is_no_op_ ? request_time : trace.handoff_times[round] + rtt_ / 2) + kWindowAfterCompletion;
-    const Duration latency = find_max_latency(trace.orders, request_time, end_time);
-    return latency < kNever - end_time ? std::optional{latency - rtt_} : std::nullopt;
-  }
-
   Measurement summarize_delays(const LoadResult& result) const {
     LatencyHistogram delays;
     for (const auto& [terminal, trace] : result.traces) {
       for (std::size_t round = 0; round < request_times_[terminal].size(); ++round) {
-        const std::optional<Duration> delay = find_delay(trace, round, request_times_[terminal][round]);
-        if (!delay) {
-          delays.record_infinite();
-        } else if (*delay > -rtt_) {  // Otherwise no order was outstanding.
-          delays.record(*delay);
-        }
+        const TimePoint request_time = request_times_[terminal][round];
+        record_delay(trace, request_time, is_no_op_ ? request_time : find_completion_time(trace, round, rtt_),
+                     rtt_, delays);
       }
     }
     return {{{"p99_delay", get_p99_ms(delays), "ms"},
@@ -153,6 +164,67 @@ Measurement measure_lossy_handoff_delay(Implementation implementation, const std
   if (implementation == Implementation::kTcpPipelined)
     layout.prepare_cluster = [&](const ClusterConfig&) { PacketRelay::tune_tcp(tcp_algorithm); };
   return HandoffRounds(layout, options).measure_delay_and_cost(loss);
+}
+
+Measurement measure_relayed_venue(Implementation implementation, std::size_t transmission_count,
+                                  const RunOptions& options) {
+  constexpr std::uint32_t kGatewayCount = 5;
+  constexpr std::uint32_t kDefaultTerminalCount = kGatewayCount * 667;
+  if (!enter_network_namespace()) return {};
+  ServerLayout layout = make_layout(implementation, options.client_rtt);
+  layout.gateway_count = kGatewayCount;
+  layout.has_packet_relay = true;
+  if (implementation == Implementation::kTcpPipelined)
+    layout.prepare_cluster = [](const ClusterConfig&) { PacketRelay::tune_tcp("bbr"); };
+  const std::uint32_t terminal_count =
+      options.connection_count > 1 ? options.connection_count : kDefaultTerminalCount;
+  Testbed testbed(layout, options);
+  testbed.connect_terminals(terminal_count);
+  testbed.gather_terminals();
+  // A peer's terminal can move only to the next gateway.
+  for (std::uint32_t target = 1; target < kGatewayCount; ++target) {
+    testbed.request_handoffs(select_terminals(terminal_count, kGatewayCount, target, kGatewayCount),
+                             target - 1, target);
+    testbed.wait_for_handoffs();
+  }
+
+  const TimePoint loss_time =
+      2s +
+      testbed.start_load({.duration = 7s,
+                          .order_rates = compute_skewed_rates(terminal_count, kOrdinaryRate * terminal_count),
+                          .traced_terminal_count = terminal_count});
+  testbed.run_until(loss_time);
+  testbed.get_packet_relay().set_loss(
+      {.client_loss = 0.3, .server_loss = 0.3, .transmission_count = transmission_count});
+  testbed.run_until(loss_time + 500ms);
+  const std::vector<std::uint32_t> moved_terminals = select_terminals(terminal_count, kGatewayCount, 0, 1);
+  const TimePoint request_time = read_clock();
+  testbed.request_handoffs(moved_terminals, 0, 1);
+  testbed.run_until(loss_time + 5s);
+  testbed.get_packet_relay().set_loss({});
+  LoadResult result = testbed.finish_load();
+  testbed.verify_logs();
+
+  LatencyHistogram busy_delays;
+  LatencyHistogram quiet_delays;
+  LatencyHistogram durations;
+  for (const std::uint32_t terminal : moved_terminals) {
+    const TerminalTrace& trace = result.traces[terminal];
+    const TimePoint completion_time = find_completion_time(trace, 0, options.client_rtt);
+    record_delay(trace, request_time, completion_time, options.client_rtt,
+                 terminal < terminal_count / 20 ? busy_delays : quiet_delays);
+    completion_time == kNever ? durations.record_infinite()
+                              : durations.record(completion_time - request_time);
+  }
+  LatencyHistogram delays = busy_delays;
+  delays.merge(quiet_delays);
+  return {{{"p99_delay", get_p99_ms(delays), "ms"},
+           {"p99_algorithmic", get_p99_ms(busy_delays), "ms"},
+           {"p99_retail", get_p99_ms(quiet_delays), "ms"},
+           {"p50_delay", get_percentile_ms(delays, 0.5), "ms"},
+           {"sample_count", static_cast<double>(delays.get_count()), "samples"},
+           {"p99_handoff_duration", get_p99_ms(durations), "ms"}},
+          is_generator_on_time(result)};
 }
 
 Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options) {

@@ -71,6 +71,9 @@ MeasureFunction measure_handoff_delay;
 // `tcp_algorithm` is the name of the kernel's congestion controller.
 Measurement measure_lossy_handoff_delay(Implementation implementation, const std::string& tcp_algorithm,
                                         const RelayLoss& loss, const RunOptions& options);
+// The traffic and the drain of the `venue` case, with one RTT. See RelayLoss for `transmission_count`.
+Measurement measure_relayed_venue(Implementation implementation, std::size_t transmission_count,
+                                  const RunOptions& options);
 Measurement measure_handoff_floor(bool is_no_op, const RunOptions& options);
 
 // latency_cases.cpp

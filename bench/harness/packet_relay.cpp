@@ -67,7 +67,8 @@ class PacketRelay::Worker {
   void relay_packet(TunPacket packet) {
     const bool is_client = packet.get_destination_host() == kClientLinkHost;
     const bool is_bare_ack = packet.get_size() <= kMaxBareAckSize && !packet.is_tcp_syn();
-    const std::size_t transmission_count = is_client && !is_bare_ack ? transmission_count_ : 1;
+    const std::size_t transmission_count =
+        !is_bare_ack && (is_client || server_link_.loss > 0) ? transmission_count_ : 1;
     if (is_client) client_wire_size_ += transmission_count * packet.get_size();
     Flow& flow = flows_[{packet.get_source_port(), packet.get_destination_port()}];
     const proxy::LinkDirection direction{is_client ? client_link_ : server_link_,

@@ -13,8 +13,9 @@ struct RelayLoss {
   double client_loss = 0;
   scenario::BurstLoss client_bursts;
   double server_loss = 0;
-  // Emulates senders that transmit each packet on a client link this many times, except bare ACKs. Each
-  // transmission counts as wire bytes and can be lost, and only the first that is not lost is delivered.
+  // Emulates senders that transmit each packet on a client link or a lossy server link this many times,
+  // except bare ACKs. Each transmission counts as wire bytes and can be lost, and only the first that is not
+  // lost is delivered.
   std::size_t transmission_count = 1;
 };
 

@@ -12,9 +12,10 @@ struct PeerMessage {
   enum class Type : std::uint32_t {
     kRedirect,  // Source to terminal: connect to the other gateway.
     // Only a pipelined handoff has the others.
-    kContinue,  // Terminal to target, behind the logon: hold the orders until kState.
-    kEnd,       // Terminal to source: no order follows.
-    kState,     // Source to target: every order before kEnd is committed.
+    kContinue,   // Terminal to target, behind the logon: hold the orders until kState.
+    kEnd,        // Terminal to source: no order follows.
+    kState,      // Source to target: every order before kEnd is committed.
+    kReplicate,  // Not for a handoff. Owner to member: the rest of the stream is log records.
   };
 
   Type type = Type::kRedirect;

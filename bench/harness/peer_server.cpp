@@ -17,40 +17,6 @@ namespace {
 // Without a log, replies are sent once they reach this size, while they are in the cache.
 constexpr std::size_t kMaxOutputSize = 128 << 10;
 
-// The connection on which a gateway sends PeerMessage::Type::kState to the next one.
-class StateLink final : public StreamHandler {
- public:
-  StateLink(Implementation implementation, const TransportConfig& config, const SocketAddress& address)
-      : transport_(create_transport(implementation, config)) {
-    transport_->open_stream(0, address, *this);
-  }
-
-  void send_message(const PeerMessage& message) {
-    append_peer_message(output_, message);
-    send_output();
-  }
-
-  void flush_output() { transport_->flush_output(); }
-
-  void handle_connect(Stream& stream) override {
-    stream_ = &stream;
-    send_output();
-  }
-  std::size_t handle_data(Stream&, ByteView data) override { return data.size(); }
-  void handle_close(std::string_view) override { stream_ = nullptr; }
-
- private:
-  void send_output() {
-    if (stream_ == nullptr) return;
-    stream_->send_data(output_);
-    output_.clear();
-  }
-
-  std::unique_ptr<Transport> transport_;
-  Stream* stream_ = nullptr;
-  Bytes output_;
-};
-
 class PeerSession;
 
 struct ServerState {
@@ -59,7 +25,7 @@ struct ServerState {
   CommitQueue commits;
   Bytes log_payload;
   std::unordered_map<venue::AccountHash, PeerSession*> sessions;
-  std::optional<StateLink> state_link;
+  std::optional<ServerLink> state_link;  // To the next gateway, for PeerMessage::Type::kState.
 };
 
 class PeerSession final : public StreamHandler {
@@ -96,6 +62,7 @@ class PeerSession final : public StreamHandler {
       append_log_payload(server_.log_payload, {account_name_, orders});
       append_record(orders.size(), server_.log_payload);
     }
+    if (state_ == State::kReplicating) return size + commits.append_copies(stream_, data.subspan(size));
     commits.queue_output(stream_);
     if (state_ == State::kLoggedOut) commits.run_after_commit(batch_number_, [this] { send_state(); });
     return size;
@@ -112,7 +79,7 @@ class PeerSession final : public StreamHandler {
   }
 
  private:
-  enum class State : std::uint8_t { kTrading, kAwaitingState, kLoggedOut };
+  enum class State : std::uint8_t { kTrading, kAwaitingState, kLoggedOut, kReplicating };
 
   void append_record(std::size_t size, ByteView payload) {
     batch_number_ = server_.commits.append_record({id_, Epoch{1}, offset_, offset_ + size, payload});
@@ -146,6 +113,9 @@ class PeerSession final : public StreamHandler {
       case PeerMessage::Type::kEnd:
         state_ = State::kLoggedOut;
         return;
+      case PeerMessage::Type::kReplicate:
+        state_ = State::kReplicating;
+        return;
       case PeerMessage::Type::kState:
         return server_.sessions.at(message.account)->restore_state(message.order_count);
       case PeerMessage::Type::kRedirect:
@@ -154,7 +124,9 @@ class PeerSession final : public StreamHandler {
   }
 
   void send_state() {
-    server_.state_link.value().send_message({PeerMessage::Type::kState, order_count_, account_});
+    Bytes message;
+    append_peer_message(message, {PeerMessage::Type::kState, order_count_, account_});
+    server_.state_link.value().send_data(message);
   }
 
   void restore_state(std::uint32_t order_count) {
@@ -187,7 +159,8 @@ SocketAddress get_next_gateway_address(const ClusterConfig& cluster, const Clust
 
 void run_peer_server(Implementation implementation, const ClusterConfig& cluster, const ClusterNode& node) {
   EventLoop loop;
-  ServerState server{implementation, load_token_keys(cluster), CommitQueue(loop, cluster, node)};
+  ServerState server{implementation, load_token_keys(cluster),
+                     CommitQueue(implementation, loop, cluster, node)};
   std::deque<PeerSession> sessions;
   const auto create_session = [&]() -> StreamHandler& {
     return sessions.emplace_back(server, ConnectionId{sessions.size() + 1});
@@ -206,8 +179,9 @@ void run_peer_server(Implementation implementation, const ClusterConfig& cluster
   loop.watch_descriptor(control_socket.get(), {.is_readable = true}, [&](Readiness) {
     // By the first request, the next gateway is listening.
     if (has_pipelined_handoff(implementation) && !server.state_link)
-      server.state_link.emplace(implementation, TransportConfig{loop, cluster},
-                                get_next_gateway_address(cluster, node));
+      server.state_link
+          .emplace(implementation, TransportConfig{loop, cluster}, get_next_gateway_address(cluster, node))
+          .send_data({});
     const std::size_t size = recv(control_socket.get(), accounts.data(), sizeof accounts, 0);
     for (const venue::AccountHash account : std::span{accounts}.first(size / sizeof accounts[0]))
       server.sessions.at(account)->send_redirect();

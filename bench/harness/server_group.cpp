@@ -35,7 +35,9 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
   const std::string scenario_path = directory_.write_file(
       "links.toml", fmt::format(kLinkScenario, layout.admission_count, layout.gateway_count,
                                 format_duration(kServerRtt), rtt));
-  for (const ClusterNode& node : is_hst ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
+  const bool has_members = layout.is_log_enabled && count_log_copies(layout.implementation, cluster_) > 1;
+  for (const ClusterNode& node :
+       is_hst || has_members ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
     Arguments arguments =
         is_hst ? Arguments{options.hst_program, "node", "--name", node.name}
                : Arguments{get_program_path(), "serve", node.name, to_string(layout.implementation)};

@@ -17,7 +17,7 @@ inline constexpr Duration kServerRtt = std::chrono::microseconds{300};
 struct ServerLayout {
   Implementation implementation = Implementation::kHst;
   std::size_t gateway_count = 1;
-  std::size_t admission_count = 3;  // Only HST starts admission nodes.
+  std::size_t admission_count = 3;  // The peers start them only to hold log copies.
   bool is_log_enabled = false;
   std::optional<Duration> client_rtt;  // Empty: no proxy.
   // Replaces the proxies with a PacketRelay. Requires `client_rtt` and enter_network_namespace().

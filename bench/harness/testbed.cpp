@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/harness/commit_queue.h"
 #include "bench/harness/peer_server.h"
 #include "bench/transports/sockets.h"
 #include "hst/cluster_credentials.h"
@@ -183,17 +184,23 @@ std::uint64_t Testbed::count_logged_orders(const std::vector<ClusterNode>& nodes
   }
   std::uint64_t order_count = 0;
   replay_cluster_logs(directories, [&](const ReplayedRecord& record) {
-    if (const auto payload = parse_log_payload(record.payload)) order_count += verify_logged_orders(*payload);
+    const bool is_copy = record.connection == kCopyConnection;
+    for (const ByteView bytes :
+         is_copy ? list_copied_payloads(record.payload) : std::vector{record.payload}) {
+      if (const auto payload = parse_log_payload(bytes)) order_count += verify_logged_orders(*payload);
+    }
   });
   return order_count;
 }
 
 void Testbed::verify_logs() {
   if (!layout_.is_log_enabled) return;
+  // The replay of HST's logs returns each record once, and that of the peers' logs every copy.
+  const std::uint64_t copy_count = controller_ ? 1 : count_log_copies(layout_.implementation, get_cluster());
   // A member records that an entry is committed shortly after the reply has left.
   const auto count_missing_orders = [&] {
     const auto missing_count =
-        static_cast<std::int64_t>(sent_order_count_ - count_logged_orders(get_cluster().nodes));
+        static_cast<std::int64_t>(copy_count * sent_order_count_ - count_logged_orders(get_cluster().nodes));
     return layout_.implementation == Implementation::kRawUdp ? 0 : missing_count;
   };
   check_condition(wait_for_zero(count_missing_orders, kProgressTimeout),

@@ -41,6 +41,12 @@ inline bool has_pipelined_handoff(Implementation implementation) {
   return implementation == kTcpPipelined || implementation == kQuic;
 }
 
+// Of each log. ENet and raw UDP have no replication.
+inline std::size_t count_log_copies(Implementation implementation, const ClusterConfig& cluster) {
+  if (implementation == Implementation::kRawUdp || implementation == Implementation::kEnet) return 1;
+  return std::min(cluster.settings.replica_count, cluster.nodes.size());
+}
+
 // One connection. Its Transport owns it.
 class Stream {
  public:

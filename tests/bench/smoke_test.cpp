@@ -23,8 +23,8 @@ nlohmann::json run_case(const std::string& name, const std::string& option = "--
 
 TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
   const nlohmann::json results = run_case("order_cpu");
-  for (const char* name :
-       {"hst", "hst_one_copy", "raw_udp", "tcp_exported_keys", "tcp_tls", "enet", "quic"}) {
+  for (const char* name : {"hst", "hst_one_copy", "raw_udp", "tcp_exported_keys",
+                           "tcp_exported_keys_one_copy", "tcp_tls", "enet", "quic"}) {
     EXPECT_GT(results.at(name).at("median"), 0) << name;
     EXPECT_EQ(results.at(name).at("unit"), "us") << name;
   }
