@@ -12,6 +12,9 @@
 cpp-jwt 1.4 checked the signatures at first. By its source, `decode()` rejects an `aud` list and the type `at+jwt`, accepts a token without `exp`, and parses before it verifies.
 Its signature check takes only PEM text. With keys that OpenSSL parses once, the CPU time per token fell from 491 to 26 us for RS256, and from 571 to 109 us for ES256.
 
+That verifier never parsed the header, so it accepted a token with an unknown `crit`. cjose now parses tokens and checks signatures. We found no handling of `crit` in Debian 12's cjose,
+libjwt, jose, rhonabwy or cpp-jwt, so HST rejects that header itself. cjose keeps parsed keys, gets Debian's security updates, and is the only compiled one of the five with a static archive.
+
 Terminals have no directory, so their list is in `authority.pem`, in OpenSSL's format for rejected certificates. Every language already loads that file.
 A list that the servers send would be withheld by the very node that it names.
 
