@@ -38,3 +38,26 @@ So on a clean network HST led in order rate and memory, and trailed in bulk thro
 
 A rate that passed for 1 s, with one retry, rarely passed for 10 s. A whole search with 10 s trials takes minutes, so the short search only gives the
 starting point. A trial that follows an overloaded one may suffer from it, so the result is a lower bound. Both figures are reported.
+
+## Three copies
+
+HST's default keeps three durable copies and the peers kept one, so no comparison of defaults was between equals. The peers now send each batch to two members and reply on any two syncs.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Transport between servers | The peer's own, encrypted | Plain TCP would save about the cipher's cost, which HST pays |
+| A member's write | One record for all that one `recv` returned, in its own log, so that its syncs are shared | One record for each order costs CPU time and gains the benchmark nothing |
+| Majority | Any two of three, so the owner's disk may be last | Waiting for the owner's sync |
+| Batches in flight | No limit | A limit of one, below |
+
+We tried a limit of 1, 2 and 4 uncommitted batches, alternately and three times each, on 8 cores of a node whose other cores and disk were busy. The noise exceeds the differences.
+
+| Limit | `handoff_delay` p50 on disk, ms | On tmpfs | `order_rate_log` on disk, 1,000 orders/s | On tmpfs |
+|---|---|---|---|---|
+| 1 | 7.6, 6.5, 6.8 | 11.7, 5.3, 8.8 | 15.7, 14.5, 12.0 | 14.7, 19.5, 20.9 |
+| 2 | 8.9, 7.4, 7.1 | | 7.5, 6.8, 17.5 | |
+| 4 | 7.6, 6.2, 6.7 | | 11.6, 7.5, 6.8 | |
+| None | 9.5, 11.3, 11.6 | 10.9, 11.8, 3.7 | 9.5, 16.0, 8.4 | 15.5, 15.5, 20.7 |
+
+A limit of one may win on a contended disk. It was not kept, because on an idle machine it makes an order wait for the previous commit, and under loss it leaves TCP no later segment to reveal a gap.
+It is worth measuring again on a quiet machine.
