@@ -9,20 +9,28 @@ bool has_other_running_owner(const Context& context, const HeldLog& log) {
   return log.get_id() != context.incarnation && !log.get_table().is_sealed() && !log.is_orphaned();
 }
 
-// A node that is the only one outside the owner's failure domain stays a member.
+// The only node that gives the group a second failure domain stays a member.
 bool is_replaceable(const Context& context, const HeldLog& log) {
+  if (!log.get_group().get_local_slot()) return true;
   const Generation& generation = log.get_generation();
-  const auto is_in_owner_domain = [&](const std::string& name) {
-    return context.domains.share_domain(name, generation.get_owner_name());
-  };
+  std::vector<std::string> names;
+  if (!log.get_table().is_sealed()) names.push_back(generation.get_owner_name());
   bool has_spare_node = false;
-  bool has_second_domain = is_in_owner_domain(context.config.node_name);
   for (const LogNode& node : context.config.nodes) {
     if (node.is_draining || node.name == context.config.node_name) continue;
     has_spare_node = has_spare_node || !generation.find_slot(node.name);
-    has_second_domain = has_second_domain || !is_in_owner_domain(node.name);
+    names.push_back(node.name);
   }
-  return !log.get_group().get_local_slot() || (has_spare_node && has_second_domain);
+  return has_spare_node && (context.domains.count_domains(names) > 1 ||
+                            context.domains.share_domain(names.front(), context.config.node_name));
+}
+
+// Whether the resumes of a sealed log rely on this node, although another one could take its slot.
+bool is_move_due(const Context& context, const HeldLog& log) {
+  const std::optional<std::size_t> slot = log.get_group().get_local_slot();
+  if (!log.get_table().is_sealed()) return false;
+  if (!slot || !log.get_replica().is_established()) return true;
+  return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.
@@ -47,7 +55,11 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
         log.get_table().is_sealed() ? is_seal_delivered(context, log) : !group.has_usable_quorum();
     return is_done ? 0s : context.config.member_timeout;
   }
-  if (log.get_table().is_sealed() || (log.is_orphaned() && !group.has_usable_quorum())) return 0s;
+  if (log.get_table().is_sealed()) {
+    const bool is_needed = log.get_table().has_open_rows() && !group.has_quorum_after_stops();
+    return is_needed && is_move_due(context, log) ? context.config.member_timeout : 0s;
+  }
+  if (log.is_orphaned() && !group.has_usable_quorum()) return 0s;
   const Peer& owner = group.get_member(kOwnerSlot);
   const bool is_needed = !group.has_quorum_after_stops();
   // The owner may only be paused, so the seal keeps its usual time.
@@ -67,7 +79,9 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
 
 bool has_left_groups(const Context& context, const LogRegistry& registry) {
   return std::ranges::none_of(registry.get_logs(), [&](const auto& entry) {
-    return has_other_running_owner(context, entry.second) && is_replaceable(context, entry.second);
+    const HeldLog& log = entry.second;
+    return (has_other_running_owner(context, log) && is_replaceable(context, log)) ||
+           is_move_due(context, log);
   });
 }
 

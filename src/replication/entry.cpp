@@ -12,6 +12,8 @@ std::optional<Command> decode_command(ByteView input) {
   std::optional<Command> command = decode_tagged<Command>(input);
   const auto* close = command ? std::get_if<CloseCommand>(&*command) : nullptr;
   if (close && !are_members_valid(close->next_members)) return std::nullopt;
+  const auto* move = command ? std::get_if<MoveCommand>(&*command) : nullptr;
+  if (move && !are_members_valid(move->next_members)) return std::nullopt;
   return command;
 }
 

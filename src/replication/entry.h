@@ -55,7 +55,7 @@ struct ResumeCommand {
   HST_WIRE_FIELDS(ownership, replaced_epoch, successor)
 };
 
-// Fences every ownership. Only ResumeCommands follow it.
+// Fences every ownership. Only ResumeCommands and a MoveCommand follow it.
 struct SealCommand {
   static constexpr std::uint8_t kType = 3;
   bool may_lack_entries = false;  // A quorum of the members may have lost their copies.
@@ -76,7 +76,16 @@ struct CloseCommand {
   HST_WIRE_FIELDS(next_members)
 };
 
-using Command = std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand>;
+// The last entry of a generation of a sealed log. The next one begins with the snapshot and the SealCommand.
+struct MoveCommand {
+  static constexpr std::uint8_t kType = 6;
+  static constexpr std::uint32_t kMinStoreVersion = 2;
+  std::vector<Member> next_members;
+  HST_WIRE_FIELDS(next_members)
+};
+
+using Command =
+    std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand, MoveCommand>;
 
 Bytes encode_command(const Command& command);
 std::optional<Command> decode_command(ByteView input);

@@ -5,6 +5,7 @@
 
 #include "hst/events.h"
 #include "replication/orphan_members.h"
+#include "replication/sealed_members.h"
 
 namespace hst::replication {
 
@@ -32,6 +33,12 @@ void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
 bool HeldLog::is_seal_due() const {
   return !table_.is_sealed() && (owner_monitor_.is_seal_due() || consensus_->may_lack_entries() ||
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
+}
+
+// A move would give intact copies to a log that may have lost a resume.
+bool HeldLog::is_movable() const {
+  return table_.is_sealed() && table_.has_rows() && !consensus_->may_lack_entries() &&
+         can_move_sealed_log(context_, get_group());
 }
 
 bool HeldLog::is_renewal_due() const {
@@ -70,6 +77,12 @@ void HeldLog::propose_command(const Command& command) {
   if (resume && table_.can_apply_resume(*resume)) add_proposal({resume->ownership, command});
 }
 
+void HeldLog::handle_proposal(const Command& command) {
+  const auto* move = std::get_if<MoveCommand>(&command);
+  if (!move) return propose_command(command);
+  if (is_movable() && consensus_->find_leader()) next_members_ = move->next_members;
+}
+
 void HeldLog::add_proposal(ProposalQueue::Item item) {
   proposals_.add_proposal(std::move(item), context_.schedule.get_time());
   context_.schedule.request_update();
@@ -84,19 +97,20 @@ void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Mess
   const bool is_current = header.generation == get_generation().number;
   const std::optional<std::size_t> slot = get_group().find_slot(sender);
   const auto* poll = std::get_if<Poll>(&message);
+  const auto* proposal = std::get_if<Proposal>(&message);
   if (const auto* append = std::get_if<Append>(&message); append && is_current) {
     consensus_->handle_append(sender, *append);
     // The next message may belong to the generation that these entries start.
     apply_committed_entries();
   } else if (!slot) {
-    if (poll && get_replica().is_established())
+    if ((poll || proposal) && get_replica().is_established())
       context_.peers.send_message(sender, Redirect{get_generation(), {}});
   } else if (!is_current) {
     // The last two come from a leader or a candidate that has missed the end of its generation.
-    if (poll || append || std::holds_alternative<VoteRequest>(message))
+    if (poll || proposal || append || std::holds_alternative<VoteRequest>(message))
       consensus_->catch_up_member(*slot, {});
-  } else if (const auto* proposal = std::get_if<Proposal>(&message)) {
-    if (const std::optional<Command> command = decode_command(proposal->command)) propose_command(*command);
+  } else if (proposal) {
+    if (const std::optional<Command> command = decode_command(proposal->command)) handle_proposal(*command);
   } else {
     std::visit(
         [&](const auto& body) {
@@ -164,17 +178,36 @@ void HeldLog::run_tick() {
   const Group& group = get_group();
   const Leader* leader = consensus_->find_leader();
   proposals_.remove_expired(now);
-  if (!table_.is_sealed()) next_members_ = select_orphan_members(context_, group);
-  bool is_disturbed = owner_monitor_.is_lost(owner_monitor_.get_min_silence());
+  update_next_members();
+  bool is_disturbed = !table_.is_sealed() && owner_monitor_.is_lost(owner_monitor_.get_min_silence());
   // The links between all members are open in advance, so that an election needs no handshake.
   for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
-    if (!table_.is_sealed() || is_renewal_due() ||
+    const bool is_relied_on = table_.has_rows() && get_generation().members[slot].is_voter;
+    if (!table_.is_sealed() || is_relied_on || is_renewal_due() ||
         (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
       context_.peers.monitor_peer(group.get_member(slot));
     }
-    is_disturbed |= !context_.peers.is_usable(group.get_member(slot));
+    is_disturbed |=
+        (!table_.is_sealed() || is_relied_on) && !context_.peers.is_usable(group.get_member(slot));
   }
-  if (!table_.is_sealed() && inquiry_timer_.poll_due(now, is_disturbed)) send_inquiry();
+  if ((!table_.is_sealed() || table_.has_rows()) && inquiry_timer_.poll_due(now, is_disturbed))
+    send_inquiry();
+}
+
+void HeldLog::update_next_members() {
+  if (!table_.is_sealed()) {
+    next_members_ = select_orphan_members(context_, get_group());
+    return;
+  }
+  next_members_.reset();
+  if (is_movable() && get_group().get_local_slot())
+    next_members_ = select_sealed_members(context_, get_group());
+  // The leader may know of no node that could join.
+  const Follower* follower = consensus_->find_follower();
+  if (Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr) {
+    context_.peers.send_message(
+        *leader, Proposal{get_replica().get_header(), encode_command(MoveCommand{*next_members_})});
+  }
 }
 
 void HeldLog::send_inquiry() {
@@ -187,7 +220,7 @@ void HeldLog::send_inquiry() {
 
 bool HeldLog::needs_leader() const {
   if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
-  if (table_.is_sealed()) return is_renewal_due();
+  if (table_.is_sealed()) return next_members_ || !get_replica().is_established() || is_renewal_due();
   // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
   return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
          (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
@@ -204,7 +237,8 @@ void HeldLog::seek_leader() {
   // A working leader refuses the pre-vote, and sends the Append that renews the copy.
   if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
   // A stopping node has no members to offer.
-  if (next_members_ && follower->find_leader_peer()->is_stopping()) return consensus_->campaign(0s);
+  if (next_members_ && !table_.is_sealed() && follower->find_leader_peer()->is_stopping())
+    return consensus_->campaign(0s);
 
   context_.schedule.request_update_at(context_.schedule.get_time() +
                                       std::max(PeerTable::kProbeInterval, min_silence / 4));
@@ -223,7 +257,9 @@ void HeldLog::append_proposals(Leader& leader) {
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
-  if (next_members_) leader.append_command(CloseCommand{*next_members_});
+  if (!next_members_) return;
+  leader.append_command(table_.is_sealed() ? Command(MoveCommand{*next_members_})
+                                           : CloseCommand{*next_members_});
 }
 
 void HeldLog::save_committed_entries(const CommitHistory& history) {
@@ -255,7 +291,11 @@ void HeldLog::start_generation(Replica replica) {
   writer_.forget_synced_state();
   departure_timer_ = {};
   next_members_.reset();
-  if (!forced_members.empty() && id_ != context_.incarnation) force_quorum(forced_members);
+  if (seal_monitor_) {
+    seal_monitor_->handle_new_generation();
+  } else if (!forced_members.empty() && !is_own()) {
+    force_quorum(forced_members);  // The seal is still due.
+  }
   context_.schedule.request_tick();
   if (!is_own() || !has_new_members) return;
   ++context_.member_change_count;
@@ -294,35 +334,40 @@ void HeldLog::apply_command(std::uint64_t index, const Command& command) {
                  },
                  [&](const SealCommand& seal) { apply_seal(index, seal); },
                  [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
-                 [&](const CloseCommand& close) { apply_close(index, close); },
+                 [&](const CloseCommand& close) { apply_close(index, close.next_members); },
+                 [&](const MoveCommand& move) { apply_close(index, move.next_members); },
              },
              command);
 }
 
 void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   table_.apply_seal(index, command);
+  seal_entry_ = get_replica().get_entry(index);
   next_members_.reset();
   context_.storage.mark_sealed(id_, index + 1);
+  context_.schedule.request_tick();
+  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
+  if (seal_monitor_) return;
   if (index < recovered_commit_index_) {
     // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
-    seal_monitor_.emplace(
-        context_,
-        std::max<Duration>(context_.file_system.get_time() - get_replica().get_entry(index).time, 0s));
+    seal_monitor_.emplace(context_,
+                          std::max<Duration>(context_.file_system.get_time() - seal_entry_.time, 0s));
     return;
   }
   seal_monitor_.emplace(context_, 0s);
-  context_.schedule.request_update();
-  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
                                          command.may_lack_entries ? ", and may lack committed records" : ""));
 }
 
-void HeldLog::apply_close(std::uint64_t index, const CloseCommand& command) {
+void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_members) {
   ReplicaState state = context_.make_initial_state(
-      get_replica().make_ended_generation().make_successor(command.next_members, index + 1));
-  const Entry snapshot{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
-                       share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time};
-  start_generation(Replica(std::move(state), {snapshot}));
+      get_replica().make_ended_generation().make_successor(next_members, index + 1));
+  std::vector<Entry> entries{{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
+                              share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time}};
+  // Every copy has both entries, so each leader commits the seal before it can append anything.
+  if (table_.is_sealed()) entries.emplace_back(seal_entry_).term = kFirstTerm;
+  state.accepted_end_index = state.generation.begin_index + entries.size();
+  start_generation(Replica(std::move(state), std::move(entries)));
   if (is_own()) consensus_->lead_first_term();
 }
 

@@ -28,10 +28,13 @@ class HeldLog {
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
   // Whether it has been sealed for answer_retention.
-  bool has_expired() const { return seal_monitor_ && seal_monitor_->has_expired(); }
+  bool has_expired() const { return table_.is_sealed() && seal_monitor_->has_expired(); }
   bool is_seal_under_replicated() const {
-    return seal_monitor_ && seal_monitor_->is_under_replicated(get_group());
+    return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
+                                  seal_monitor_->is_under_replicated(get_group()));
   }
+  // Whether it is sealed, clients may still need it, and its members can replace one of themselves.
+  bool is_movable() const;
 
   // The storage has the replica from an earlier process.
   void mark_recovered();
@@ -70,7 +73,9 @@ class HeldLog {
   Poll make_inquiry() const { return {get_replica().get_header(), get_replica().get_progress(), {}}; }
 
   void add_proposal(ProposalQueue::Item item);
+  void handle_proposal(const Command& command);
   void run_tick();
+  void update_next_members();
   void send_inquiry();
   bool needs_leader() const;
   void seek_leader();
@@ -80,7 +85,7 @@ class HeldLog {
   void apply_committed_entries();
   void apply_command(std::uint64_t index, const Command& command);
   void apply_seal(std::uint64_t index, const SealCommand& command);
-  void apply_close(std::uint64_t index, const CloseCommand& command);
+  void apply_close(std::uint64_t index, const std::vector<Member>& next_members);
 
   Context& context_;
   Incarnation id_;
@@ -91,7 +96,7 @@ class HeldLog {
   Duration::rep terms_since_commit_ = 0;
   std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
-  std::optional<std::vector<Member>> next_members_;  // Set if the last tick has found the owner replaceable.
+  std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
@@ -99,6 +104,7 @@ class HeldLog {
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;   // Since the last tick.
   std::optional<SealMonitor> seal_monitor_;  // Set once the log is sealed.
+  Entry seal_entry_;                         // Each later generation repeats it.
 };
 
 }  // namespace hst::replication

@@ -17,7 +17,7 @@ class Leader {
   // The group's replica has accepted the term to lead.
   Leader(Context& context, Group& group, const VoterProgress& voters);
 
-  // False while the entries from earlier terms, a CloseCommand or a SealCommand are undecided.
+  // False while the entries from earlier terms, the generation's last entry or a SealCommand are undecided.
   bool can_append() const { return replica_.get_decided_index() >= barrier_index_; }
   void append_records(std::uint64_t position, SharedBytes records);
   // Ignores a fence that it has already appended.

@@ -155,7 +155,11 @@ void LogRegistry::handle_seal_reply(const Peer& sender, const SealReply& reply) 
 void LogRegistry::handle_redirect(const Redirect& redirect) {
   const Generation& generation = redirect.generation;
   HeldLog* log = find_log(generation.log);
-  if (!log || log->get_table().is_sealed() || generation.number < log->get_generation().number) return;
+  if (!log || generation.number < log->get_generation().number) return;
+  // A holder answers until its own copy expires.
+  if (log->get_table().is_sealed() && redirect.sealed_end_index &&
+      generation.number == log->get_generation().number)
+    return;
   if (redirect.sealed_end_index || !generation.find_slot(context_.config.node_name)) {
     retire_log(*log, redirect);
   } else {

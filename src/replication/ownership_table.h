@@ -32,7 +32,7 @@ class OwnershipTable {
  public:
   // Empty if `snapshot` is not a result of encode_snapshot().
   static std::optional<OwnershipTable> decode_snapshot(ByteView snapshot);
-  // Requires that the log is not sealed.
+  // It does not include the seal.
   Bytes encode_snapshot() const;
 
   // `index` is that of the entry. Records after an invalid one are ignored.
@@ -47,6 +47,7 @@ class OwnershipTable {
   bool is_sealed() const { return sealed_end_index_.has_value(); }
   // The index after the SealCommand.
   std::optional<std::uint64_t> get_sealed_end_index() const { return sealed_end_index_; }
+  bool has_rows() const { return !rows_.empty(); }
   bool has_fenced_rows() const { return fenced_row_count_ > 0; }
   bool has_open_rows() const { return rows_.size() > ended_row_count_; }
   bool has_ended_rows() const { return ended_row_count_ > 0; }

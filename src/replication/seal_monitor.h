@@ -1,5 +1,5 @@
-// Keeps a sealed log on all its running members until it expires. Such a log has no owner to replace its
-// members and may have no leader, so every holder asks the others, and relays its copy to one that lacks it.
+// Keeps a sealed log on all its running members until it expires. Such a log may have neither a leader nor a
+// quorum, so every holder asks the others, and relays its copy to one that lacks it.
 #pragma once
 
 #include "replication/consensus.h"
@@ -20,6 +20,7 @@ class SealMonitor {
   void handle_query(const SealQuery& query);
   void handle_reply(std::size_t slot, const SealReply& reply);
   void handle_reconnection(std::size_t slot) { copies_[slot] = {}; }
+  void handle_new_generation() { copies_ = {}; }
   void run_update(Consensus& consensus);
 
  private:

@@ -349,15 +349,13 @@ CASES = {
         for name, apply_faults in seal_cases.SURVIVABLE_FAULTS.items()
     },
     **{
-        f"sealed_log_{name}": Case(apply_faults, node_count=6, is_in_ci=False)
+        f"sealed_log_{name}": Case(apply_faults, node_count=6)
         for name, apply_faults in seal_cases.SEALED_LOG_FAULTS.items()
     },
-    **{  # A limit in docs/replication.md: the log has no quorum for a resume.
+    **{
         f"sealed_log_{'drained' if is_drained else 'destroyed'}_member": Case(
             partial(seal_cases.remove_member_of_sealed_log, is_drained=is_drained),
             node_count=6,
-            is_in_ci=False,
-            completing_accounts=(),
         )
         for is_drained in (False, True)
     },

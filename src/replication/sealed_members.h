@@ -1,0 +1,17 @@
+// Which nodes should hold a sealed log, whose resumes still need a quorum (docs/replication.md, "Sealed
+// logs").
+#pragma once
+
+#include "replication/group.h"
+
+namespace hst::replication {
+
+// Whether `group` can commit a MoveCommand. Voters with store version 1 would ignore it and continue.
+bool can_move_sealed_log(const Context& context, const Group& group);
+
+// Members of `group` and of this node's own log. The owner's node keeps the first slot, with or without a
+// vote. Empty unless fewer of them are restarted, unusable or leaving than in `group`, or they span more
+// failure domains.
+std::optional<std::vector<Member>> select_sealed_members(Context& context, const Group& group);
+
+}  // namespace hst::replication
