@@ -28,7 +28,7 @@ void Candidate::run_update(const SyncedState&) {
   }
 }
 
-void Candidate::handle_vote(std::size_t slot, const Vote& vote) {
+void Candidate::handle_vote(std::size_t slot, const Vote& vote, bool is_rolled_back) {
   if (vote.term != term_) return;
   if (vote.progress.get_rank() > best_progress_.get_rank()) {
     if (!vote.suffix) return;
@@ -41,7 +41,8 @@ void Candidate::handle_vote(std::size_t slot, const Vote& vote) {
   }
   voters_[slot] = group_.get_member(slot).get_incarnation();
   voter_progress_[slot] = vote.progress;
-  integrities_[slot] = vote.integrity;
+  integrities_[slot] =
+      is_rolled_back ? std::max(vote.integrity, CopyIntegrity::kPossiblyLost) : vote.integrity;
 }
 
 bool Candidate::poll_victory(const SyncedState& synced) {
@@ -52,6 +53,8 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   }
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
+  // The next generation would have intact copies, and thus hide the loss.
+  if (!has_every_commit()) replica_.discard_undecided_close();
   replica_.accept_term(term_);
   replica_.set_integrity(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
   return true;

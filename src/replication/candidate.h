@@ -11,7 +11,7 @@ class Candidate {
   Candidate(Context& context, Group& group, Term term);
 
   void discard_vote(std::size_t slot);
-  void handle_vote(std::size_t slot, const Vote& vote);
+  void handle_vote(std::size_t slot, const Vote& vote, bool is_rolled_back);
   // Returns whether a quorum has voted. The replica has then accepted the term, with the best copy's entries.
   bool poll_victory(const SyncedState& synced);
   // Repeats the requests, because a member that lacks the generation cannot vote until a relay has arrived.

@@ -68,7 +68,12 @@ void Consensus::handle_append(Peer& sender, const Append& append) {
 }
 
 void Consensus::handle_message(std::size_t slot, const Acknowledgement& acknowledgement) {
+  rollback_detector_.handle_acknowledgement(slot, group_.get_member(slot).get_incarnation(), acknowledgement);
   if (Leader* leader = find_leader()) leader->handle_acknowledgement(slot, acknowledgement);
+}
+
+void Consensus::observe_progress(std::size_t slot, const Progress& progress) {
+  rollback_detector_.handle_progress(slot, group_.get_member(slot).get_incarnation(), progress);
 }
 
 void Consensus::handle_message(std::size_t slot, const GapReport& report) {
@@ -102,6 +107,7 @@ bool Consensus::should_grant_pre_vote(std::size_t slot, const Poll& poll) {
 }
 
 void Consensus::catch_up_member(std::size_t slot, const Progress& progress) {
+  observe_progress(slot, progress);
   const bool is_behind = std::pair(progress.generation, progress.commit_index) <
                          std::pair(group_.get_generation().number, replica_.get_commit_index());
   Peer& peer = group_.get_member(slot);
@@ -114,6 +120,7 @@ void Consensus::catch_up_member(std::size_t slot, const Progress& progress) {
 }
 
 void Consensus::handle_message(std::size_t slot, const PollReply& reply) {
+  observe_progress(slot, reply.progress);
   if (pre_vote_) pre_vote_->handle_reply(group_, slot, reply);
   if (reply.progress.generation < group_.get_generation().number) catch_up_member(slot, reply.progress);
 }
@@ -131,7 +138,9 @@ void Consensus::handle_message(std::size_t slot, const VoteRequest& request) {
 }
 
 void Consensus::handle_message(std::size_t slot, const Vote& vote) {
-  if (auto* candidate = std::get_if<Candidate>(&role_)) candidate->handle_vote(slot, vote);
+  observe_progress(slot, vote.progress);
+  if (auto* candidate = std::get_if<Candidate>(&role_))
+    candidate->handle_vote(slot, vote, rollback_detector_.is_rolled_back(slot));
 }
 
 void Consensus::handle_reconnection(std::size_t slot) {
@@ -177,6 +186,7 @@ void Consensus::advance_election(const SyncedState& synced) {
   auto* candidate = std::get_if<Candidate>(&role_);
   if (!candidate || !candidate->poll_victory(synced)) return;
   role_.emplace<Leader>(context_, group_, VoterProgress(candidate->get_voter_progress()));
+  rollback_detector_ = {};  // The election has renewed the copies, or has recorded their loss.
   ++context_.election_count;
   context_.report_event(
       group_.get_generation().log,

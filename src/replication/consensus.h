@@ -7,6 +7,7 @@
 #include "replication/follower.h"
 #include "replication/leader.h"
 #include "replication/pre_vote.h"
+#include "replication/rollback_detector.h"
 
 namespace hst::replication {
 
@@ -54,6 +55,7 @@ class Consensus {
 
  private:
   bool should_grant_pre_vote(std::size_t slot, const Poll& poll);
+  void observe_progress(std::size_t slot, const Progress& progress);
   void step_down();
   void become_follower(Term term, Incarnation leader);
   void advance_election(const SyncedState& synced);
@@ -66,7 +68,8 @@ class Consensus {
   std::variant<Follower, Candidate, Leader> role_;
   std::optional<Duration> campaign_silence_;
   Supporters campaign_incarnations_{};  // The members' processes when the last campaign began.
-  std::optional<PreVote> pre_vote_;     // Only a follower has one.
+  RollbackDetector rollback_detector_;
+  std::optional<PreVote> pre_vote_;  // Only a follower has one.
 };
 
 }  // namespace hst::replication

@@ -4,16 +4,20 @@
 
 namespace hst::replication {
 
+const std::vector<Member>* find_next_members(const Command& command) {
+  if (const auto* close = std::get_if<CloseCommand>(&command)) return &close->next_members;
+  const auto* move = std::get_if<MoveCommand>(&command);
+  return move ? &move->next_members : nullptr;
+}
+
 Bytes encode_command(const Command& command) {
   return std::visit([](const auto& alternative) { return encode_tagged(alternative); }, command);
 }
 
 std::optional<Command> decode_command(ByteView input) {
   std::optional<Command> command = decode_tagged<Command>(input);
-  const auto* close = command ? std::get_if<CloseCommand>(&*command) : nullptr;
-  if (close && !are_members_valid(close->next_members)) return std::nullopt;
-  const auto* move = command ? std::get_if<MoveCommand>(&*command) : nullptr;
-  if (move && !are_members_valid(move->next_members)) return std::nullopt;
+  const std::vector<Member>* members = command ? find_next_members(*command) : nullptr;
+  if (members && !are_members_valid(*members)) return std::nullopt;
   return command;
 }
 

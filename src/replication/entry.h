@@ -87,6 +87,8 @@ struct MoveCommand {
 using Command =
     std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand, MoveCommand>;
 
+// Null unless `command` ends its generation.
+const std::vector<Member>* find_next_members(const Command& command);
 Bytes encode_command(const Command& command);
 std::optional<Command> decode_command(ByteView input);
 

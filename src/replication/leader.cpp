@@ -40,8 +40,7 @@ void Leader::append_command(const Command& command) {
   if (fence && !uncommitted_fences_.insert(fence->ownership).second) return;
   append_entry(kCommandEntryKind, replica_.get_last_entry().position, share_bytes(encode_command(command)));
   awaited_index_ = replica_.get_end_index();
-  if (std::holds_alternative<CloseCommand>(command) || std::holds_alternative<MoveCommand>(command) ||
-      std::holds_alternative<SealCommand>(command)) {
+  if (find_next_members(command) || std::holds_alternative<SealCommand>(command)) {
     barrier_index_ = awaited_index_;
   }
 }

@@ -115,6 +115,14 @@ void Replica::discard_uncommitted_entries() {
   mark_unsaved_from(get_end_index());
 }
 
+void Replica::discard_undecided_close() {
+  if (get_end_index() <= get_decided_index() || get_last_entry().kind != kCommandEntryKind) return;
+  const std::optional<Command> command = decode_command(*get_last_entry().data);
+  if (!command || !find_next_members(*command)) return;
+  entries_.pop_back();
+  mark_unsaved_from(get_end_index());
+}
+
 void Replica::advance_commit_index(std::uint64_t index) {
   commit_index_ = std::clamp(index, commit_index_, get_end_index());
 }

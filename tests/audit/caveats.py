@@ -120,6 +120,28 @@ async def restart_with_two_empty_disks(group: LaggingGroup) -> None:
     await group.start_nodes(group.owner, group.holder)
 
 
+async def empty_both_members_after_resume(group: LaggingGroup) -> None:
+    """The owner misses the fence of the resuming client, and the only two copies of that fence are lost."""
+    members, block = [group.holder, group.laggard], INPUT[BLOCK_SIZE:COMMITTED_SIZE]
+
+    async def has_logged_block(node: str) -> bool:
+        return block in (await group.read_feed("resuming", "--name", node)).stdout
+
+    group.signal_node(group.owner, signal.SIGSTOP)
+    group.relay.cut_peers(group.owner)
+    group.write_input(COMMITTED_SIZE)
+    while not any(await asyncio.gather(*map(has_logged_block, members))):
+        await asyncio.sleep(0.05)
+    group.signal_clients(signal.SIGSTOP)
+    await group.kill_nodes(dict.fromkeys(members, "empty"))
+    await group.start_nodes(*members)
+    group.signal_node(group.owner, signal.SIGCONT)
+    await asyncio.sleep(2 * ELECTION_DELAY_S)
+    if await has_logged_block(group.owner):
+        group.cluster.report_incident(f"{group.owner} has committed the block that its client had resent")
+    group.signal_clients(signal.SIGCONT)
+
+
 async def recover_after_refill(group: LaggingGroup) -> None:
     """The emptied holder may get the laggard's copy, and restarts again before the recovery."""
     await group.kill_nodes({group.owner: "empty", group.holder: "empty"})
@@ -293,6 +315,9 @@ CASES = {
     "recover_after_refill": Case(recover_after_refill, is_within_budget=False),
     "recover_before_owner_returns": Case(recover_before_owner_returns),
     "two_empty_disks": Case(restart_with_two_empty_disks, is_within_budget=False),
+    "two_empty_members_of_paused_owner": Case(
+        empty_both_members_after_resume, is_within_budget=False, starts_with_laggard=False
+    ),
     "two_corrupt_disks": Case(restart_with_two_corrupt_disks, is_within_budget=False),
     "two_empty_disks_and_second_election": Case(
         restart_leader_before_seal, is_within_budget=False, starts_with_laggard=False

@@ -320,8 +320,10 @@ TEST(FenceTest, DeposedLeaderAndTwoEmptyDisksGiveNoOffset) {
 // Both members commit a fence that the owner misses, and then lose it. The owner has one more order by then.
 struct LostFenceFixture : GroupFixture {
   explicit LostFenceFixture(const ClusterOptions& options = {}) : GroupFixture(options) {
+    for (const std::size_t member : members) old_disks.push_back(cluster.get_disk(member).take_snapshot());
+    workload.open_connection(0);
     cluster.run_for(1s);
-    cluster.set_node_isolated(0, true);
+    for (const std::size_t slot : {1, 2}) cluster.set_link_cut(0, members[slot], true);
     workload.deliver_order(ownership);
     for (int count = 0; count < 30; ++count) {
       for (const std::size_t slot : {1, 2})
@@ -336,8 +338,14 @@ struct LostFenceFixture : GroupFixture {
     EXPECT_FALSE(wait_for_acknowledgement(10s));
     EXPECT_NE(cluster.get_process(0).incarnation, ownership.incarnation);
     EXPECT_EQ(workload.repeat_query(ownership), kUnknown);
-    workload.check_disks({0});
+    StreamOffset end_offset;
+    replay_cluster_logs({&cluster.get_disk(0)},
+                        [&](const ReplayedRecord& record) { end_offset = record.end_offset; });
+    EXPECT_EQ(end_offset, StreamOffset{100});
   }
+
+  std::vector<sim::MemoryDisk::Snapshot>
+      old_disks;  // By slot. They lack an entry that they have acknowledged.
 };
 
 TEST(FenceTest, OwnerCommitsNothingAfterBothMembersHaveLostTheirDisks) {
@@ -350,6 +358,28 @@ TEST(FenceTest, OwnerCommitsNothingAfterBothMembersHaveLostTheirDisks) {
     group.cluster.set_link_cut(0, 2, false);
     group.expect_no_further_commit();
   }
+}
+
+TEST(FenceTest, OwnerCommitsNothingAfterBothMembersHaveReturnedWithOldDisks) {
+  LostFenceFixture group;
+  for (const std::size_t member : {1, 2}) {
+    group.cluster.kill_node(member);
+    group.cluster.get_disk(member).restore_snapshot(group.old_disks[member], RestoreMode::kBlockLevel);
+    group.cluster.restart_node(member);
+  }
+  group.cluster.set_node_isolated(0, false);
+  group.expect_no_further_commit();
+}
+
+TEST(FenceTest, UndecidedChangeOfMembersDoesNotHideTwoEmptyDisks) {
+  LostFenceFixture group({.node_count = 5});
+  // The owner selects the other nodes meanwhile, and cannot commit that.
+  for (const std::size_t slot : {1, 2}) group.cluster.kill_node(group.members[slot]);
+  group.cluster.run_for(5s);
+  group.cluster.restart_node(0);
+  for (const std::size_t slot : {1, 2}) group.restart_with_empty_disk(group.members[slot]);
+  group.cluster.set_node_isolated(0, false);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
 }
 
 TEST(FenceTest, ForcedOwnerCommitsNothingAfterBothMembersAreLost) {
