@@ -27,10 +27,42 @@ It was cut off, the others committed in a later term, and both returned with emp
 |---|---|
 | Put the copy's integrity in acknowledgements | Rejected by reasoning: the leader marks the first empty disk as intact before the second one connects |
 | A leader other than the owner steps down when a voter has a new process | Chosen. It costs at most one election for each restart |
-| The owner steps down too | Rejected: its offsets are right, and all its connections would fail whenever both members lose their disks. It can still miss a fence |
+| The owner steps down too | Rejected at first: its offsets are right, and all its connections would fail whenever both members lose their disks. That was wrong; see below |
 
 ## A sealed log could grant a second resume
 
 Two empty disks can lose a RESUME. Denying resumes after such an election had been tried, and reverted: a relay does not make a copy intact, so disks that
 were replaced one after another looked like a simultaneous loss. A restored voter now campaigns at once, and the repair is complete only after that, so the denial is back.
 Comparing ranks with the other voters, without an election, was rejected: an undecided entry on one of them would block it for good.
+
+## An owner placed orders twice after both members had lost their disks
+
+The members of a paused owner committed a fence, the client resent its orders elsewhere, and both members restarted with empty disks. They then acknowledged the owner's
+old term. `two_empty_members_of_paused_owner` reproduces it with real processes at e07677a.
+
+| Option | Result |
+|---|---|
+| The owner steps down only when no majority of originals is left | Rejected by reasoning: it renews the first empty disk before the second one connects, as above |
+| Delete the owner's exception, so that every leader steps down when a voter restarts | Chosen. It costs one election for each restart of a member, about 2 ms, next to the change of generation that follows anyway |
+| That alone | Not enough: the election adopts the owner's uncommitted batches and commits them ahead of the seal. A leader that stops leading now discards them. Only it knows what its term has committed, so that is always safe |
+
+Reading the other caveats with the same question found three more wrong answers. Each has a test in `fence_test.cpp`.
+
+| Case | Fix |
+|---|---|
+| `hst ctl recover` at a leader, the owner included, let it commit without any election, so nothing examined the copies | Forcing a quorum makes the leader step down |
+| An isolated owner has appended CLOSE. An election without every commit committed it, and the next generation's intact copies hid the loss | Such an election drops an undecided CLOSE |
+| Both members return with old disks that lack what they had acknowledged to the running owner | `RollbackDetector`. Its first version marked the slot instead of the process, so a clone's old disk discredited the original's vote, and random seed 30 lost an exact offset |
+
+## A sealed log kept its members
+
+After the owner's restart only two originals were left, so draining or losing either blocked every resume.
+
+| Option | Result |
+|---|---|
+| Copy the table to another node without an entry | Rejected: two groups could each grant a resume |
+| CLOSE after the seal, and a flag in the snapshot | Rejected: a node of e07677a would apply that CLOSE and compute a snapshot without the seal |
+| MOVE, which older nodes ignore, and a next generation that begins with the snapshot and the seal as an ordinary entry | Chosen. No format changes, and older nodes can join the new generation. Only the old generation's running voters need the new version |
+
+The first version let any member propose the next members. In simulator seed 5333 a log then went through 2,000 generations in 35 s, with a clone, a stalled disk and a cut between two members that gave them different views.
+Now the leader decides alone unless it is leaving, and a log moves at most once in a tick. A member that had missed its removal polled nobody, and reported the log as under-replicated for good (random seed 58), so sealed logs send inquiries too.

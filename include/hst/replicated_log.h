@@ -126,7 +126,7 @@ class ReplicatedLog final : public ReplicatedStore {
   // Starts to seal each orphaned log of `owner_name` with the members that this node reaches and those in
   // `running_nodes`, and returns those logs. The caller asserts that the other members are lost for good, and
   // that no reachable one runs on an old disk. If fewer than half of the members still have the log, its
-  // final offsets become unknown.
+  // final offsets become unknown. Otherwise this node's own log continues with other members.
   std::vector<Incarnation> force_recovery(const std::string& owner_name,
                                           const std::vector<std::string>& running_nodes = {});
 

@@ -140,7 +140,8 @@ void Consensus::handle_message(std::size_t slot, const VoteRequest& request) {
 void Consensus::handle_message(std::size_t slot, const Vote& vote) {
   observe_progress(slot, vote.progress);
   if (auto* candidate = std::get_if<Candidate>(&role_))
-    candidate->handle_vote(slot, vote, rollback_detector_.is_rolled_back(slot));
+    candidate->handle_vote(
+        slot, vote, rollback_detector_.is_rolled_back(slot, group_.get_member(slot).get_incarnation()));
 }
 
 void Consensus::handle_reconnection(std::size_t slot) {

@@ -202,9 +202,11 @@ void HeldLog::update_next_members() {
   next_members_.reset();
   if (is_movable() && get_group().get_local_slot())
     next_members_ = select_sealed_members(context_, get_group());
-  // The leader may know of no node that could join.
+  // A leader that is leaving may know of no node that could join. Any other decides alone, because views
+  // differ.
   const Follower* follower = consensus_->find_follower();
-  if (Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr) {
+  Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr;
+  if (leader && is_leaving(context_, *leader)) {
     context_.peers.send_message(
         *leader, Proposal{get_replica().get_header(), encode_command(MoveCommand{*next_members_})});
   }
@@ -220,7 +222,7 @@ void HeldLog::send_inquiry() {
 
 bool HeldLog::needs_leader() const {
   if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
-  if (table_.is_sealed()) return next_members_ || !get_replica().is_established() || is_renewal_due();
+  if (table_.is_sealed()) return is_close_due() || !get_replica().is_established() || is_renewal_due();
   // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
   return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
          (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
@@ -257,7 +259,7 @@ void HeldLog::append_proposals(Leader& leader) {
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
-  if (!next_members_) return;
+  if (!is_close_due()) return;
   leader.append_command(table_.is_sealed() ? Command(MoveCommand{*next_members_})
                                            : CloseCommand{*next_members_});
 }
@@ -293,6 +295,8 @@ void HeldLog::start_generation(Replica replica) {
   next_members_.reset();
   if (seal_monitor_) {
     seal_monitor_->handle_new_generation();
+    // Successive leaders with different views, such as a node's clone, would move it without a pause.
+    next_move_time_ = context_.schedule.get_time() + Schedule::kTickInterval;
   } else if (!forced_members.empty() && !is_own()) {
     force_quorum(forced_members);  // The seal is still due.
   }

@@ -67,6 +67,7 @@ class HeldLog {
  private:
   Replica& get_mutable_replica() { return consensus_->get_group().get_replica(); }
   bool is_own() const { return id_ == context_.incarnation; }
+  bool is_close_due() const { return next_members_ && context_.schedule.get_time() >= next_move_time_; }
   bool is_seal_due() const;
   // Whether the log is sealed, and an election can decide whether this voter's copy is intact again.
   bool is_renewal_due() const;
@@ -97,6 +98,7 @@ class HeldLog {
   std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
+  TimePoint next_move_time_ = TimePoint::min();
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();

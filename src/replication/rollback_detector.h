@@ -19,17 +19,20 @@ class RollbackDetector {
   // Call it before the member gets entries in reply.
   void handle_progress(std::size_t slot, Incarnation process, const Progress& progress) {
     Copy& copy = copies_[slot];
-    copy.is_rolled_back |=
-        process != copy.process && std::pair(progress.generation, progress.get_rank()) <
-                                       std::pair(copy.progress.generation, copy.progress.get_rank());
+    if (process != copy.process && std::pair(progress.generation, progress.get_rank()) <
+                                       std::pair(copy.progress.generation, copy.progress.get_rank())) {
+      copy.rolled_back_process = process;
+    }
   }
-  bool is_rolled_back(std::size_t slot) const { return copies_[slot].is_rolled_back; }
+  bool is_rolled_back(std::size_t slot, Incarnation process) const {
+    return copies_[slot].rolled_back_process == process;
+  }
 
  private:
   struct Copy {
     Incarnation process;
     Progress progress;  // That `process` has acknowledged.
-    bool is_rolled_back = false;
+    Incarnation rolled_back_process;
   };
 
   std::array<Copy, kMaxMemberCount> copies_;

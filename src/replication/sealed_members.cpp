@@ -23,8 +23,7 @@ MemberOption make_sealed_option(Context& context, Member member, bool is_member)
   member.original = peer.get_incarnation();
   member.public_address = node->public_address;
   if (peer.is_stopping()) return {std::move(member), is_member ? kStoppingMember : kUnusable};
-  if (node->is_draining || peer.get_health().state == LogNodeState::kDraining)
-    return {std::move(member), is_member ? kDrainingMember : kDraining};
+  if (is_leaving(context, peer)) return {std::move(member), is_member ? kDrainingMember : kDraining};
   return {std::move(member), kServing};
 }
 
@@ -64,6 +63,12 @@ auto compute_group_cost(Context& context, const std::vector<Member>& members) {
 }
 
 }  // namespace
+
+bool is_leaving(const Context& context, const Peer& peer) {
+  const auto node = std::ranges::find(context.config.nodes, peer.get_name(), &LogNode::name);
+  return node == context.config.nodes.end() || node->is_draining ||
+         peer.get_health().state != LogNodeState::kServing;
+}
 
 bool can_move_sealed_log(const Context& context, const Group& group) {
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {

@@ -6,6 +6,9 @@
 
 namespace hst::replication {
 
+// Whether `peer` drains or stops.
+bool is_leaving(const Context& context, const Peer& peer);
+
 // Whether `group` can commit a MoveCommand. Voters with store version 1 would ignore it and continue.
 bool can_move_sealed_log(const Context& context, const Group& group);
 

@@ -17,5 +17,5 @@ foreach(application IN ITEMS echo orders)
 endforeach()
 
 add_test(NAME audit_caveats_test
-         COMMAND Python3::Interpreter -m tests.audit.caveats_runner --within-budget --program $<TARGET_FILE:hst_program>
+         COMMAND Python3::Interpreter -m tests.audit.caveats_runner --program $<TARGET_FILE:hst_program>
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

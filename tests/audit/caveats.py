@@ -33,7 +33,6 @@ class Case:
     machines: str = ""  # One character for each node. By default they share a machine.
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
-    is_in_ci: bool = True  # False if reaching the intended state depends on timing.
     completing_accounts: tuple[str, ...] = ("resuming",)  # Within the budget, these must exit with status 0.
 
 
@@ -290,7 +289,7 @@ CASES = {
         f"running_holder_{fault}": Case(partial(damage_running_holder, fault=fault))
         for fault in ("write_error", "deleted", "replaced")
     },
-    "logon_without_quorum": Case(log_on_without_quorum, is_in_ci=False),
+    "logon_without_quorum": Case(log_on_without_quorum),
     "destroy_owner": Case(destroy_owner),
     "destroy_drained_members": Case(destroy_drained_members, node_count=6),
     "recover_without_owner": Case(partial(recover_after_loss, destroyed="owner", holder="keep")),
@@ -332,14 +331,13 @@ CASES = {
         partial(replace_group_during_suspension, delay_s=0, returns_empty=True), node_count=6
     ),
     **{
-        f"silent_owner_{name}": Case(apply_faults, node_count=6, is_in_ci=False)
+        f"silent_owner_{name}": Case(apply_faults, node_count=6)
         for name, apply_faults in silent_owner_cases.FAULTS.items()
     },
     "returned_owner_one_empty_disk": Case(
         partial(silent_owner_cases.revive_generation, empty_count=1),
         node_count=4,
         starts_with_laggard=False,
-        is_in_ci=False,
     ),
     "returned_owner_two_empty_disks": Case(
         partial(silent_owner_cases.revive_generation, empty_count=2),
@@ -352,23 +350,19 @@ CASES = {
             partial(silent_owner_cases.recover_replaced_owner, is_sealed=is_sealed),
             node_count=6,
             starts_with_laggard=False,
-            is_in_ci=False,
         )
         for is_sealed in (False, True)
     },
     **{
-        name: Case(apply_faults, node_count=6, starts_with_laggard=False, is_in_ci=False)
+        name: Case(apply_faults, node_count=6, starts_with_laggard=False)
         for name, apply_faults in (cutover_cases.PROVISIONAL_FAULTS | cutover_cases.HALF_CLOSE_FAULTS).items()
     },
-    **{
-        name: Case(apply_faults, is_in_ci=False) for name, apply_faults in cutover_cases.RESUME_FAULTS.items()
-    },
+    **{name: Case(apply_faults) for name, apply_faults in cutover_cases.RESUME_FAULTS.items()},
     **{
         name: Case(
             apply_faults,
             node_count=6,
             starts_with_laggard=False,
-            is_in_ci=False,
             completing_accounts=tuple(CLIENT_OPTIONS),
         )
         for name, apply_faults in seal_cases.SURVIVABLE_FAULTS.items()
@@ -386,17 +380,14 @@ CASES = {
     },
     "sealed_log_two_empty_disks": Case(
         partial(seal_cases.damage_sealed_log, steps=[{"owner": "empty", "holder": "empty"}]),
-        is_in_ci=False,
         completing_accounts=(),
     ),
     **{
-        f"unheard_member_{name}": Case(apply_faults, starts_with_laggard=False, is_in_ci=False)
+        f"unheard_member_{name}": Case(apply_faults, starts_with_laggard=False)
         for name, apply_faults in unheard_member_cases.FAULTS.items()
     },
-    **{name: Case(apply_faults, is_in_ci=False) for name, apply_faults in revocation_cases.FAULTS.items()},
-    "revocation_before_resume": Case(
-        revocation_cases.resume_revoked_account, is_in_ci=False, completing_accounts=()
-    ),
+    **{name: Case(apply_faults) for name, apply_faults in revocation_cases.FAULTS.items()},
+    "revocation_before_resume": Case(revocation_cases.resume_revoked_account, completing_accounts=()),
     **{
         f"machines_{name}": Case(
             apply_faults, node_count=len(machines), machines=machines, starts_with_laggard=False

@@ -72,8 +72,6 @@ async def run_cases(arguments: argparse.Namespace, directory: Path) -> int:
         return len(violations)
 
     names = arguments.case or [name for name, case in CASES.items() if not case.is_slow]
-    if arguments.within_budget:
-        names = [name for name in names if CASES[name].is_within_budget and CASES[name].is_in_ci]
     return sum(await asyncio.gather(*(report_case(index, name) for index, name in enumerate(names))))
 
 
@@ -81,16 +79,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.audit.caveats_runner", description=__doc__)
     parser.add_argument("--program", type=Path, default="build/release/hst")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=8, help="concurrent cases")
+    parser.add_argument("--jobs", type=int, default=16, help="concurrent cases")
     parser.add_argument(
         "--block-devices", action="store_true", help="put each log on a loop device (needs root)"
     )
     parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="run only these cases")
-    parser.add_argument(
-        "--within-budget",
-        action="store_true",
-        help="omit the cases that have two bad disks or depend on timing",
-    )
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="hst-audit-"))
     violation_count = asyncio.run(run_cases(arguments, directory))

@@ -10,6 +10,7 @@ from datetime import datetime
 from .cluster import REPAIR_TIMEOUT_S, Cluster
 from .record import Delivery, get_tag
 
+MISSED_ENTRY_PATTERN = re.compile("until repair copies them|is not sealed|only its group knows")
 LINE_PATTERN = re.compile(
     r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
     re.MULTILINE,
@@ -33,9 +34,9 @@ def create_delivery(node: str, fields: Sequence[str], payload: bytes) -> Deliver
 
 
 def is_awaiting_repair(stderr: str) -> bool:
-    """Returns whether `hst log --name` has failed only for entries that the node has never held."""
+    """Returns whether `hst log --name` has failed only for entries or a seal that the node has never held."""
     errors = [line for line in stderr.splitlines() if "level=warning" not in line]
-    return bool(errors) and all("not on this disk until repair copies them" in line for line in errors)
+    return bool(errors) and all(MISSED_ENTRY_PATTERN.search(line) for line in errors)
 
 
 class LogReader:
@@ -105,15 +106,11 @@ class ReplicatedLogReader(LogReader):
         """An owner must get the generations that it has missed, although they have enough copies."""
         deadline = time.time() + REPAIR_TIMEOUT_S
         await self.collect_deliveries()
-        while is_awaiting_repair(self.last_stderr) and not self.was_killed():
+        while is_awaiting_repair(self.last_stderr) and not self.is_damaged:
             if time.time() > deadline:
                 return self.cluster.report_incident(f"{self.node} was not repaired: {self.last_stderr}")
             await asyncio.sleep(0.5)
             await self.collect_deliveries()
 
     def may_be_incomplete(self, stderr: str) -> bool:
-        return self.was_killed() or is_awaiting_repair(stderr)
-
-    def was_killed(self) -> bool:
-        faults = self.cluster.record.faults
-        return any(fault.node == self.node and fault.kind.startswith("kill") for fault in faults)
+        return self.is_damaged or is_awaiting_repair(stderr)
