@@ -52,7 +52,7 @@ Reading the other caveats with the same question found three more wrong answers.
 |---|---|
 | `hst ctl recover` at a leader, the owner included, let it commit without any election, so nothing examined the copies | Forcing a quorum makes the leader step down |
 | An isolated owner has appended CLOSE. An election without every commit committed it, and the next generation's intact copies hid the loss | Such an election drops an undecided CLOSE |
-| Both members return with old disks that lack what they had acknowledged to the running owner | `RollbackDetector`. Its first version marked the slot instead of the process, so a clone's old disk discredited the original's vote, and random seed 30 lost an exact offset |
+| Both members return with old disks that lack what they had acknowledged to the running owner | `RollbackDetector`. Its first version marked the slot instead of the process, so a clone's old disk discredited the original's vote, and random seed 30 lost an exact offset. Seed 3292 showed that an original must never be marked, because its clone may have acknowledged more |
 
 ## A sealed log kept its members
 

@@ -73,7 +73,10 @@ void Consensus::handle_message(std::size_t slot, const Acknowledgement& acknowle
 }
 
 void Consensus::observe_progress(std::size_t slot, const Progress& progress) {
-  rollback_detector_.handle_progress(slot, group_.get_member(slot).get_incarnation(), progress);
+  const Incarnation process = group_.get_member(slot).get_incarnation();
+  // An original forgets nothing, even if its clone has acknowledged more.
+  if (process != group_.get_generation().members[slot].original)
+    rollback_detector_.handle_progress(slot, process, progress);
 }
 
 void Consensus::handle_message(std::size_t slot, const GapReport& report) {

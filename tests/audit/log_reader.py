@@ -10,7 +10,9 @@ from datetime import datetime
 from .cluster import REPAIR_TIMEOUT_S, Cluster
 from .record import Delivery, get_tag
 
-MISSED_ENTRY_PATTERN = re.compile("until repair copies them|is not sealed|only its group knows")
+MISSED_ENTRY_PATTERN = re.compile(
+    "until repair copies them|is not sealed|only its group knows|is behind its log|cannot write to"
+)
 LINE_PATTERN = re.compile(
     r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
     re.MULTILINE,
