@@ -25,7 +25,7 @@ FaultInjector::FaultInjector(Simulation& simulation, bool is_replicated)
     if (random_.draw_bool(0.35)) kinds_.push_back(kind);
   }
   if (!is_replicated) return;
-  for (const Kind kind : {kDestruction, kCloning, kSlowDisk, kClusterPowerLoss}) {
+  for (const Kind kind : {kDestruction, kCloning, kSlowDisk, kClusterPowerLoss, kQuorumLoss}) {
     if (random_.draw_bool(0.25)) kinds_.push_back(kind);
   }
   simulation.get_observers().on_crash = [this](HostIndex host) {
@@ -88,6 +88,8 @@ void FaultInjector::inject_fault(ConnectionHistory* history) {
       return slow_down_disk(host);
     case Kind::kClusterPowerLoss:
       return cut_cluster_power();
+    case Kind::kQuorumLoss:
+      return destroy_quorum(host);
   }
 }
 
@@ -277,6 +279,51 @@ void FaultInjector::destroy_server(Host& host) {
   destroyed_servers_ = draw_affected_hosts(host);
   std::erase_if(destroyed_servers_, [](const Host* server) { return !server->is_running(); });
   for (Host* server : destroyed_servers_) server->kill_process();
+}
+
+void FaultInjector::destroy_quorum(Host& host) {
+  if (has_lost_disk_) return;
+  destroy_server(host);
+  if (!has_lost_disk_) return;
+  const std::vector<Host*>& servers = simulation_.get_servers();
+  const Duration downtime = draw_outage();
+  servers[random_.draw_index(servers.size())]->crash_process(downtime);
+  const Duration delay = downtime + random_.draw_duration(10s);
+  recovery_time_ = std::max(recovery_time_, simulation_.get_time() + delay);
+  simulation_.get_scheduler().schedule_after(delay, [this] { force_recovery(); });
+}
+
+// It has the checks of `hst ctl recover`, and the operator's assertion holds: only destroyed servers are
+// missing.
+void FaultInjector::force_recovery() {
+  const auto get_log = [](const Host& server) -> ReplicatedLog& {
+    return *server.get_process().get_log().replicated;
+  };
+  std::vector<Host*> running_servers = simulation_.get_servers();
+  std::erase_if(running_servers,
+                [&](const Host* server) { return std::ranges::count(destroyed_servers_, server) > 0; });
+  if (destroyed_servers_.empty() || !failed_disks_.empty() ||
+      !std::ranges::all_of(running_servers, &Host::is_running))
+    return;
+  std::vector<std::string> running_names;
+  for (const Host* server : running_servers) running_names.push_back(server->get_name());
+
+  for (const Host* owner : simulation_.get_servers()) {
+    const ReplicationStatus status = owner->is_running() ? get_log(*owner).get_status() : ReplicationStatus{};
+    const bool is_refused = std::ranges::any_of(running_servers, [&](const Host* server) {
+      return get_log(*server).get_newest_generation(status.log) > status.generation ||
+             std::ranges::count(get_log(*server).get_status().orphaned_logs, status.log,
+                                &OrphanedLogStatus::log) > 0;
+    });
+    if (is_refused) continue;
+    for (Host* server : running_servers) {
+      server->schedule_task({}, [=, this] {
+        if (get_log(*server).force_recovery(owner->get_name(), running_names).empty()) return;
+        SIM_TRACE(simulation_.get_scheduler(), server->get_name(), "FAULT forced recovery of {}",
+                  owner->get_name());
+      });
+    }
+  }
 }
 
 void FaultInjector::cut_cluster_power() {

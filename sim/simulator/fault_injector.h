@@ -54,6 +54,7 @@ class FaultInjector {
     kCloning,
     kSlowDisk,
     kClusterPowerLoss,
+    kQuorumLoss,
   };
 
   Host& draw_party(const ConnectionHistory* history);
@@ -72,6 +73,9 @@ class FaultInjector {
   void slow_down_disk(Host& host);
   void rebind_port(HostIndex client);
   void destroy_server(Host& host);
+  // Destroys `host` while another server restarts. An operator later forces the recovery of the blocked logs.
+  void destroy_quorum(Host& host);
+  void force_recovery();
   void cut_cluster_power();
   bool may_lack_quorum() const;
   bool has_indispensable_server() const;
