@@ -33,6 +33,7 @@ class Case:
     machines: str = ""  # One character for each node. By default they share a machine.
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
+    feed_exit_status: int = 0  # 1 if the case also destroys the quorum of another log.
     completing_accounts: tuple[str, ...] = ("resuming",)  # Within the budget, these must exit with status 0.
 
 
@@ -380,6 +381,7 @@ CASES = {
     },
     "sealed_log_two_empty_disks": Case(
         partial(seal_cases.damage_sealed_log, steps=[{"owner": "empty", "holder": "empty"}]),
+        feed_exit_status=1,
         completing_accounts=(),
     ),
     **{

@@ -31,7 +31,9 @@ async def run_case(cluster: Cluster, case: Case) -> list[str]:
                 await group.commit_without_laggard()
             await case.apply_faults(group)
             checks = (
-                group.check_client(account, case.is_within_budget, account in case.completing_accounts)
+                group.check_client(
+                    account, case.is_within_budget, account in case.completing_accounts, case.feed_exit_status
+                )
                 for account in group.clients
             )
             return [*await asyncio.gather(*checks), *group.coverage_notes]

@@ -146,7 +146,9 @@ class LaggingGroup:
             )
         return feed
 
-    async def check_client(self, account: str, is_within_budget: bool, must_complete: bool) -> str:
+    async def check_client(
+        self, account: str, is_within_budget: bool, must_complete: bool, feed_exit_status: int
+    ) -> str:
         """Sends the remaining input, reports a wrong result as an incident, and returns the outcome."""
         client = self.clients[account]
         stdout, stderr = await client.communicate(INPUT[self.written_size :])
@@ -157,7 +159,7 @@ class LaggingGroup:
         is_correct &= stdout == INPUT[BLOCK_SIZE:][: len(stdout) if client.returncode else None]
         if is_within_budget:
             feed = await self.check_feed(account, "--timeout=30s")
-            is_correct &= feed.exit_status == 0 and final_offset == len(feed.stdout)
+            is_correct &= feed.exit_status == feed_exit_status and final_offset == len(feed.stdout)
             is_correct &= client.returncode == 0 or not must_complete
             stderr += f"feed: size={len(feed.stdout)} status={feed.exit_status} {feed.stderr}".encode()
         if not is_correct:
