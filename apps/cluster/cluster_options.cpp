@@ -23,8 +23,8 @@ void check_options(const ClusterOptions& options) {
   if (!options.application.empty() && !options.program.empty())
     throw_invalid_input("--application and --program exclude each other");
   const std::string application = absl::AsciiStrToLower(options.application);
-  if (!application.empty() && application != "orders" && application != "echo") {
-    throw_invalid_input("--application must be orders or echo, found {:?}", options.application);
+  if (!application.empty() && application != "orders" && application != "echo" && application != "counter") {
+    throw_invalid_input("--application must be orders, echo or counter, found {:?}", options.application);
   }
 }
 
@@ -49,9 +49,10 @@ void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster
                  resolve_program(cluster.settings.program));
   }
   if (!options.application.empty()) {
-    const std::optional application{absl::AsciiStrToLower(options.application) == "echo"
-                                        ? ApplicationKind::kEcho
-                                        : ApplicationKind::kOrders};
+    const std::string name = absl::AsciiStrToLower(options.application);
+    const std::optional application{name == "echo"      ? ApplicationKind::kEcho
+                                    : name == "counter" ? ApplicationKind::kCounter
+                                                        : ApplicationKind::kOrders};
     check_option("--application", application, cluster.settings.application);
   }
 }

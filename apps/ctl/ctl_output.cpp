@@ -167,6 +167,7 @@ void print_location(OutputFormat format, const Directory& placement, const std::
                          {"placement", gateway != nullptr ? Json(gateway->name) : Json()},
                          {"override", has_override ? Json(overrides.at(account)) : Json()},
                          {"is_revoked", placement.is_account_revoked(account)},
+                         {"state_owner", Json()},
                          {"connections", Json::array()},
                          {"attempts", Json::array()}},
                 .text = fmt::format("placement={} override={}\n", gateway != nullptr ? gateway->name : "none",
@@ -175,6 +176,10 @@ void print_location(OutputFormat format, const Directory& placement, const std::
   std::multimap<Duration, std::pair<std::string, PastAttempt>, std::greater<>> attempts_by_age;
   for (const auto& [name, reply] : result.replies) {
     const auto& location = std::get<AccountLocation>(reply);
+    if (location.owns_state) {
+      output.json["state_owner"] = name;
+      output.text += fmt::format("state_owner={}\n", name);
+    }
     for (const auto& [id, epoch, address, rtt, loss_rate] : location.connections) {
       output.add_row(
           "connections",

@@ -5,7 +5,7 @@
 
 namespace hst::venue {
 
-// The application of `hst node`: `orders` or `echo`, as the [node] table says.
+// The application of `hst node`: `orders`, `echo` or `counter`, as the [node] table says.
 class VenueApplication : public Application {
  public:
   VenueApplication(const NodeSettings& settings, std::uint64_t random_seed);
@@ -14,6 +14,8 @@ class VenueApplication : public Application {
   std::optional<Reason> check_logon(const Logon& logon) override;
   std::unique_ptr<Session> create_session(const Logon& logon) override;
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
+  std::unique_ptr<Account> create_account(const std::string& name) override;
+  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override;
 
  protected:
   bool is_echo() const { return kind_ == ApplicationKind::kEcho; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "apps/venue/order_totals.h"
 #include "hst/state_codec.h"
 
 namespace hst::venue {
@@ -70,6 +71,7 @@ std::size_t OrdersSession::handle_input(ByteView input) {
   if (order == nullptr) return reject_order("a message after the logon is not an order");
   if (context_.should_verify_bodies && !verify_body(account_hash_, *order, parsed.body))
     return reject_order("the order body is not the generated one");
+  if (context_.has_account_state) get_account_state<OrderTotals>().add_order(parsed.size);
   pending_.add_replies(*order, next_order_index_++);
   write_pending_output();
   return parsed.size;

@@ -11,6 +11,7 @@ namespace hst::venue {
 struct OrdersContext {
   std::size_t max_message_size = kMaxMessageSize;
   bool should_verify_bodies = false;  // An order is malformed unless it has the generated body.
+  bool has_account_state = false;
   std::mt19937_64 random_generator;
   Bytes output;
 };

@@ -17,6 +17,7 @@ class Server;
 struct ApplicationProtocol {
   std::string name;  // Nodes with different names exchange no connection. At most 64 bytes.
   std::uint32_t state_version = 1;
+  bool has_accounts = false;  // Each account has an Account. It needs a replicated log.
 };
 
 // An authenticated logon.
@@ -31,6 +32,8 @@ struct SavedSession {
   std::uint32_t state_version = 0;  // Of the node that saved `state`.
   ByteView state;
 };
+
+using SavedAccount = SavedSession;
 
 struct CommandResult {
   bool is_success = true;
@@ -47,7 +50,7 @@ class Application {
   Application& operator=(const Application&) = delete;
 
   virtual ApplicationProtocol get_protocol() const = 0;
-  // Whether restore_session() can read that version. By default only the current one.
+  // Whether restore_session() and restore_account() can read that version. By default only the current one.
   virtual bool can_restore(std::uint32_t state_version) const {
     return state_version == get_protocol().state_version;
   }
@@ -55,6 +58,10 @@ class Application {
   // connection stays where it is.
   virtual std::unique_ptr<Session> create_session(const Logon& logon) = 0;
   virtual std::unique_ptr<Session> restore_session(const SavedSession& saved) = 0;
+  // With has_accounts, one of them runs when this node becomes an account's owner. After an exception or a
+  // null result, the log keeps the state and the account's sessions on this node are closed.
+  virtual std::unique_ptr<Account> create_account(const std::string& /*name*/) { return nullptr; }
+  virtual std::unique_ptr<Account> restore_account(const SavedAccount& /*saved*/) { return nullptr; }
 
   // The first and the last call in which get_server() is valid.
   virtual void handle_start() {}

@@ -140,6 +140,7 @@ struct Disconnected {
 struct AccountLocation {
   std::vector<LocatedConnection> connections;
   std::vector<PastAttempt> attempts;
+  bool owns_state = false;  // The node has the account's Account.
 };
 
 struct RecoveredLogs {

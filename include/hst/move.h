@@ -48,6 +48,7 @@ enum class MoveCause : std::uint8_t {
   kRequest,      // `hst ctl move`, or Server::move_sessions().
   kRebalance,    // `hst ctl rebalance`.
   kConvergence,  // The session was not on its account's gateway.
+  kAccount,      // Another gateway owns the account's state, and has sessions of it.
 };
 
 // The result of one session's move.

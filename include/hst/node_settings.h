@@ -10,7 +10,7 @@
 
 namespace hst {
 
-enum class ApplicationKind : std::uint8_t { kOrders, kEcho };
+enum class ApplicationKind : std::uint8_t { kOrders, kEcho, kCounter };
 
 // The [node.jwt] table.
 struct JwtSettings {
@@ -29,12 +29,15 @@ struct NodeSettings {
 
   // What `hst up` and `hst run` start instead of `hst node`. A name without a slash is searched for in PATH.
   std::filesystem::path program;
-  // The next three apply only to `hst node`.
+  // The next four apply only to `hst node`.
   ApplicationKind application = ApplicationKind::kOrders;
   std::size_t max_message_size = std::size_t{1} << 20;
   // The key is "verify_order_bodies". It lets a load test without the log verify every byte. It is off
   // because real orders have no generated body.
   bool should_verify_order_bodies = false;
+  // The key is "account_state". `orders` then counts each account's orders in an Account. It is off because
+  // no reply depends on that count; turn it on to measure what account state costs (journal/accounts.md).
+  bool has_account_state = false;
 
   bool is_log_enabled = true;     // The key is "log".
   std::size_t replica_count = 3;  // Copies of each log, the owner's included.

@@ -13,6 +13,8 @@
 
 namespace hst {
 
+class AccountStore;
+
 // A node that can be a member of log groups.
 struct LogNode {
   std::string name;  // Also the name in its certificate.
@@ -107,7 +109,8 @@ class ReplicatedLog final : public ReplicatedStore {
   void set_nodes(std::vector<LogNode> nodes);
   // LogNode::is_draining of this node has the same effect as kDraining.
   void set_node_state(LogNodeState state);
-  // Whether this node has given up every membership and closed generation that another node can take.
+  // Whether this node has given up every account, membership and closed generation that another node can
+  // take.
   bool is_drained() const;
   // How many copies of this node's closed entries other nodes still need. A drain lowers it.
   std::uint64_t count_missing_copies() const;
@@ -133,6 +136,7 @@ class ReplicatedLog final : public ReplicatedStore {
   // The newest generation of `log` that this node knows of: zero if none, and UINT64_MAX after its seal.
   std::uint64_t get_newest_generation(Incarnation log) const;
   ReplicationStatus get_status() const;
+  AccountStore& get_account_store();
   // As in DeliveryLog.
   LogStatistics get_statistics() const;
   std::vector<Duration> take_sync_durations();
@@ -145,6 +149,7 @@ class ReplicatedLog final : public ReplicatedStore {
   Incarnation get_incarnation() const override;
   void append_record(const DeliveryRecord& record) override;
   void append_ownership_record(const OwnershipRecord& record) override;
+  std::size_t take_own_record_size() override;
   std::uint64_t submit_batch() override;
   std::uint64_t poll_committed_position() override;
   void set_commit_callback(std::function<void()> callback) override;

@@ -89,6 +89,8 @@ class Server {
   std::vector<Session*> find_sessions(std::string_view account) const;
   // It logs nothing.
   std::vector<const Session*> get_sessions() const;
+  // Null unless this node owns the account. The caller may change it, so its state is logged again.
+  Account* find_account(std::string_view name) const;
   // Moves sessions as `hst ctl move` does; those of one account start together. They stay on their target
   // until a drain or rebalance. `callback` runs once, later, with the result.
   void move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,

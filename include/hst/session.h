@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "hst/account.h"
 #include "hst/events.h"
 #include "hst/reason.h"
 #include "hst/types.h"
@@ -91,6 +92,13 @@ class Session {
   SessionId get_id() const;
   ConnectionId get_connection_id() const;
   const std::string& get_account() const;
+  // With ApplicationProtocol::has_accounts: the object that the Application has made for get_account(). The
+  // first five handlers always have it. Keep no reference, because the account can leave and return.
+  template <std::derived_from<Account> AccountType>
+  AccountType& get_account_state() const {
+    return static_cast<AccountType&>(expose_account());
+  }
+  bool has_account_state() const;
   // This node's monotonic clock, whose readings do not belong in the saved state.
   TimePoint get_time() const;
 
@@ -98,6 +106,7 @@ class Session {
   friend class IncrementalSession;
   friend class server::SessionHost;
   server::SessionHost& get_host() const;
+  Account& expose_account() const;
 
   server::SessionHost* host_ = nullptr;
 };

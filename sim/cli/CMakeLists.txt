@@ -9,6 +9,7 @@ add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)
 add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --seeds 1-2000)
 add_test(NAME simulator_machine_seeds COMMAND hst_sim --suite machines --seeds 1-500)
 add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)
+add_test(NAME simulator_account_seeds COMMAND hst_sim --suite accounts --seeds 1-500)
 
 # Each sweep uses every core, which would starve the tests that have timeouts.
 get_property(seed_tests DIRECTORY PROPERTY TESTS)

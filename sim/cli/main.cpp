@@ -39,7 +39,8 @@ int run_program(int argument_count, char** arguments) {
       {"calls", std::bind_front(run_seed, Suite::kCalls)},
       {"replication", std::bind_front(run_seed, Suite::kReplication)},
       {"machines", std::bind_front(run_seed, Suite::kMachines)},
-      {"server", run_venue_seed}};
+      {"server", std::bind_front(run_venue_seed, /*has_accounts=*/false)},
+      {"accounts", std::bind_front(run_venue_seed, /*has_accounts=*/true)}};
   app.add_option("--suite", suite_name, "The kind of run that a seed selects")
       ->transform(CLI::IsMember(suites, CLI::ignore_case))
       ->capture_default_str();

@@ -3,8 +3,10 @@
 #include <cstring>
 
 #include "hst/server.h"
+#include "hst/state_codec.h"
 #include "sim/simulator/payload.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/account_ledger.h"
 
 namespace hst::sim {
 namespace {
@@ -36,7 +38,10 @@ class LedgerSession final : public Base {
   void increment_counter(CounterIndex index) {
     ++(ledger_.*kCounters[index]);
     this->record_change(Bytes{index});
-    this->write(save_state());
+    Bytes output = save_state();
+    if (history_.has_accounts)
+      StateWriter(output).write_fields(index == kOrderIndex ? add_account_order() : 0);
+    this->write(output);
   }
 
   void handle_activation(ActivationCause cause) override {
@@ -86,15 +91,25 @@ class LedgerSession final : public Base {
   }
 
  private:
+  // Returns the account's number of orders.
+  std::uint64_t add_account_order() {
+    auto& account = this->template get_account_state<Account>();
+    auto& account_ledger = dynamic_cast<AccountLedger&>(account);
+    account_ledger.add_order(terminal_.index);
+    verify_condition(account_ledger.get_order_count(terminal_.index) == ledger_.order_count,
+                     "an account with another number of its orders", "P7");
+    return account_ledger.get_total_count();
+  }
+
   void schedule_report() {
     if (ledger_.report_count < terminal_.report_count) this->set_timer(0, terminal_.report_interval);
   }
 
   // The Server catches what a handler throws, so the Violation is thrown from a task.
-  void verify_condition(bool condition, const char* description) const {
+  void verify_condition(bool condition, const char* description, const char* promise = "P1") const {
     if (condition) return;
-    scheduler_.schedule_after({}, [index = terminal_.index, description] {
-      throw Violation(fmt::format("P1: terminal {}: its session received {}", index, description));
+    scheduler_.schedule_after({}, [index = terminal_.index, description, promise] {
+      throw Violation(fmt::format("{}: terminal {}: its session received {}", promise, index, description));
     });
   }
 
@@ -137,8 +152,18 @@ std::unique_ptr<Session> LedgerApplication::restore_session(const SavedSession& 
   return make_session(process_, history_, ledger);
 }
 
+std::unique_ptr<Account> LedgerApplication::create_account(const std::string& name) {
+  return make_ledger_account(name, std::nullopt);
+}
+
+std::unique_ptr<Account> LedgerApplication::restore_account(const SavedAccount& saved) {
+  ++history_.coverage["venue restored accounts"];
+  return make_ledger_account(saved.account, saved.state);
+}
+
 void LedgerApplication::handle_move_report(const MoveReport& report) {
-  static constexpr std::array kCauseNames = {"admission", "drain", "request", "rebalance", "convergence"};
+  static constexpr std::array kCauseNames = {"admission", "drain",       "request",
+                                             "rebalance", "convergence", "account"};
   ++history_.coverage[fmt::format("venue move by {}: {}", kCauseNames[static_cast<std::size_t>(report.cause)],
                                   report.outcome ? to_string(*report.outcome) : "no attempt")];
   if (report.cause != MoveCause::kDrain || report.outcome != HandoffOutcome::kCommitted) return;

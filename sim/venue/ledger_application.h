@@ -7,7 +7,8 @@
 namespace hst::sim {
 
 // A session's counters. It writes all of them after each change, so that its terminal sees any order, timer
-// or write that is lost or repeated, and any state that does not match the stream.
+// or write that is lost or repeated, and any state that does not match the stream. With accounts, the
+// account's number of orders follows, in 8 bytes.
 struct Ledger {
   std::uint64_t terminal_index = 0;
   std::uint64_t order_count = 0;
@@ -22,9 +23,13 @@ class LedgerApplication final : public hst::Application, public Authenticator {
   // Writes to each session of this node, frozen ones included.
   void write_fills();
 
-  ApplicationProtocol get_protocol() const override { return {"ledger"}; }
+  ApplicationProtocol get_protocol() const override {
+    return {.name = "ledger", .has_accounts = history_.has_accounts};
+  }
   std::unique_ptr<Session> create_session(const Logon& logon) override;
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
+  std::unique_ptr<Account> create_account(const std::string& name) override;
+  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override;
   void handle_move_report(const MoveReport& report) override;
   void authenticate_logon(const AuthenticationRequest& request, Callback callback) override;
 

@@ -2,8 +2,10 @@
 
 #include <cstring>
 
+#include "hst/state_codec.h"
 #include "sim/simulator/payload.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/account_ledger.h"
 
 namespace hst::sim {
 
@@ -59,7 +61,8 @@ void Terminal::write_orders() {
 }
 
 void Terminal::read_ledgers() {
-  for (; connector_.peek().size() >= sizeof(Ledger); connector_.consume(sizeof(Ledger))) {
+  const std::size_t size = sizeof(Ledger) + (venue_.has_accounts ? sizeof(std::uint64_t) : 0);
+  for (; connector_.peek().size() >= size; connector_.consume(size)) {
     const Ledger previous = ledger_;
     std::memcpy(&ledger_, connector_.peek().data(), sizeof ledger_);
     std::array increments = {ledger_.order_count - previous.order_count,
@@ -71,6 +74,10 @@ void Terminal::read_ledgers() {
         "P1: terminal {}: the ledger of {} orders, {} reports and {} fills follows that of {}, {} and {}",
         history_.index, ledger_.order_count, ledger_.report_count, ledger_.fill_count, previous.order_count,
         previous.report_count, previous.fill_count);
+    if (venue_.has_accounts && ledger_.order_count > previous.order_count) {
+      record_order_number(venue_, history_,
+                          StateReader(connector_.peek().subspan(sizeof(Ledger))).read_field<std::uint64_t>());
+    }
   }
   history_.reply_count = ledger_.order_count;
 }
@@ -100,8 +107,10 @@ void Terminal::handle_closed(const Closed& closed) {
       !was_connected_ &&
       (closed.reason_code == ReasonCode::kDraining || closed.reason_code == ReasonCode::kNoTarget ||
        (closed.reason_code == ReasonCode::kStorageUnavailable && justified.may_fail_over));
-  SIM_REQUIRE(is_refused_logon || venue_.has_server_crashed || justified.may_time_out ||
-                  (justified.may_fail_over && history_.failover_timeout),
+  // The failover of another terminal, or a logon elsewhere, has voided a turn.
+  const bool is_fenced_with_account = venue_.has_accounts && justified.may_fail_over;
+  SIM_REQUIRE(is_refused_logon || is_fenced_with_account || venue_.has_server_crashed ||
+                  justified.may_time_out || (justified.may_fail_over && history_.failover_timeout),
               "availability: terminal {}: nothing justifies that it closed with {} ({})", history_.index,
               to_string(closed.cause), closed.reason);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -64,6 +65,7 @@ struct VenueHistory {
   Coverage& coverage;
   std::size_t admission_node_count = 1;
   bool is_replicated = false;
+  bool has_accounts = false;
   bool has_server_crashed = false;
   bool has_shutdown = false;
   bool may_terminals_finish = false;
@@ -72,6 +74,8 @@ struct VenueHistory {
   // For each node, since when the operator has known that it does not drain; kNever if it may.
   std::vector<TimePoint> undrain_times;
   std::set<HostIndex> self_draining_nodes;
+  // For each account, the terminal that has got a reply with each total.
+  std::map<std::string, std::map<std::uint64_t, std::size_t>> order_numbers;
 };
 
 }  // namespace hst::sim

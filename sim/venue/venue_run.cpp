@@ -3,6 +3,7 @@
 #include "sim/simulator/random_configuration.h"
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/account_ledger.h"
 #include "sim/venue/venue.h"
 
 namespace hst::sim {
@@ -14,12 +15,14 @@ constexpr Duration kConvergenceTimeout = 20s;
 
 class VenueRun {
  public:
-  VenueRun(std::uint64_t seed, bool is_tracing, Coverage& coverage)
-      : simulation_(seed, is_tracing),
+  VenueRun(bool has_accounts, std::uint64_t seed, bool is_tracing, Coverage& coverage)
+      : has_accounts_(has_accounts),
+        simulation_(seed, is_tracing),
         history_{.faults = faults_,
                  .coverage = coverage,
                  .admission_node_count = random_.draw_integer(1, 2),
-                 .is_replicated = is_replicated_} {}
+                 .is_replicated = is_replicated_,
+                 .has_accounts = has_accounts} {}
 
   void run_phases() {
     add_terminal_hosts();
@@ -66,7 +69,9 @@ class VenueRun {
     return simulation_.get_host(
         random_.draw_integer(history_.admission_node_count, simulation_.get_servers().size() - 1));
   }
-  std::string draw_account() { return fmt::format("account{}", random_.draw_index(kAccountCount)); }
+  std::string draw_account() {
+    return fmt::format("account{}", random_.draw_index(has_accounts_ ? kAccountCount / 2 : kAccountCount));
+  }
 
   void add_terminal_hosts() {
     simulation_.get_network().get_server_link() = draw_link_conditions(random_, 50us, 1ms);
@@ -217,6 +222,7 @@ class VenueRun {
     for (Host* host : terminal_hosts_) host->schedule_task({}, [] {});
     simulation_.run_until_closed();
     if (is_replicated_) verify_feed();
+    if (has_accounts_) verify_accounts();
     venue_.stop_feed();
     simulation_.run_to_completion();
   }
@@ -232,9 +238,32 @@ class VenueRun {
     }
   }
 
+  std::vector<const Account*> find_accounts(const std::string& name) {
+    std::vector<const Account*> accounts;
+    for (Host* node : simulation_.get_servers()) {
+      if (!node->is_running()) continue;
+      if (const Account* account = node->get_program<ServerProgram>().get_server().find_account(name))
+        accounts.push_back(account);
+    }
+    return accounts;
+  }
+
+  // No session claims them any more, so those of a failed owner have to be adopted.
+  void verify_accounts() {
+    simulation_.run_for(1s);  // The feed has the orders of a terminal without a final offset.
+    for (const TerminalHistory& terminal : history_.terminals) {
+      const std::string& name = terminal.account;
+      if (terminal.fed_count == 0) continue;
+      SIM_REQUIRE(simulation_.run_until([&] { return find_accounts(name).size() == 1; }, 60s),
+                  "P7: {} has {} owners after 60 s", name, find_accounts(name).size());
+      verify_account_ledger(history_, name, dynamic_cast<const AccountLedger&>(*find_accounts(name).front()));
+    }
+  }
+
+  const bool has_accounts_;
   Simulation simulation_;
   Random& random_ = simulation_.get_scheduler().get_random();
-  bool is_replicated_ = random_.draw_bool(0.7);
+  bool is_replicated_ = random_.draw_bool(0.7) || has_accounts_;
   Duration duration_ = random_.draw_log_uniform(500ms, 10s);
   FaultInjector faults_{simulation_, is_replicated_};
   VenueHistory history_;
@@ -246,8 +275,8 @@ class VenueRun {
 
 }  // namespace
 
-void run_venue_seed(std::uint64_t seed, bool is_tracing, Coverage& coverage) {
-  VenueRun(seed, is_tracing, coverage).run_phases();
+void run_venue_seed(bool has_accounts, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+  VenueRun(has_accounts, seed, is_tracing, coverage).run_phases();
 }
 
 }  // namespace hst::sim

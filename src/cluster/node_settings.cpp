@@ -88,7 +88,7 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
     if (settings.program.has_parent_path()) settings.program = base_directory / settings.program;
   }
   if (const auto value = table.find("application")) {
-    settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo"}));
+    settings.application = static_cast<ApplicationKind>(value->as_choice({"orders", "echo", "counter"}));
   }
   read_size(table, "max_message_size", settings.max_message_size, 512);
   if (const auto value = table.find("max_message_size");
@@ -98,6 +98,7 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   }
   if (const auto value = table.find("verify_order_bodies"))
     settings.should_verify_order_bodies = value->as_bool();
+  if (const auto value = table.find("account_state")) settings.has_account_state = value->as_bool();
 
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
   if (const auto value = table.find("replica_count"))

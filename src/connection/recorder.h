@@ -28,6 +28,10 @@ class Recorder {
   void append_record(const DeliveryRecord& record);
   // Requires a replicated store. `payload_size` counts towards the limit.
   void append_record(const OwnershipRecord& record, std::size_t payload_size = 0);
+  // Counts what a replicated store has added to the open batch by itself.
+  void count_store_records() {
+    if (replicated_store_ != nullptr) open_size_ += replicated_store_->take_own_record_size();
+  }
   // Returns the open batch.
   BatchNumber hold_output(const HeldOutput& output, Duration client_rtt);
   // See BatchPacer.

@@ -20,7 +20,9 @@ ResumeOfferMaker::ResumeOfferMaker(const EndpointContext& context, const SocketA
       window_size_(std::min(context.config.receive_buffer_size, BufferQuota::kGuaranteedSize)) {}
 
 std::optional<ResumeOffer> ResumeOfferMaker::make_offer(const ResumePoint& point) const {
-  if (point.last_epoch.get_value() > kMaxStreamOffset) return std::nullopt;
+  // A ticket for connection 0 could fence the rows of accounts.
+  if (point.connection == ConnectionId{} || point.last_epoch.get_value() > kMaxStreamOffset)
+    return std::nullopt;
   const Epoch epoch{point.last_epoch.get_value() + epoch_gap_};
   return ResumeOffer{epoch, ticket_issuer_.make_ticket({point.connection, epoch}), group_, window_size_};
 }

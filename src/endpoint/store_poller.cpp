@@ -21,6 +21,7 @@ void StorePoller::advance_time() {
 }
 
 void StorePoller::submit_due_batch() {
+  context_.recorder.count_store_records();
   if (context_.now < context_.recorder.get_submit_time()) return;
   context_.recorder.submit_batch(context_.now);
   context_.is_store_poll_due = true;

@@ -1,5 +1,7 @@
 #include "replication/batch_queue.h"
 
+#include <algorithm>
+
 namespace hst::replication {
 namespace {
 
@@ -36,10 +38,32 @@ void BatchQueue::advance_committed_position(std::uint64_t position) {
   HST_CHECK(position <= committed_position_ + batches_.size(), "position={} exceeds submitted_position={}",
             position, committed_position_ + batches_.size());
   for (; committed_position_ < position; ++committed_position_) batches_.pop_front();
+  while (!bindings_.empty() && bindings_.front().position <= position) bindings_.pop_front();
+}
+
+std::uint64_t BatchQueue::get_end_position() const {
+  const std::uint64_t position = committed_position_ + batches_.size() + (open_batch_.empty() ? 0 : 1);
+  return bindings_.empty() ? position : std::max(position, bindings_.back().position);
+}
+
+void BatchQueue::fence_bound_rows(std::uint64_t position, Leader& leader, const OwnershipTable& table) const {
+  const auto is_void = [&](const OwnershipKey& key) {
+    return table.is_fenced(key) || leader.has_uncommitted_fence(key);
+  };
+  for (bool has_new_fence = table.has_fenced_rows() || leader.has_uncommitted_fences(); has_new_fence;) {
+    has_new_fence = false;
+    for (const Binding& binding : std::ranges::equal_range(bindings_, position, {}, &Binding::position)) {
+      const bool is_first_void = is_void(binding.first);
+      if (is_first_void == is_void(binding.second)) continue;
+      leader.append_command(FenceCommand{is_first_void ? binding.second : binding.first});
+      has_new_fence = true;
+    }
+  }
 }
 
 void BatchQueue::append_batches(std::uint64_t position, Leader& leader, const OwnershipTable& table) const {
   for (; position < committed_position_ + batches_.size(); ++position) {
+    fence_bound_rows(position + 1, leader, table);
     leader.append_records(position + 1,
                           remove_void_records(batches_[position - committed_position_], leader, table));
   }

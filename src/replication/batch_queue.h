@@ -14,16 +14,31 @@ namespace hst::replication {
 class BatchQueue {
  public:
   void append_record(const auto& record) { storage::encode_record(record, open_batch_); }
+  // If a fence voids the open batch's records of one of the two, the other is fenced too.
+  void bind_rows(const OwnershipKey& first, const OwnershipKey& second) {
+    bindings_.push_back({committed_position_ + batches_.size() + 1, first, second});
+  }
   // Returns the batch's position.
   std::uint64_t submit_batch();
 
   std::uint64_t get_committed_position() const { return committed_position_; }
+  // Of the batch that has the last record or binding, even if it is open.
+  std::uint64_t get_end_position() const;
   void advance_committed_position(std::uint64_t position);
   // Appends the batches after `position`, without the records of fenced ownerships.
   void append_batches(std::uint64_t position, Leader& leader, const OwnershipTable& table) const;
 
  private:
+  struct Binding {
+    std::uint64_t position = 0;
+    OwnershipKey first;
+    OwnershipKey second;
+  };
+
+  void fence_bound_rows(std::uint64_t position, Leader& leader, const OwnershipTable& table) const;
+
   Bytes open_batch_;
+  std::deque<Binding> bindings_;
   // They keep their void records, because the fence that voids them may never commit.
   std::deque<SharedBytes> batches_;
   std::uint64_t committed_position_ = 0;

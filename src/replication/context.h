@@ -42,8 +42,10 @@ struct Context {
   SyncQueue sync_queue;
   Schedule schedule;
   PeerTable peers;
-  std::deque<OwnershipNotice> notices;   // The Endpoint empties it after every input.
-  std::vector<Member> selected_members;  // For this node's own log, in the last tick. Empty if undecided.
+  std::deque<OwnershipNotice> notices;       // The Endpoint empties it after every input.
+  std::vector<Member> selected_members;      // For this node's own log, in the last tick. Empty if undecided.
+  std::vector<OwnershipId> account_notices;  // Like `notices`, for the AccountService.
+  bool has_seen_accounts = false;            // In any log, at any time since this process started.
   std::uint64_t election_count = 0;
   std::uint64_t member_change_count = 0;
 };

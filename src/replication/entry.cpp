@@ -10,6 +10,13 @@ const std::vector<Member>* find_next_members(const Command& command) {
   return move ? &move->next_members : nullptr;
 }
 
+void update_group(Successor& successor, const LogGroup* group) {
+  if (!group || group->version <= successor.group_version) return;
+  successor.group_version = group->version;
+  successor.member_names.clear();
+  for (const LogMember& member : group->members) successor.member_names.push_back(member.name);
+}
+
 Bytes encode_command(const Command& command) {
   return std::visit([](const auto& alternative) { return encode_tagged(alternative); }, command);
 }

@@ -16,6 +16,10 @@ using OwnershipKey = core::ConnectionEpoch;
 
 inline OwnershipKey to_key(const OwnershipId& ownership) { return {ownership.connection, ownership.epoch}; }
 
+// The rows of accounts have the ID that no connection has.
+inline constexpr ConnectionId kAccountConnection{0};
+inline OwnershipKey make_account_key(Epoch epoch) { return {kAccountConnection, epoch}; }
+
 using storage::kRecordsEntryKind;
 inline constexpr std::uint8_t kSnapshotEntryKind = 1;
 inline constexpr std::uint8_t kCommandEntryKind = 2;
@@ -46,6 +50,9 @@ struct Successor {
   HST_WIRE_FIELDS(epoch, log, first_position, group_version, member_names)
 };
 
+// Takes the members from `group`, which may be null, if that is newer.
+void update_group(Successor& successor, const LogGroup* group);
+
 // Sets the successor of a fenced ownership, if its current one has `replaced_epoch`.
 struct ResumeCommand {
   static constexpr std::uint8_t kType = 2;
@@ -55,7 +62,14 @@ struct ResumeCommand {
   HST_WIRE_FIELDS(ownership, replaced_epoch, successor)
 };
 
-// Fences every ownership. Only ResumeCommands and a MoveCommand follow it.
+// Removes the state of an account's row, whose successor has been activated.
+struct RetireCommand {
+  static constexpr std::uint8_t kType = 7;
+  OwnershipKey ownership;
+  HST_WIRE_FIELDS(ownership)
+};
+
+// Fences every ownership. Only ResumeCommands, RetireCommands and a MoveCommand follow it.
 struct SealCommand {
   static constexpr std::uint8_t kType = 3;
   bool may_lack_entries = false;  // A quorum of the members may have lost their copies.
@@ -84,8 +98,8 @@ struct MoveCommand {
   HST_WIRE_FIELDS(next_members)
 };
 
-using Command =
-    std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand, MoveCommand>;
+using Command = std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand,
+                             MoveCommand, RetireCommand>;
 
 // Null unless `command` ends its generation.
 const std::vector<Member>* find_next_members(const Command& command);

@@ -16,7 +16,9 @@ HeldLog::HeldLog(Context& context, Replica replica, OwnershipTable table)
       writer_(context.storage, context.sync_queue),
       table_(std::move(table)),
       applied_index_(get_replica().get_begin_index() + 1),
-      owner_monitor_(context, get_generation()) {}
+      owner_monitor_(context, get_generation()) {
+  context.has_seen_accounts |= !table_.get_account_rows().empty();
+}
 
 void HeldLog::mark_recovered() {
   writer_.adopt_recovered(get_mutable_replica());
@@ -75,6 +77,8 @@ void HeldLog::propose_command(const Command& command) {
   if (fence && !table_.is_fenced(fence->ownership)) add_proposal({fence->ownership, command});
   const auto* resume = std::get_if<ResumeCommand>(&command);
   if (resume && table_.can_apply_resume(*resume)) add_proposal({resume->ownership, command});
+  const auto* retire = std::get_if<RetireCommand>(&command);
+  if (retire && table_.has_account_state(retire->ownership.epoch)) add_proposal({retire->ownership, command});
 }
 
 void HeldLog::handle_proposal(const Command& command) {
@@ -277,6 +281,7 @@ void HeldLog::release_storage(const CommitHistory& history) {
 void HeldLog::install_generation(Replica replica, OwnershipTable table) {
   save_committed_entries(replica.get_generation().history);
   table_ = std::move(table);
+  context_.has_seen_accounts |= !table_.get_account_rows().empty();
   start_generation(std::move(replica));
   // The entries that this node has skipped may include fences and resumes.
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
@@ -318,6 +323,7 @@ void HeldLog::apply_committed_entries() {
     const Entry& entry = get_replica().get_entry(index);
     if (entry.kind == kRecordsEntryKind) {
       table_.apply_records(index, entry.position, *entry.data);
+      context_.has_seen_accounts |= !table_.get_account_rows().empty();
     } else if (const std::optional<Command> command = decode_command(*entry.data)) {
       apply_command(index, *command);
     }
@@ -335,6 +341,10 @@ void HeldLog::apply_command(std::uint64_t index, const Command& command) {
                  [&](const ResumeCommand& resume) {
                    table_.apply_resume(index, resume);
                    notify_endpoint(resume.ownership);
+                 },
+                 [&](const RetireCommand& retire) {
+                   table_.apply_retire(index, retire);
+                   notify_endpoint(retire.ownership);
                  },
                  [&](const SealCommand& seal) { apply_seal(index, seal); },
                  [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
@@ -378,6 +388,10 @@ void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_m
 void HeldLog::notify_endpoint(const OwnershipKey& key) {
   proposals_.remove_proposal(key);
   OwnershipNotice notice{{key.connection, key.epoch, id_}, std::nullopt};
+  if (key.connection == kAccountConnection) {
+    context_.account_notices.push_back(notice.ownership);
+    return context_.schedule.request_update();
+  }
   if (is_own() && table_.is_fenced(key))
     notice.local_fence = table_.get_answer(key, {.first = UINT64_MAX, .last = 0});
   context_.notices.push_back(notice);

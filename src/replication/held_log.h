@@ -27,8 +27,10 @@ class HeldLog {
   const Generation& get_generation() const { return get_group().get_generation(); }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
-  // Whether it has been sealed for answer_retention.
-  bool has_expired() const { return table_.is_sealed() && seal_monitor_->has_expired(); }
+  // Whether it has been sealed for answer_retention, and all its accounts have left.
+  bool has_expired() const {
+    return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty();
+  }
   bool is_seal_under_replicated() const {
     return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
                                   seal_monitor_->is_under_replicated(get_group()));
@@ -48,8 +50,9 @@ class HeldLog {
   // As in ReplicatedStore.
   DeliveryAnswer answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
                               QueryKind query, Duration failover_timeout);
-  // `command` is a fence or a resume. An OwnershipNotice follows if it commits; otherwise call it again.
+  // `command` concerns one row. An OwnershipNotice follows if it commits; otherwise call it again.
   void propose_command(const Command& command);
+  bool has_proposal(const OwnershipKey& key) const { return proposals_.has_proposal(key); }
   // Makes this node learn of every entry that is committed by now.
   void request_current_table();
   // Queues an OwnershipNotice, and ends the proposal for `key`.

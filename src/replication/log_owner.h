@@ -18,6 +18,17 @@ class LogOwner {
   void set_log_secret(const Secret& log_secret) { log_secret_ = log_secret; }
   void append_record(const DeliveryRecord& record) { batches_.append_record(record); }
   void append_record(const OwnershipRecord& record);
+  // These two are not the Endpoint's calls, so take_own_record_size() tells it that its open batch has grown.
+  void append_own_record(const OwnershipRecord& record, std::size_t payload_size) {
+    append_record(record);
+    own_record_size_ += sizeof(OwnershipKey) + payload_size;
+  }
+  void bind_rows(const OwnershipKey& first, const OwnershipKey& second) {
+    batches_.bind_rows(first, second);
+    own_record_size_ += sizeof(OwnershipKey);
+  }
+  std::size_t take_own_record_size() { return std::exchange(own_record_size_, 0); }
+  bool has_own_records() const { return own_record_size_ > 0; }
   std::uint64_t submit_batch() { return batches_.submit_batch(); }
   void request_new_generation();
   // Seals the log behind the batches that have been submitted by the time that it can be appended.
@@ -37,6 +48,7 @@ class LogOwner {
     return is_established_ && has_quorum_ && !commit_probe_.is_pending() && !is_sealed_ && !failure_;
   }
   std::uint64_t get_committed_position() const { return batches_.get_committed_position(); }
+  std::uint64_t get_end_position() const { return batches_.get_end_position(); }
   // Why this incarnation can never commit again.
   const std::optional<std::string>& get_failure() const { return failure_; }
   std::vector<LogMemberStatus> list_members() const;
@@ -60,6 +72,7 @@ class LogOwner {
   MemberSelector& selector_;
   Secret log_secret_{};
   BatchQueue batches_;
+  std::size_t own_record_size_ = 0;
   CommitProbe commit_probe_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
   std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.

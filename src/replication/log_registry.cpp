@@ -156,9 +156,9 @@ void LogRegistry::handle_redirect(const Redirect& redirect) {
   const Generation& generation = redirect.generation;
   HeldLog* log = find_log(generation.log);
   if (!log || generation.number < log->get_generation().number) return;
-  // A holder answers until its own copy expires.
+  // A holder answers until its own copy expires, which it would not if it has missed an account's retirement.
   if (log->get_table().is_sealed() && redirect.sealed_end_index &&
-      generation.number == log->get_generation().number)
+      generation.number == log->get_generation().number && log->get_table().get_account_rows().empty())
     return;
   if (redirect.sealed_end_index || !generation.find_slot(context_.config.node_name)) {
     retire_log(*log, redirect);

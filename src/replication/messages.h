@@ -47,6 +47,13 @@ struct RepairMessage {
   HST_WIRE_FIELDS(data)
 };
 
+// For the AccountService. It needs version 2.
+struct AccountMessage {
+  static constexpr std::uint8_t kType = 32;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
 // Asks a member of the successor's log to fence the successor of an ownership in `predecessor_log`.
 struct SuccessorQuery {
   static constexpr std::uint8_t kType = 4;
@@ -214,7 +221,7 @@ struct SealReply {
 
 using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
                              Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
-                             Proposal, Redirect, SealQuery, SealReply>;
+                             Proposal, Redirect, SealQuery, SealReply, AccountMessage>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "hst/events.h"
+#include "replication/account_state.h"
 #include "wire/message_buffer.h"
 
 namespace hst::replication {
@@ -47,6 +48,7 @@ std::optional<OwnershipTable> OwnershipTable::decode_snapshot(ByteView snapshot)
                      image.successor ? std::make_unique<Successor>(*image.successor) : nullptr};
     if (row.is_fenced) ++table.fenced_row_count_;
     if (row.has_ended()) ++table.ended_row_count_;
+    table.index_account(image.key, row);
     if (!table.rows_.emplace(image.key, std::move(row)).second) return std::nullopt;
   }
   if (!reader.is_valid()) return std::nullopt;
@@ -110,7 +112,11 @@ void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& re
                    if (row.state) row.state->apply_output(output);
                  },
                  [&](const StateRecord& state) {
-                   if (row.state) row.state->apply_state(state);
+                   if (!row.state) return;
+                   // An account's first state record is a checkpoint, which names it.
+                   const bool is_first = !row.state->is_current();
+                   row.state->apply_state(state);
+                   if (is_first) index_account(key, row);
                  },
                  [&](const EndRecord& end) { apply_end(index, key, row, end); },
              },
@@ -127,6 +133,11 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
   }
   if (record.retention != EndRecord::Retention::kState) row.state.reset();
   mark_ended(index, row);
+}
+
+void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& row) {
+  if (key.connection == kAccountConnection && row.state)
+    account_rows_.emplace(decode_account_name(*row.state), key.epoch);
 }
 
 void OwnershipTable::mark_ended(std::uint64_t index, OwnershipRow& row) {
@@ -150,6 +161,16 @@ void OwnershipTable::apply_resume(std::uint64_t index, const ResumeCommand& comm
   mark_ended(index, row);
 }
 
+// The row stays fenced until it expires, because its owner may still have records of it.
+void OwnershipTable::apply_retire(std::uint64_t index, const RetireCommand& command) {
+  const OwnershipKey key = make_account_key(command.ownership.epoch);
+  if (!has_account_state(key.epoch) || !is_fenced(key)) return;
+  OwnershipRow& row = rows_.at(key);
+  account_rows_.erase({std::string{decode_account_name(*row.state)}, key.epoch});
+  row.state.reset();
+  mark_ended(index, row);
+}
+
 void OwnershipTable::apply_seal(std::uint64_t index, const SealCommand& command) {
   sealed_end_index_ = index + 1;
   may_lack_entries_ = command.may_lack_entries;
@@ -159,6 +180,7 @@ void OwnershipTable::apply_expire(const ExpireCommand& command) {
   std::erase_if(rows_, [&](const auto& key_and_row) {
     const OwnershipRow& row = key_and_row.second;
     if (!row.has_ended() || row.end_index >= command.end_index) return false;
+    if (key_and_row.first.connection == kAccountConnection && row.state) return false;
     horizon_ = std::max(horizon_, row.end_position);
     --ended_row_count_;
     if (row.is_fenced) --fenced_row_count_;
@@ -192,6 +214,17 @@ DeliveryAnswer OwnershipTable::get_answer(const OwnershipKey& key,
   }
   if (row && row->is_activated) return {DeliveryState::kDelivered, row->end_offset};
   return {positions.first < horizon_ ? DeliveryState::kUnknown : DeliveryState::kNothing, {}};
+}
+
+bool OwnershipTable::has_account_state(Epoch epoch) const {
+  const OwnershipRow* row = find_row(make_account_key(epoch));
+  return row && row->state;
+}
+
+Epoch OwnershipTable::find_account_epoch(const std::string& account) const {
+  const auto next = account_rows_.upper_bound({account, Epoch{UINT64_MAX}});
+  return next != account_rows_.begin() && std::prev(next)->first == account ? std::prev(next)->second
+                                                                            : Epoch{};
 }
 
 std::vector<OwnershipKey> OwnershipTable::list_fenced_keys() const {

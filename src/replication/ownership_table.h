@@ -1,6 +1,8 @@
 // The state machine of a log: what its committed entries say about each ownership.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -30,6 +32,8 @@ struct OwnershipRow {
 // Deterministic: the same entries give the same table on every member.
 class OwnershipTable {
  public:
+  using AccountRows = absl::btree_set<std::pair<std::string, Epoch>>;
+
   // Empty if `snapshot` is not a result of encode_snapshot().
   static std::optional<OwnershipTable> decode_snapshot(ByteView snapshot);
   // It does not include the seal.
@@ -39,6 +43,7 @@ class OwnershipTable {
   void apply_records(std::uint64_t index, std::uint64_t position, ByteView records);
   void apply_fence(std::uint64_t index, const FenceCommand& command);
   void apply_resume(std::uint64_t index, const ResumeCommand& command);
+  void apply_retire(std::uint64_t index, const RetireCommand& command);
   void apply_seal(std::uint64_t index, const SealCommand& command);
   void apply_expire(const ExpireCommand& command);
 
@@ -59,6 +64,12 @@ class OwnershipTable {
   DeliveryAnswer get_answer(const OwnershipKey& key, DeliveryStore::ObservedPositions positions) const;
   std::vector<OwnershipKey> list_fenced_keys() const;
 
+  // The account and the epoch of each account row that has a state. Such a row never expires.
+  const AccountRows& get_account_rows() const { return account_rows_; }
+  bool has_account_state(Epoch epoch) const;
+  // The highest epoch of `account` in get_account_rows(), or zero.
+  Epoch find_account_epoch(const std::string& account) const;
+
  private:
   // The order of iteration reaches snapshots, so the hash has no per-process seed. No client can choose an
   // ID.
@@ -71,9 +82,11 @@ class OwnershipTable {
   void apply_record(std::uint64_t index, const DeliveryRecord& record);
   void apply_record(std::uint64_t index, const OwnershipRecord& record);
   void apply_end(std::uint64_t index, const OwnershipKey& key, OwnershipRow& row, const EndRecord& record);
+  void index_account(const OwnershipKey& key, const OwnershipRow& row);
   void mark_ended(std::uint64_t index, OwnershipRow& row);
 
   std::unordered_map<OwnershipKey, OwnershipRow, KeyHash> rows_;
+  AccountRows account_rows_;
   std::uint64_t position_ = 0;
   std::uint64_t horizon_ = 0;  // No expired ownership has a record after this position.
   std::optional<std::uint64_t> sealed_end_index_;

@@ -20,6 +20,8 @@ class ProposalQueue {
 
   bool is_empty() const { return pending_.empty(); }
 
+  bool has_proposal(const OwnershipKey& ownership) const { return pending_.contains(ownership); }
+
   void add_proposal(Item item, TimePoint now) {
     const auto [iterator, is_new] = pending_.try_emplace(item.ownership);
     Pending& pending = iterator->second;

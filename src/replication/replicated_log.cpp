@@ -8,6 +8,7 @@
 
 #include "hst/error.h"
 #include "hst/events.h"
+#include "replication/account_service.h"
 #include "replication/departure.h"
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
@@ -59,6 +60,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
     selector.handle_node_change();
+    accounts.handle_node_change();
     context.schedule.request_tick();
     if (repairer) repairer->handle_cluster_change(context.schedule.get_time());
   }
@@ -78,6 +80,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         serve_rewrite_requests();
       }
       owner.run_update(is_tick);
+      accounts.run_update(is_tick);
       registry.run_update(is_tick);
       owner.observe_commits();
       resumes.run_update();
@@ -92,6 +95,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   MemberSelector selector{context};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
+  AccountService accounts{context, registry, owner};
   RepairAdapter repair_adapter{context, selector};
   std::optional<storage::RangeRepairer> repairer;
   LogGroup initial_group;
@@ -128,18 +132,20 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     if (const GroupHeader* header = find_group_header(message)) {
       return registry.handle_group_message(sender, *header, message);
     }
-    std::visit(Overloaded{
-                   [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
-                   [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
-                   [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
-                   [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
-                   [&](const SuccessorReply& reply) { resumes.handle_reply(reply); },
-                   [&](const RepairMessage& repair) {
-                     repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
-                   },
-                   [](const auto&) {},
-               },
-               message);
+    std::visit(
+        Overloaded{
+            [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
+            [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
+            [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
+            [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
+            [&](const SuccessorReply& reply) { resumes.handle_reply(reply); },
+            [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
+            [&](const RepairMessage& repair) {
+              repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
+            },
+            [](const auto&) {},
+        },
+        message);
   }
 
   void handle_reconnection(Peer& peer) override {
@@ -213,12 +219,12 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 
 bool ReplicatedLog::is_drained() const {
   const Implementation& self = *implementation_;
-  return has_left_groups(self.context, self.registry) &&
+  return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
          (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
-  return implementation_->repairer->count_missing_copies();
+  return implementation_->repairer->count_missing_copies() + implementation_->accounts.count_dependent_rows();
 }
 
 void ReplicatedLog::start_close() {
@@ -302,6 +308,8 @@ std::vector<Duration> ReplicatedLog::take_sync_durations() {
   return implementation_->context.storage.take_sync_durations();
 }
 
+AccountStore& ReplicatedLog::get_account_store() { return implementation_->accounts; }
+
 LogSource& ReplicatedLog::get_source() { return implementation_->context.storage.get_source(); }
 
 const std::vector<std::string>& ReplicatedLog::get_recovery_warnings() const {
@@ -317,6 +325,8 @@ void ReplicatedLog::append_record(const DeliveryRecord& record) {
 void ReplicatedLog::append_ownership_record(const OwnershipRecord& record) {
   implementation_->owner.append_record(record);
 }
+
+std::size_t ReplicatedLog::take_own_record_size() { return implementation_->owner.take_own_record_size(); }
 
 std::uint64_t ReplicatedLog::submit_batch() {
   implementation_->context.schedule.request_update();
@@ -356,7 +366,8 @@ void ReplicatedLog::advance_time(TimePoint now) {
 
 TimePoint ReplicatedLog::get_next_deadline() const {
   const Context& context = implementation_->context;
-  const bool has_output = !context.notices.empty() || context.peers.can_flush_links();
+  const bool has_output =
+      !context.notices.empty() || context.peers.can_flush_links() || implementation_->owner.has_own_records();
   return has_output ? context.schedule.get_driver_time() : context.schedule.get_driver_deadline();
 }
 

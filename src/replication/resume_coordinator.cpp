@@ -1,16 +1,6 @@
 #include "replication/resume_coordinator.h"
 
 namespace hst::replication {
-namespace {
-
-void update_group(Successor& successor, const LogGroup* group) {
-  if (!group || group->version <= successor.group_version) return;
-  successor.group_version = group->version;
-  successor.member_names.clear();
-  for (const LogMember& member : group->members) successor.member_names.push_back(member.name);
-}
-
-}  // namespace
 
 ResumeResult ResumeCoordinator::request_resume(const ResumeRequest& request) {
   const TimePoint now = context_.schedule.get_time();

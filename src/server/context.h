@@ -10,6 +10,8 @@
 
 namespace hst::server {
 
+class AccountKeeper;
+
 // What the components of one Server share. It outlives them.
 struct Context {
   TimePoint get_time() const { return timers.get_time(); }
@@ -28,6 +30,7 @@ struct Context {
   AttemptHistory& attempts;
   std::mt19937_64& random_generator;
   ReplicatedLog* replicated_log;  // May be null.
+  AccountKeeper& accounts;
 };
 
 }  // namespace hst::server

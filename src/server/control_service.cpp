@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "server/account_keeper.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -245,7 +246,8 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {
-  AccountLocation location{.attempts = context_.attempts.find_attempts(request.account, context_.get_time())};
+  AccountLocation location{.attempts = context_.attempts.find_attempts(request.account, context_.get_time()),
+                           .owns_state = context_.accounts.is_owner(request.account)};
   for (const SessionHost* host : context_.sessions.find_hosts(request.account)) {
     if (!host->is_owned()) continue;
     if (const auto info = context_.endpoint.get_info(host->handle)) {

@@ -1,11 +1,13 @@
 #include "server/event_router.h"
 
+#include "server/account_keeper.h"
 #include "server/session_log.h"
 #include "support/errors.h"
 
 namespace hst::server {
 
 void EventRouter::handle_event(const Event& event) const {
+  context.accounts.apply_events();
   context.sessions.prefetch_event_sessions(event.handle, context.endpoint);
   if (SessionHost* host = context.sessions.find_host(event.handle)) {
     return std::visit(
@@ -45,6 +47,7 @@ std::optional<Reason> EventRouter::validate_state(ConnectionHandle handle,
   }
   host->state = std::move(decoded.state);
   if (is_resume) host->state.is_pinned = false;
+  context.accounts.handle_validation(*host);
   return std::nullopt;
 } catch (const std::exception& error) {
   log_warning("handoff state rejected", {{"reason", error.what()}});
@@ -99,6 +102,7 @@ void EventRouter::handle_offer(ConnectionHandle handle, const HandoffOffered& of
   }
   SessionHost& host = add_host(handle, SessionPhase::kOffered);
   host.activation_cause = offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
+  context.accounts.handle_offer(host, offer);
   context.endpoint.accept_handoff(handle);
   if (offer.is_resume) record_resume(host, offer);
 }
@@ -151,6 +155,7 @@ void EventRouter::handle_activation(SessionHost& host) const {
   host.activation_time = context.get_time();
   context.sessions.index_account(host);
   disconnector.check_revocation(host);
+  context.accounts.handle_activation(host);
   if (!host.session) return admission.move_to_gateway(host);
   reconciler.check_placement(host);
   drainer.handle_arrival();
@@ -168,6 +173,7 @@ void EventRouter::handle_freeze_request(SessionHost& host, Epoch epoch) const {
   }
   host.phase = SessionPhase::kFrozen;
   scheduler.handle_freeze(host);
+  context.accounts.handle_freeze(host);
 }
 
 void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finished) const {
@@ -183,6 +189,7 @@ void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finis
     if (was_frozen) host.phase = SessionPhase::kActive;
     runner.serve_session(host);
   }
+  context.accounts.handle_outcome(host, finished.outcome);
 }
 
 void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
@@ -194,6 +201,7 @@ void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
+  context.accounts.handle_close(host);
   context.sessions.remove_host(host);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/account_keeper.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -215,6 +216,7 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
     request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
     return;
   }
+  context_.accounts.handle_attempt(host, request.target.name);
   request.stage = Stage::kAttempting;
   request.start_time = context_.get_time();
   if (request.attempt_count++ == 0) request.first_attempt_time = context_.get_time();

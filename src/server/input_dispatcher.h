@@ -27,6 +27,8 @@ class InputDispatcher {
   std::size_t get_handled_size() const { return consumed_size_; }
   // Consumes the messages that were handled since the last call, and returns their number.
   std::uint64_t consume_messages(const SessionHost& host);
+  // The messages that were handled since then stay unread instead.
+  void discard_messages() { consumed_size_ = payload_size_ = order_count_ = 0; }
   void replace_record(ByteView record);
   void release_buffer() { payload_ = Bytes{}; }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "server/account_keeper.h"
 #include "server/event_router.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
@@ -81,15 +82,16 @@ class Server::Implementation {
   server::ServerMetrics metrics;
   server::SessionTable sessions;
   server::AttemptHistory attempts;
-  const server::Context context{self,        config.settings, config.endpoint,  directory,
-                                application, endpoint,        timers,           sessions,
-                                metrics,     attempts,        random_generator, config.replicated_log};
+  const server::Context context{
+      self,     config.settings, config.endpoint, directory,        application,           endpoint, timers,
+      sessions, metrics,         attempts,        random_generator, config.replicated_log, accounts};
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::TargetSelector targets{context};
   server::HandoffScheduler scheduler{context, targets};
   server::MoveOperations operations{context, scheduler};
   server::Admission admission{context, scheduler, config.authenticator};
   server::Drainer drainer{context, scheduler, targets};
+  server::AccountKeeper accounts{context, runner, scheduler, drainer};
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
@@ -158,6 +160,12 @@ std::vector<const Session*> Server::get_sessions() const {
   return sessions;
 }
 
+Account* Server::find_account(std::string_view name) const {
+  Account* account = implementation_->accounts.find_account(name);
+  if (account != nullptr) account->mark_state_changed();
+  return account;
+}
+
 void Server::move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,
                            MoveCallback callback) {
   check_move_policy(policy);
@@ -197,6 +205,7 @@ void Server::handle_event(const Event& event) { implementation_->router.handle_e
 void Server::run_due_work() {
   Implementation& parts = *implementation_;
   parts.admission.apply_results();
+  parts.accounts.run_due_work();
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
   parts.scheduler.start_attempts();
@@ -207,7 +216,8 @@ void Server::run_due_work() {
 
 TimePoint Server::get_next_deadline() const {
   const Implementation& parts = *implementation_;
-  if (parts.runner.has_queued_turns() || parts.admission.has_results() || parts.scheduler.can_start_attempt())
+  if (parts.runner.has_queued_turns() || parts.admission.has_results() || parts.accounts.has_due_work() ||
+      parts.scheduler.can_start_attempt())
     return get_time();
   return std::min(parts.timers.get_next_deadline(), parts.control.get_next_deadline());
 }
@@ -220,6 +230,7 @@ void Server::set_directory(DirectoryState state) {
   if (ReplicatedLog* log = parts.config.replicated_log)
     log->set_nodes(list_log_nodes(parts.directory.get_state()));
   parts.drainer.follow_drain_mark();
+  parts.accounts.handle_directory_change();
   for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned)) {
     parts.disconnector.check_revocation(*host);
     parts.reconciler.check_placement(*host);
@@ -251,6 +262,8 @@ void Server::collect_metrics(MetricWriter& writer) const {
     states[to_string(state)] = state == get_state() ? 1 : 0;
   writer.write_values("hst_node_state", "1 for the node's current state.", "state", states);
   writer.write_value("hst_connections", "Terminal connections that the node owns.", get_connection_count());
+  writer.write_value("hst_accounts", "Accounts whose state the node owns.",
+                     implementation_->accounts.get_count());
   writer.write_value("hst_pending_handoff_requests", "Handoff requests in progress.",
                      get_pending_move_count());
   implementation_->metrics.collect_metrics(writer);

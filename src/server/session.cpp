@@ -3,6 +3,7 @@
 // if it stays, and not at all if it leaves.
 #include "hst/session.h"
 
+#include "server/account_host.h"
 #include "server/session_runner.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -89,6 +90,18 @@ SessionId Session::get_id() const { return get_host().handle; }
 ConnectionId Session::get_connection_id() const { return get_host().connection_id; }
 
 const std::string& Session::get_account() const { return get_host().state.account; }
+
+bool Session::has_account_state() const {
+  return get_host().account != nullptr && host_->account->find_account() != nullptr;
+}
+
+Account& Session::expose_account() const {
+  if (!has_account_state())
+    throw_invalid_input("get_account_state() was called while this node does not have the state of {:?}",
+                        get_account());
+  host_->account->mark_changed();
+  return *host_->account->find_account();
+}
 
 TimePoint Session::get_time() const { return get_host().runner->get_context().get_time(); }
 

@@ -11,6 +11,7 @@
 
 namespace hst::server {
 
+class AccountHost;
 class MoveOperation;
 class SessionRunner;
 
@@ -46,6 +47,7 @@ class SessionHost {
     bool needs_writable = false;
     bool has_unrecorded_changes = false;
     bool needs_checkpoint = false;  // A change cannot describe what happened.
+    bool awaits_account = false;    // No handler runs until this node owns the account.
   };
 
   bool is_owned() const { return phase == SessionPhase::kActive || phase == SessionPhase::kFrozen; }
@@ -71,6 +73,7 @@ class SessionHost {
   SessionState state;
   std::unique_ptr<ChangeEncoder> changes;  // Set while an activated session is resumable.
   SessionRunner* runner = nullptr;
+  AccountHost* account = nullptr;  // Set while this node owns the account, if the application has accounts.
   RateMeter order_rate;
   // The logon timeout, the session's next timer or the close timeout. Cancelled before the host is removed.
   TimerQueue::Key timer;

@@ -1,6 +1,7 @@
 #include "server/session_runner.h"
 
 #include "hst/logon.h"
+#include "server/account_keeper.h"
 #include "server/session_log.h"
 
 namespace hst::server {
@@ -118,17 +119,22 @@ void SessionRunner::return_output(const SessionHost& host, ByteView output) {
 
 void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   if (host.phase != SessionPhase::kActive || !host.session) return;
+  if (host.flags.awaits_account && !host.state.close_reason) return;
   if (context_.endpoint.is_delivery_stalled()) return queue_runnable(host);
   flush_output(host);
   host.state.output.borrow_memory(spare_output_);
   running_host_ = &host;
   End end = End::kStopped;
+  const std::size_t output_size = host.state.output.get_size();
   try {
-    end = run_handlers(host, max_order_count);
+    if (host.account != nullptr) host.account->start_turn(host);
+    if (!host.flags.awaits_account) end = run_handlers(host, max_order_count);
+    if (host.account != nullptr) host.account->record_turn(host, dispatcher_.get_handled_size());
   } catch (const std::exception& error) {
     log_session_problem(context_, host, "session handler failed", error.what());
     host.state.output.truncate_to(host.complete_output_size);
     request_close(host, kHandlerFailureText);
+    if (host.account != nullptr) discard_turn(host, output_size);
   }
   const std::size_t input_size = dispatcher_.get_handled_size();
   count_orders(host, dispatcher_.consume_messages(host));
@@ -166,6 +172,13 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
   if (is_output_waiting) return End::kTurnLimit;
   mark_changed(host);
   return dispatcher_.dispatch_messages(host, max_order_count);
+}
+
+// The account may have a part of the failed handler's changes, and is known only as it was before the turn.
+void SessionRunner::discard_turn(SessionHost& host, std::size_t output_size) {
+  dispatcher_.discard_messages();
+  host.state.output.truncate_to(output_size);
+  context_.accounts.reload_account(host.state.account);
 }
 
 void SessionRunner::activate_session(SessionHost& host) {

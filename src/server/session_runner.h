@@ -18,6 +18,7 @@ class SessionRunner {
   const Context& get_context() const { return context_; }
   // `host` may have input, send capacity or a due timer. It runs handlers, so no handler may call it.
   void serve_session(SessionHost& host);
+  void queue_runnable(SessionHost& host);
   // Runs waiting turns for the remainder of the iteration's time, and at least one.
   void run_queued_turns();
   bool has_queued_turns() const {
@@ -47,13 +48,13 @@ class SessionRunner {
   void run_unthrottled_turn(SessionHost& host, Duration wait_duration);
   void run_turn(SessionHost& host, std::uint64_t max_order_count);
   End run_handlers(SessionHost& host, std::uint64_t max_order_count);
+  void discard_turn(SessionHost& host, std::size_t output_size);
   void activate_session(SessionHost& host);
   void count_orders(SessionHost& host, std::uint64_t order_count);
   void flush_output(SessionHost& host);
   void record_state(SessionHost& host);
   void continue_close(SessionHost& host);
   void schedule_next_turn(SessionHost& host, End end);
-  void queue_runnable(SessionHost& host);
   void schedule_throttled_turns();
   void run_throttled_turns();
   void release_buffers();

@@ -1,5 +1,6 @@
 #include "server/shutdown.h"
 
+#include "server/account_keeper.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -73,6 +74,7 @@ void Shutdown::stop_application() {
     scheduler_.handle_close(host, {cause, ReasonCode::kShuttingDown});
     runner_.end_session(host, was_frozen, {cause});
   }
+  context_.accounts.destroy_accounts();
   context_.application.handle_stop();
 }
 
@@ -84,7 +86,7 @@ void Shutdown::abandon_sessions() {
 }
 
 bool Shutdown::is_drain_finished() const {
-  if (context_.sessions.is_empty()) return true;
+  if (context_.sessions.is_empty()) return !context_.accounts.can_move_accounts();
   // A silent gateway may return, but gateways that are shutting down would only wait for each other.
   return context_.get_time() >= phase_start_time_ + kMinShutdownDrainTime && !scheduler_.has_attempts() &&
          targets_.find_available({}, {}) == nullptr && targets_.are_all_shutting_down(phase_start_time_);

@@ -20,8 +20,9 @@ struct MovePlan {
   bool is_deliberate() const {
     return cause == MoveCause::kRequest || (cause == MoveCause::kDrain && !targets.empty());
   }
-  // Nobody waits for a convergence, which the PlacementReconciler repeats at its own pace.
-  bool allows_retries() const { return cause != MoveCause::kConvergence; }
+  // Nobody waits for a convergence, which the PlacementReconciler repeats at its own pace, as the
+  // AccountKeeper does its moves.
+  bool allows_retries() const { return cause != MoveCause::kConvergence && cause != MoveCause::kAccount; }
 
   MoveCause cause = MoveCause::kDrain;
   NodeNames targets;           // Empty allows every gateway.

@@ -81,6 +81,12 @@ void ServerFixture::start_node(TestNode& node) {
   node.server = std::make_unique<Server>(std::move(config), *node.application);
 }
 
+void ServerFixture::stop_transmission(TestNode& node) {
+  node.is_cut_off = true;
+  std::erase_if(sent_datagrams_,
+                [&](const Datagram& datagram) { return datagram.source == node.member.peer_address; });
+}
+
 void ServerFixture::publish_directory() {
   for (const TestNode& node : nodes_) {
     if (node.server) node.server->set_directory(directory_);

@@ -55,6 +55,8 @@ class ServerFixture : public testing::Test, private Authenticator {
   void start_node(TestNode& node);
   TestNode& get_admission() { return nodes_.front(); }
   TestNode& get_gateway(std::size_t index) { return *std::next(nodes_.begin(), index + 1); }
+  // Cuts the node off, and drops the datagrams that it has just sent.
+  void stop_transmission(TestNode& node);
   // Gives `directory_` to each running node.
   void publish_directory();
   // Each call returns another account whose placement is that gateway.

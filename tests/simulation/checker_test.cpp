@@ -215,7 +215,8 @@ TEST(RandomRunTest, SeedDeterminesTheWholeTrace) {
   expect_equal_traces(std::bind_front(run_seed, Suite::kCalls), 10);
   expect_equal_traces(std::bind_front(run_seed, Suite::kReplication), 10);
   set_log_level(LogLevel::kOff);
-  expect_equal_traces(run_venue_seed, 10);
+  expect_equal_traces(std::bind_front(run_venue_seed, /*has_accounts=*/false), 10);
+  expect_equal_traces(std::bind_front(run_venue_seed, /*has_accounts=*/true), 10);
 }
 
 }  // namespace

@@ -1,0 +1,71 @@
+// State that all sessions of an account share, and that outlives them. See docs/accounts.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hst/types.h"
+
+namespace hst {
+
+namespace server {
+class AccountHost;
+}
+
+// How far the account's state includes the input of one of its connections.
+struct SessionProgress {
+  ConnectionId connection;
+  StreamOffset input_offset;  // Like a Connector's offsets, it excludes the logon request.
+  bool is_final = false;      // Account::end_session() has been called for it.
+
+  bool operator==(const SessionProgress&) const = default;
+};
+
+// One node owns the account, and only that node runs the handlers of its sessions. A turn's changes to the
+// account commit together with its input and output. Each owner has an object of its own, which the
+// Application creates or restores. The constructor must not call the non-virtual functions below.
+class Account {
+ public:
+  Account() = default;
+  virtual ~Account() = default;
+  Account(const Account&) = delete;
+  Account& operator=(const Account&) = delete;
+
+  // This node now owns the account, with or without a session. Its changes are saved.
+  virtual void handle_activation() {}
+  // The last call on an activated object: the account has moved, or its uncommitted changes are void. Its
+  // changes are discarded.
+  virtual void handle_deactivation() {}
+  // Returns what Application::restore_account() needs, in the format of ApplicationProtocol::state_version.
+  virtual Bytes save_state() const = 0;
+
+  const std::string& get_name() const;
+  // Needed only after a change through a pointer that no lookup has just returned.
+  void mark_state_changed();
+
+  // The connections on this node and the latest others, oldest first.
+  std::vector<SessionProgress> list_sessions() const;
+  // Returns the final offset of a listed connection. It handles no further input on any node, and is closed.
+  // It must not be the connection whose handler is running.
+  std::optional<StreamOffset> end_session(ConnectionId connection);
+
+ private:
+  friend class IncrementalAccount;
+  friend class server::AccountHost;
+  server::AccountHost& get_host() const;
+
+  server::AccountHost* host_ = nullptr;
+};
+
+// An Account's whole state is logged after each turn that has looked it up. An account with a large state
+// derives from this class instead, and then the cost of an order does not depend on that size.
+class IncrementalAccount : public Account {
+ public:
+  // Repeats each recorded change on the restored state, under the constructor's rules.
+  virtual void apply_change(ByteView change, std::uint32_t state_version) = 0;
+  // Must describe every change of what save_state() returns.
+  void record_change(ByteView change);
+};
+
+}  // namespace hst

@@ -1,0 +1,68 @@
+#include "sim/venue/account_ledger.h"
+
+#include "hst/state_codec.h"
+#include "sim/simulator/violation.h"
+
+namespace hst::sim {
+namespace {
+
+class WholeStateAccount final : public Account, public AccountLedger {
+ public:
+  Bytes save_state() const override { return encode_state(order_counts); }
+};
+
+class IncrementalLedgerAccount final : public IncrementalAccount, public AccountLedger {
+ public:
+  Bytes save_state() const override { return encode_state(order_counts); }
+  void add_order(std::uint64_t terminal_index) override {
+    AccountLedger::add_order(terminal_index);
+    record_change(encode_state(terminal_index));
+  }
+  void apply_change(ByteView change, std::uint32_t /*state_version*/) override {
+    AccountLedger::add_order(StateReader(change).read_field<std::uint64_t>());
+  }
+};
+
+template <typename AccountType>
+std::unique_ptr<Account> restore_ledger(std::optional<ByteView> state) {
+  auto account = std::make_unique<AccountType>();
+  if (state) decode_state(*state, account->order_counts);
+  return account;
+}
+
+}  // namespace
+
+std::uint64_t AccountLedger::get_order_count(std::uint64_t terminal_index) const {
+  const auto entry = order_counts.find(terminal_index);
+  return entry == order_counts.end() ? 0 : entry->second;
+}
+
+std::uint64_t AccountLedger::get_total_count() const {
+  std::uint64_t total_count = 0;
+  for (const auto& [terminal_index, order_count] : order_counts) total_count += order_count;
+  return total_count;
+}
+
+std::unique_ptr<Account> make_ledger_account(std::string_view name, std::optional<ByteView> state) {
+  return name.back() % 2 == 0 ? restore_ledger<WholeStateAccount>(state)
+                              : restore_ledger<IncrementalLedgerAccount>(state);
+}
+
+void record_order_number(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_number) {
+  const auto [entry, is_new] =
+      history.order_numbers[terminal.account].try_emplace(order_number, terminal.index);
+  SIM_REQUIRE(is_new, "P7: {}: terminals {} and {} both placed its order number {}", terminal.account,
+              entry->second, terminal.index, order_number);
+}
+
+void verify_account_ledger(const VenueHistory& history, const std::string& account,
+                           const AccountLedger& ledger) {
+  for (const TerminalHistory& terminal : history.terminals) {
+    const std::uint64_t expected_count = terminal.account == account ? terminal.fed_count : 0;
+    SIM_REQUIRE(ledger.get_order_count(terminal.index) == expected_count,
+                "P7: {}: its state has {} orders of terminal {}, expected {}", account,
+                ledger.get_order_count(terminal.index), terminal.index, expected_count);
+  }
+}
+
+}  // namespace hst::sim

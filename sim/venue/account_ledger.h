@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "hst/application.h"
+#include "sim/venue/venue_history.h"
+
+namespace hst::sim {
+
+// The state of an account: how many orders each of its terminals has placed.
+class AccountLedger {
+ public:
+  using OrderCounts = std::map<std::uint64_t, std::uint64_t>;  // By the terminal's index.
+
+  virtual ~AccountLedger() = default;
+  virtual void add_order(std::uint64_t terminal_index) { ++order_counts[terminal_index]; }
+  std::uint64_t get_order_count(std::uint64_t terminal_index) const;
+  std::uint64_t get_total_count() const;
+
+  OrderCounts order_counts;
+};
+
+// The result is also an AccountLedger. Half of the names get an IncrementalAccount.
+std::unique_ptr<Account> make_ledger_account(std::string_view name, std::optional<ByteView> state);
+
+// P7, as the terminals see it: each reply to an order has the account's total, which no other order can have
+// had.
+void record_order_number(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_number);
+// P7, at the end: `ledger` counts exactly the account's orders in the feed.
+void verify_account_ledger(const VenueHistory& history, const std::string& account,
+                           const AccountLedger& ledger);
+
+}  // namespace hst::sim

@@ -1,0 +1,216 @@
+#include "replication/account_holder.h"
+
+namespace hst::replication {
+namespace {
+
+// An invited claim waits for the freeze of a handoff, and then for the commit of the release.
+constexpr Duration kClaimLifetime = 30s;
+// A claim that has not been repeated for this long starts no further command.
+constexpr Duration kRecentClaimAge = 2 * core::kMaxRepeatInterval;
+
+ClaimReply make_claim_reply(const Claim& claim, ClaimResult result, Epoch known_epoch = {},
+                            std::vector<std::string> holder_names = {}) {
+  return {claim.account, claim.successor.epoch, result, known_epoch, std::move(holder_names)};
+}
+
+bool is_same_row(const RowReference& left, const RowReference& right) {
+  return left.log == right.log && left.epoch == right.epoch;
+}
+
+}  // namespace
+
+const Claim* AccountHolder::find_claim(const std::string& account, const std::string& claimant_name) const {
+  const auto requests = requests_.find(account);
+  if (requests == requests_.end()) return nullptr;
+  const auto request = requests->second.by_claimant.find(claimant_name);
+  return request == requests->second.by_claimant.end() ? nullptr : &request->second.claim;
+}
+
+bool AccountHolder::release_account(const std::string& account, const std::string& claimant_name) {
+  const AccountOwner::Ownership* ownership = owner_.find_ownership(account);
+  const Claim* claim = find_claim(account, claimant_name);
+  if (!ownership || ownership->release_position || !claim || claim->successor.epoch <= ownership->epoch)
+    return false;
+  owner_.release_account(account, claim->successor);
+  return true;
+}
+
+void AccountHolder::refuse_claim(const std::string& account, const std::string& claimant_name) {
+  const AccountOwner::Ownership* ownership = owner_.find_ownership(account);
+  const Claim* claim = find_claim(account, claimant_name);
+  if (!ownership || !claim) return;
+  const RowReference row = context_.make_reference(context_.log_context.incarnation, ownership->epoch, 0);
+  context_.send_message(claimant_name,
+                        make_claim_reply(*claim, ClaimResult::kRefused, row.epoch, row.member_names));
+}
+
+void AccountHolder::handle_claim(const std::string& sender_name, const Claim& claim) {
+  Requests& requests = requests_[claim.account];
+  requests.by_claimant[sender_name] = {claim, context_.get_time()};
+  const std::optional<ClaimReply> reply = serve_claim(sender_name, claim, requests);
+  if (!reply || reply->result == ClaimResult::kAbsent) requests.by_claimant.erase(sender_name);
+  if (requests.by_claimant.empty()) requests_.erase(claim.account);
+  // A claimant waits for the nodes that have not answered, as it does for those with a pending result.
+  if (reply && reply->result != ClaimResult::kPending) context_.send_message(sender_name, *reply);
+}
+
+// The epochs of an account increase from each row to its successor.
+std::pair<HeldLog*, Epoch> AccountHolder::find_newest_row(const std::string& account) const {
+  std::pair<HeldLog*, Epoch> newest;
+  for (auto& [id, log] : context_.registry.get_logs()) {
+    const Epoch epoch = log.get_table().find_account_epoch(account);
+    if (epoch > newest.second) newest = {&log, epoch};
+  }
+  return newest;
+}
+
+std::optional<ClaimReply> AccountHolder::serve_claim(const std::string& claimant_name, const Claim& claim,
+                                                     Requests& requests) {
+  const auto [log, epoch] = find_newest_row(claim.account);
+  const AccountOwner::Ownership* ownership = owner_.find_ownership(claim.account);
+  if (ownership && ownership->epoch >= epoch) {
+    if (claim.successor.epoch <= ownership->epoch)
+      return make_claim_reply(claim, ClaimResult::kStaleEpoch, ownership->epoch);
+    if (!ownership->release_position && claimant_name != context_.get_node_name()) {
+      context_.events.push_back(
+          {claim.account, AccountRequested{claimant_name, claim.has_sessions, claim.keeps_sessions}});
+    }
+    return make_claim_reply(claim, ClaimResult::kPending);
+  }
+  if (log) return serve_row(claimant_name, claim, requests, *log, epoch);
+  const bool is_created = claim.has_sessions && owner_.try_create_account(claim.account, claim.successor);
+  return make_claim_reply(claim, is_created ? ClaimResult::kPending : ClaimResult::kAbsent);
+}
+
+std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_name, const Claim& claim,
+                                                   Requests& requests, HeldLog& log, Epoch epoch) {
+  const OwnershipKey key = make_account_key(epoch);
+  const OwnershipTable& table = log.get_table();
+  const OwnershipRow& row = *table.find_row(key);
+  RowReference reference = context_.make_reference(log.get_id(), epoch, table.get_position());
+  const Successor* recorded = row.successor.get();
+  if (recorded && is_same_row(*recorded, claim.successor)) {
+    Grant grant{recorded->epoch, recorded->log, decode_account_state(*row.state)};
+    grant.state.predecessors.push_back(std::move(reference));
+    context_.send_message(claimant_name, grant);
+    return std::nullopt;
+  }
+  const Epoch known_epoch = recorded ? recorded->epoch : epoch;
+  if (claim.successor.epoch <= known_epoch)
+    return make_claim_reply(claim, ClaimResult::kStaleEpoch, known_epoch);
+  if (!log.get_group().get_local_slot())
+    return make_claim_reply(claim, ClaimResult::kRedirected, epoch, reference.member_names);
+
+  if (!table.is_fenced(key)) {
+    log.answer_query(key, {}, QueryKind::kFenceIfSilent, claim.failover_timeout);
+    return make_claim_reply(claim, log.has_proposal(key) ? ClaimResult::kPending : ClaimResult::kRedirected,
+                            epoch, reference.member_names);
+  }
+  if (recorded && !is_same_row(*recorded, requests.examined_successor)) {
+    requests.examined_successor = *recorded;
+    requests.is_replaceable = false;
+  }
+  if (recorded && !requests.is_replaceable) {
+    const ActivationQuery query{claim.account, requests.examined_successor, claim.failover_timeout};
+    std::vector<std::string> names = query.successor.member_names;
+    for (const std::string& name : names) context_.send_message(name, query);
+    names.push_back(context_.get_node_name());
+    return make_claim_reply(claim, ClaimResult::kRedirected, known_epoch, std::move(names));
+  }
+  log.propose_command(ResumeCommand{key, recorded ? recorded->epoch : Epoch{}, claim.successor});
+  return make_claim_reply(claim, ClaimResult::kPending);
+}
+
+void AccountHolder::serve_recent_claims(const std::string& account) {
+  const auto entry = requests_.find(account);
+  if (entry == requests_.end()) return;
+  const auto [log, epoch] = find_newest_row(account);
+  const Successor* recorded =
+      log ? log->get_table().find_row(make_account_key(epoch))->successor.get() : nullptr;
+  std::erase_if(entry->second.by_claimant, [&](const auto& name_and_request) {
+    const auto& [name, request] = name_and_request;
+    const bool is_granted = recorded && is_same_row(*recorded, request.claim.successor);
+    if (!is_granted && context_.get_time() >= request.receive_time + kRecentClaimAge) return true;
+    const std::optional<ClaimReply> reply = serve_claim(name, request.claim, entry->second);
+    if (reply && reply->result != ClaimResult::kPending) context_.send_message(name, *reply);
+    return !reply;
+  });
+  if (entry->second.by_claimant.empty()) requests_.erase(entry);
+}
+
+void AccountHolder::handle_commit(const OwnershipId& row) {
+  if (auto node = retirements_.extract(row))
+    handle_request(node.mapped().requester_name, node.mapped().request);
+  const HeldLog* log = context_.registry.find_log(row.incarnation);
+  if (log && log->get_table().has_account_state(row.epoch))
+    serve_recent_claims(std::string{decode_account_name(*log->get_table().find_row(to_key(row))->state)});
+}
+
+// A row keeps its state, and its log, until its predecessor is retired. A log without that state therefore
+// proves that the row was never activated, or else that the predecessor can accept no other successor.
+bool AccountHolder::is_replaceable(const ActivationQuery& query) {
+  const Successor& successor = query.successor;
+  HeldLog* log = context_.registry.find_log(successor.log);
+  if (!log) return context_.registry.get_newest_generation(successor.log) == UINT64_MAX;
+  if (log->get_table().has_account_state(successor.epoch)) return false;
+  const bool is_own = successor.log == context_.log_context.incarnation;
+  const AccountOwner::Ownership* ownership = owner_.find_ownership(query.account);
+  if (is_own && ownership && ownership->epoch == successor.epoch) return false;
+  return log->answer_query(make_account_key(successor.epoch), {.first = UINT64_MAX, .last = 0},
+                           is_own ? QueryKind::kFence : QueryKind::kFenceIfSilent, query.failover_timeout)
+             .state == DeliveryState::kNothing;
+}
+
+void AccountHolder::handle_query(const std::string& sender_name, const ActivationQuery& query) {
+  // The grant has been lost, or is on its way.
+  if (query.successor.log == context_.log_context.incarnation &&
+      claimant_.has_claim(query.account, query.successor.epoch)) {
+    return claimant_.send_single_claim(query.account, sender_name, {});
+  }
+  ActivationReply reply{query.account, query.successor, is_replaceable(query)};
+  update_group(reply.successor, context_.registry.find_group(query.successor.log));
+  if (reply.is_replaceable || reply.successor.group_version > query.successor.group_version)
+    context_.send_message(sender_name, reply);
+}
+
+void AccountHolder::handle_reply(const ActivationReply& reply) {
+  const auto entry = requests_.find(reply.account);
+  if (entry == requests_.end() || !is_same_row(entry->second.examined_successor, reply.successor)) return;
+  Requests& requests = entry->second;
+  if (reply.successor.group_version > requests.examined_successor.group_version)
+    requests.examined_successor = reply.successor;
+  if (reply.is_replaceable && !std::exchange(requests.is_replaceable, true))
+    serve_recent_claims(reply.account);
+}
+
+void AccountHolder::handle_request(const std::string& sender_name, const RetireRequest& request) {
+  const RowReference& row = request.row;
+  RetireReply reply{request};
+  update_group(reply.request.row, context_.registry.find_group(row.log));
+  HeldLog* log = context_.registry.find_log(row.log);
+  if (!log) {
+    reply.is_retired = context_.registry.get_newest_generation(row.log) == UINT64_MAX;
+  } else if (!log->get_table().is_sealed() && log->get_table().get_position() < row.first_position) {
+    log->request_current_table();
+  } else if (!log->get_table().has_account_state(row.epoch)) {
+    reply.is_retired = true;
+  } else {
+    log->propose_command(RetireCommand{make_account_key(row.epoch)});
+    retirements_[{kAccountConnection, row.epoch, row.log}] = {sender_name, request, context_.get_time()};
+  }
+  if (reply.is_retired || reply.request.row.group_version > row.group_version)
+    context_.send_message(sender_name, reply);
+}
+
+void AccountHolder::remove_expired_requests() {
+  const auto has_expired = [&](const auto& entry) {
+    return context_.get_time() >= entry.second.receive_time + kClaimLifetime;
+  };
+  std::erase_if(retirements_, has_expired);
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    std::erase_if(entry->second.by_claimant, has_expired);
+    entry = entry->second.by_claimant.empty() ? requests_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace hst::replication

@@ -1,0 +1,61 @@
+// Answers for the account rows in the logs that this node holds: it fences them, commits their successors,
+// grants their state, and retires them.
+#pragma once
+
+#include "replication/account_claimant.h"
+
+namespace hst::replication {
+
+// Each claim takes the next step that the committed table allows, when it arrives and after each commit for
+// its row. A claimant repeats its claim for as long as it needs the account.
+class AccountHolder {
+ public:
+  AccountHolder(AccountContext& context, AccountOwner& owner, AccountClaimant& claimant)
+      : context_(context), owner_(owner), claimant_(claimant) {}
+
+  // As in AccountStore.
+  bool release_account(const std::string& account, const std::string& claimant_name);
+  void refuse_claim(const std::string& account, const std::string& claimant_name);
+
+  void handle_claim(const std::string& sender_name, const Claim& claim);
+  void handle_query(const std::string& sender_name, const ActivationQuery& query);
+  void handle_reply(const ActivationReply& reply);
+  void handle_request(const std::string& sender_name, const RetireRequest& request);
+  // A command for the row has committed.
+  void handle_commit(const OwnershipId& row);
+  void remove_expired_requests();
+
+ private:
+  struct Request {
+    Claim claim;
+    TimePoint receive_time;
+  };
+  struct Requests {
+    std::map<std::string, Request> by_claimant;
+    Successor examined_successor;  // With the newest group that is known for it.
+    bool is_replaceable = false;
+  };
+  struct PendingRetirement {
+    std::string requester_name;
+    RetireRequest request;
+    TimePoint receive_time;
+  };
+
+  const Claim* find_claim(const std::string& account, const std::string& claimant_name) const;
+  std::pair<HeldLog*, Epoch> find_newest_row(const std::string& account) const;
+  // Empty if the claim has been granted.
+  std::optional<ClaimReply> serve_claim(const std::string& claimant_name, const Claim& claim,
+                                        Requests& requests);
+  std::optional<ClaimReply> serve_row(const std::string& claimant_name, const Claim& claim,
+                                      Requests& requests, HeldLog& log, Epoch epoch);
+  void serve_recent_claims(const std::string& account);
+  bool is_replaceable(const ActivationQuery& query);
+
+  AccountContext& context_;
+  AccountOwner& owner_;
+  AccountClaimant& claimant_;
+  std::map<std::string, Requests> requests_;
+  std::map<OwnershipId, PendingRetirement> retirements_;
+};
+
+}  // namespace hst::replication

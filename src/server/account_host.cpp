@@ -1,0 +1,218 @@
+#include "server/account_host.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "hst/state_codec.h"
+#include "server/account_keeper.h"
+#include "support/errors.h"
+#include "support/logging.h"
+
+namespace hst {
+namespace server {
+namespace {
+
+// Of the sessions that are not on this node, an account keeps this many final ones, and as many others.
+constexpr std::size_t kMaxAbsentSessionCount = 256;
+// A checkpoint also repeats the account's name, so a small state has one only after several changes.
+constexpr std::size_t kMinAccountChangesSize = 512;
+
+// A checkpoint and a change are both a sequence of items.
+enum class AccountItem : std::uint8_t { kApplicationState, kApplicationChange, kSession };
+
+void write_session_item(Bytes& output, const SessionProgress& progress) {
+  StateWriter(output).write_fields(AccountItem::kSession, progress.connection, progress.input_offset,
+                                   progress.is_final);
+}
+
+// The views refer to the AccountAcquired.
+struct DecodedAccount {
+  std::optional<ByteView> application_state;
+  std::vector<ByteView> application_changes;
+  std::vector<SessionProgress> sessions;
+};
+
+void read_account_items(ByteView input, DecodedAccount& decoded) {
+  for (StateReader reader(input); !reader.is_at_end();) {
+    const auto item = reader.read_field<AccountItem>();
+    if (item == AccountItem::kApplicationState) {
+      decoded.application_state = reader.read_field<ByteView>();
+    } else if (item == AccountItem::kApplicationChange) {
+      decoded.application_changes.push_back(reader.read_field<ByteView>());
+    } else if (item == AccountItem::kSession) {
+      SessionProgress& progress = decoded.sessions.emplace_back();
+      reader.read_fields(progress.connection, progress.input_offset, progress.is_final);
+    } else {
+      throw_invalid_input("the account's state has the unknown item type {}", static_cast<int>(item));
+    }
+  }
+}
+
+std::unique_ptr<Account> make_account(Application& application, const std::string& name,
+                                      const DecodedAccount& decoded, std::uint32_t state_version) {
+  if (!decoded.application_state) return application.create_account(name);
+  if (!application.can_restore(state_version))
+    throw_invalid_input("the application cannot restore state_version {}", state_version);
+  std::unique_ptr<Account> account =
+      application.restore_account({name, state_version, *decoded.application_state});
+  auto* incremental_account = dynamic_cast<IncrementalAccount*>(account.get());
+  for (const ByteView change : decoded.application_changes) {
+    if (incremental_account == nullptr)
+      throw_invalid_input("the state has changes, but the account is not an IncrementalAccount");
+    incremental_account->apply_change(change, state_version);
+  }
+  return account;
+}
+
+}  // namespace
+
+void AccountHost::restore_account(const AccountAcquired& acquired) {
+  DecodedAccount decoded;
+  read_account_items(acquired.checkpoint, decoded);
+  for (const Bytes& change : acquired.changes) {
+    read_account_items(change, decoded);
+    changes_size_ += change.size();
+  }
+  std::unique_ptr<Account> account =
+      make_account(context_.application, name_, decoded, acquired.state_version);
+  if (!account) throw_invalid_input("create_account() or restore_account() returned null");
+  for (const SessionProgress& progress : decoded.sessions)
+    sessions_[progress.connection] = {progress, ++sequence_number_};
+  checkpoint_size_ = acquired.checkpoint.size();
+  is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
+  // A change in another version than its checkpoint's could not be applied.
+  state_version_ = context_.application.get_protocol().state_version;
+  needs_checkpoint_ = !decoded.application_state || acquired.state_version != state_version_;
+  account_ = std::move(account);
+  account_->host_ = this;
+  mark_changed();
+  account_->handle_activation();
+}
+
+void AccountHost::destroy_account() {
+  if (!account_) return;
+  try {
+    account_->handle_deactivation();
+  } catch (const std::exception& error) {
+    log_warning("account handler failed", {{"account", name_}, {"reason", error.what()}});
+  }
+  account_.reset();
+}
+
+bool AccountHost::add_session(const SessionHost& session) {
+  const auto entry = sessions_.find(session.connection_id);
+  if (entry != sessions_.end()) return !entry->second.progress.is_final;
+  // Only a count from the logon on is exact.
+  if (session.state.logon) update_session({session.connection_id});
+  return true;
+}
+
+void AccountHost::update_session(const SessionProgress& progress) {
+  sessions_[progress.connection] = {progress, ++sequence_number_};
+  write_session_item(change_, progress);
+}
+
+// An exception discards the turn's changes, so the earlier ones are recorded first.
+void AccountHost::start_turn(const SessionHost& session) {
+  if (is_changed_) record_changes();
+  running_session_ = &session;
+}
+
+void AccountHost::record_turn(const SessionHost& session, std::size_t input_size) {
+  running_session_ = nullptr;
+  if (const auto entry = sessions_.find(session.connection_id); input_size > 0 && entry != sessions_.end())
+    update_session({session.connection_id, entry->second.progress.input_offset + input_size});
+  record_changes();
+  context_.replicated_log->get_account_store().bind_connection(epoch_, session.connection_id, session.epoch);
+}
+
+void AccountHost::record_changes() {
+  if (!account_ || (!is_changed_ && change_.empty())) return;
+  const bool is_checkpoint =
+      needs_checkpoint_ || changes_size_ > std::max(checkpoint_size_, kMinAccountChangesSize);
+  if (is_checkpoint) {
+    change_ = encode_checkpoint();
+    checkpoint_size_ = change_.size();
+  } else if (is_changed_ && !is_incremental_) {
+    StateWriter(change_).write_fields(AccountItem::kApplicationState, account_->save_state());
+  }
+  changes_size_ = is_checkpoint ? 0 : changes_size_ + change_.size();
+  is_changed_ = needs_checkpoint_ = false;
+  if (change_.empty()) return;
+  context_.replicated_log->get_account_store().record_state(epoch_, {is_checkpoint, state_version_, change_});
+  change_.clear();
+  if (change_.capacity() > kMinAccountChangesSize) change_.shrink_to_fit();
+}
+
+Bytes AccountHost::encode_checkpoint() {
+  Bytes checkpoint = encode_state(AccountItem::kApplicationState, account_->save_state());
+  remove_old_sessions();
+  for (const SessionProgress& progress : list_sessions()) write_session_item(checkpoint, progress);
+  return checkpoint;
+}
+
+void AccountHost::remove_old_sessions() {
+  if (sessions_.size() <= kMaxAbsentSessionCount) return;
+  std::set<ConnectionId> present_connections;
+  for (const SessionHost* session : context_.sessions.find_hosts(name_))
+    present_connections.insert(session->connection_id);
+  std::array<std::size_t, 2> counts{};
+  const std::vector<SessionProgress> sessions = list_sessions();
+  for (const SessionProgress& progress : std::views::reverse(sessions)) {
+    if (!present_connections.contains(progress.connection) &&
+        ++counts[progress.is_final ? 1 : 0] > kMaxAbsentSessionCount)
+      sessions_.erase(progress.connection);
+  }
+}
+
+void AccountHost::mark_changed() {
+  if (!std::exchange(is_changed_, true) && running_session_ == nullptr) context_.accounts.queue_record(name_);
+}
+
+void AccountHost::add_change(ByteView change) {
+  StateWriter(change_).write_fields(AccountItem::kApplicationChange, change);
+  mark_changed();
+}
+
+std::vector<SessionProgress> AccountHost::list_sessions() const {
+  std::map<std::uint64_t, SessionProgress> ordered_sessions;
+  for (const auto& [connection, entry] : sessions_) ordered_sessions[entry.sequence_number] = entry.progress;
+  const auto values = std::views::values(ordered_sessions);
+  return {values.begin(), values.end()};
+}
+
+std::optional<StreamOffset> AccountHost::end_session(ConnectionId connection) {
+  if (running_session_ != nullptr && running_session_->connection_id == connection)
+    throw_invalid_input("end_session() was called for the connection whose handler is running");
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return std::nullopt;
+  const StreamOffset final_offset = entry->second.progress.input_offset;
+  update_session({connection, final_offset, /*is_final=*/true});
+  mark_changed();
+  for (SessionHost* session : context_.sessions.find_hosts(name_)) {
+    if (session->connection_id == connection && session->is_owned())
+      context_.accounts.close_ended_session(*session);
+  }
+  return final_offset;
+}
+
+}  // namespace server
+
+const std::string& Account::get_name() const { return get_host().get_name(); }
+
+void Account::mark_state_changed() { get_host().mark_changed(); }
+
+std::vector<SessionProgress> Account::list_sessions() const { return get_host().list_sessions(); }
+
+std::optional<StreamOffset> Account::end_session(ConnectionId connection) {
+  return get_host().end_session(connection);
+}
+
+server::AccountHost& Account::get_host() const {
+  if (host_ == nullptr) throw_invalid_input("an Account was used before handle_activation()");
+  return *host_;
+}
+
+void IncrementalAccount::record_change(ByteView change) { get_host().add_change(change); }
+
+}  // namespace hst

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "hst/account.h"
+#include "hst/account_store.h"
+#include "server/context.h"
+
+namespace hst::server {
+
+// An account that this node owns: the Server's side of its Account, and the records of its state.
+class AccountHost {
+ public:
+  AccountHost(const Context& context, std::string name, Epoch epoch)
+      : context_(context), name_(std::move(name)), epoch_(epoch) {}
+
+  const std::string& get_name() const { return name_; }
+  // Null unless restore_account() has succeeded. The log keeps the state either way.
+  Account* find_account() const { return account_.get(); }
+
+  // Creates or restores the Account, and activates it. Throws if the application does, or cannot read the
+  // state.
+  void restore_account(const AccountAcquired& acquired);
+  void destroy_account();
+  // Returns false if the session has been ended.
+  bool add_session(const SessionHost& session);
+  // Until record_turn(), which records the changes, none needs to be queued.
+  void start_turn(const SessionHost& session);
+  // Both throw if Account::save_state() does, and then record nothing.
+  void record_changes();
+  void record_turn(const SessionHost& session, std::size_t input_size);
+
+  // For Account.
+  void mark_changed();
+  void add_change(ByteView change);
+  std::vector<SessionProgress> list_sessions() const;
+  std::optional<StreamOffset> end_session(ConnectionId connection);
+
+ private:
+  struct SessionEntry {
+    SessionProgress progress;
+    std::uint64_t sequence_number = 0;  // Of its last update.
+  };
+
+  void update_session(const SessionProgress& progress);
+  void remove_old_sessions();
+  Bytes encode_checkpoint();
+
+  const Context& context_;
+  const std::string name_;
+  const Epoch epoch_;
+  std::unique_ptr<Account> account_;
+  std::map<ConnectionId, SessionEntry> sessions_;
+  const SessionHost* running_session_ = nullptr;
+  std::uint32_t state_version_ = 0;
+  std::uint64_t sequence_number_ = 0;
+  Bytes change_;
+  std::size_t checkpoint_size_ = 0;
+  std::size_t changes_size_ = 0;  // Since the checkpoint.
+  bool is_incremental_ = false;
+  bool is_changed_ = false;
+  bool needs_checkpoint_ = false;
+};
+
+}  // namespace hst::server

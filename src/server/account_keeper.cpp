@@ -1,0 +1,328 @@
+#include "server/account_keeper.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "server/drainer.h"
+#include "server/session_runner.h"
+#include "support/errors.h"
+#include "support/logging.h"
+
+namespace hst::server {
+namespace {
+
+// No event reports that a gateway is available again, or that it has ignored an offer.
+constexpr Duration kAccountCheckInterval = std::chrono::milliseconds{500};
+// A release costs less than a handoff.
+constexpr int kMaxAccountChecksPerIteration = 256;
+// A terminal's `failover_timeout` is not known at a logon or a handoff, so these fence only an owner that has
+// been silent for the longest time that any timeout requires.
+constexpr Duration kDefaultFailoverTimeout = std::chrono::seconds{3};
+
+bool needs_account(const SessionHost& session) {
+  return session.is_owned() && session.session && !session.state.close_reason;
+}
+
+}  // namespace
+
+AccountKeeper::AccountKeeper(const Context& context, SessionRunner& runner, HandoffScheduler& scheduler,
+                             const Drainer& drainer)
+    : context_(context),
+      runner_(runner),
+      scheduler_(scheduler),
+      drainer_(drainer),
+      store_(context.replicated_log == nullptr ? nullptr : &context.replicated_log->get_account_store()),
+      has_accounts_(context.application.get_protocol().has_accounts) {
+  if (!has_accounts_) return;
+  if (store_ == nullptr)
+    throw_invalid_input(
+        "ApplicationProtocol::has_accounts needs a replicated log: replica_count must be at least 2");
+  store_->start_bootstrap();
+}
+
+Account* AccountKeeper::find_account(std::string_view account) const {
+  const auto entry = accounts_.find(account);
+  return entry == accounts_.end() ? nullptr : entry->second.host->find_account();
+}
+
+std::size_t AccountKeeper::get_count() const {
+  const auto first_account =
+      std::ranges::find_if_not(std::views::keys(accounts_), AccountStore::is_partition_name);
+  return accounts_.size() - static_cast<std::size_t>(std::distance(accounts_.begin(), first_account.base()));
+}
+
+bool AccountKeeper::can_move_accounts() const {
+  return !accounts_.empty() && context_.can_commit() && find_target({}) != nullptr;
+}
+
+bool AccountKeeper::has_due_work() const {
+  return store_ != nullptr && (store_->has_events() || !changed_accounts_.empty());
+}
+
+bool AccountKeeper::keeps_sessions() const {
+  return context_.self.role == NodeRole::kGateway && !drainer_.is_draining();
+}
+
+bool AccountKeeper::has_sessions(const std::string& account) const {
+  if (!has_accounts_) return false;
+  const auto arrival = arrivals_.lower_bound({account, {}});
+  return (arrival != arrivals_.end() && arrival->first == account) ||
+         std::ranges::any_of(context_.sessions.find_hosts(account),
+                             [](const SessionHost* session) { return needs_account(*session); });
+}
+
+void AccountKeeper::run_due_work() {
+  if (store_ == nullptr) return;
+  apply_store_events();
+  for (const std::string& account : std::exchange(changed_accounts_, {})) {
+    if (const auto entry = accounts_.find(account); entry != accounts_.end()) try_record_changes(entry);
+  }
+  if (std::exchange(was_keeping_sessions_, keeps_sessions()) != keeps_sessions()) handle_directory_change();
+}
+
+void AccountKeeper::handle_directory_change() {
+  unmarked_directory_.reset();
+  checks_.clear();
+  for (auto entry = accounts_.begin(); entry != accounts_.end(); ++entry) {
+    entry->second.is_check_queued = false;
+    queue_check(entry, {});
+  }
+}
+
+void AccountKeeper::destroy_accounts() {
+  for (auto& [account, entry] : accounts_) entry.host->destroy_account();
+}
+
+// --- The sessions ---
+
+void AccountKeeper::handle_offer(const SessionHost& session, const HandoffOffered& offer) {
+  if (has_accounts_) origins_[session.handle] = {offer.source_name, offer.outage_duration};
+}
+
+void AccountKeeper::handle_validation(const SessionHost& session) {
+  if (has_accounts_ && session.session) arrivals_.emplace(session.state.account, session.handle);
+}
+
+void AccountKeeper::handle_activation(SessionHost& session) {
+  if (!has_accounts_) return;
+  const auto origin = origins_.extract(session.handle);
+  arrivals_.erase({session.state.account, session.handle});
+  if (!session.session) return;
+  session.flags.awaits_account = true;
+  const auto entry = accounts_.find(session.state.account);
+  if (entry == accounts_.end())
+    return update_claim(session.state.account, origin ? origin.mapped() : Origin{});
+  attach_session(session, *entry->second.host);
+}
+
+void AccountKeeper::attach_session(SessionHost& session, AccountHost& host) {
+  if (host.find_account() == nullptr)
+    return runner_.request_close(session,
+                                 {ReasonCode::kInvalidState, "the account's state cannot be restored"});
+  if (!host.add_session(session)) return close_ended_session(session);
+  // Otherwise its convergence would undo a deliberate move of the account.
+  const SessionHost* partner = context_.sessions.find_first_host(host.get_name());
+  session.state.is_pinned |= partner->account == &host && partner->state.is_pinned;
+  session.account = &host;
+  session.flags.awaits_account = false;
+}
+
+void AccountKeeper::close_ended_session(SessionHost& session) {
+  runner_.request_close(session, {ReasonCode::kUnauthorized, "the account has ended this session"});
+}
+
+void AccountKeeper::handle_attempt(const SessionHost& session, const std::string& target_name) {
+  if (!has_accounts_ || !session.session) return;
+  attempt_targets_[session.handle] = target_name;
+  if (session.account != nullptr) store_->offer_account(session.state.account, target_name);
+}
+
+void AccountKeeper::handle_freeze(const SessionHost& session) {
+  if (!has_accounts_ || !session.session) return;
+  const auto entry = accounts_.find(session.state.account);
+  if (entry == accounts_.end()) return update_claim(session.state.account, {});
+  release_account(entry, entry->second.next_owner = attempt_targets_.at(session.handle));
+}
+
+void AccountKeeper::handle_outcome(const SessionHost& session, HandoffOutcome outcome) {
+  const auto target = attempt_targets_.extract(session.handle);
+  if (!target) return;
+  const auto entry = accounts_.find(session.state.account);
+  if (entry == accounts_.end()) return update_claim(session.state.account, {target.mapped()});
+  if (outcome != HandoffOutcome::kCommitted && entry->second.next_owner == target.mapped())
+    entry->second.next_owner.clear();
+}
+
+void AccountKeeper::handle_close(const SessionHost& session) {
+  if (!has_accounts_) return;
+  const std::string& account = session.state.account;
+  origins_.erase(session.handle);
+  arrivals_.erase({account, session.handle});
+  const auto entry = accounts_.find(account);
+  if (entry == accounts_.end()) return update_claim(account, {});
+  queue_check(entry, keeps_sessions() ? context_.settings.convergence_delay : Duration{});
+}
+
+// The account may have left with a frozen session, and a session with an attempt is about to follow it.
+void AccountKeeper::update_claim(const std::string& account, const Origin& origin) {
+  bool is_needed = false;
+  bool may_start = false;
+  for (const SessionHost* session : context_.sessions.find_hosts(account)) {
+    if (!needs_account(*session)) continue;
+    if (session->phase == SessionPhase::kFrozen) {
+      is_needed = false;
+      break;
+    }
+    is_needed = true;
+    may_start |= !attempt_targets_.contains(session->handle);
+  }
+  if (!is_needed) {
+    if (claimed_accounts_.erase(account) > 0) store_->cancel_claim(account);
+  } else if (may_start && claimed_accounts_.insert(account).second) {
+    const bool is_resume = origin.failover_timeout > Duration{};
+    store_->claim_account(account,
+                          {list_hints(account, origin.source_name),
+                           is_resume ? origin.failover_timeout : kDefaultFailoverTimeout, keeps_sessions()});
+  }
+}
+
+// The last two were the placement before a drain or an override, and before this node was added or returned.
+std::vector<std::string> AccountKeeper::list_hints(const std::string& account,
+                                                   const std::string& source_name) {
+  const Directory& directory = context_.directory;
+  if (!unmarked_directory_)
+    unmarked_directory_.emplace(DirectoryState{.members = directory.get_state().members});
+  const ClusterNode* source = directory.find_node(source_name);
+  const auto is_remote = [this](const ClusterNode& node) { return node.name != context_.self.name; };
+  std::vector<std::string> hints;
+  for (const ClusterNode* node :
+       {source != nullptr && source->role == NodeRole::kGateway ? source : nullptr,
+        directory.find_gateway(account), directory.find_gateway(AccountStore::get_partition_name(account)),
+        unmarked_directory_->find_gateway(account), directory.find_gateway(account, is_remote)}) {
+    if (node != nullptr) hints.push_back(node->name);
+  }
+  return hints;
+}
+
+// --- The store ---
+
+void AccountKeeper::apply_store_events() {
+  while (store_->has_events()) {
+    const AccountEvent event = store_->poll_event().value();
+    std::visit([&](const auto& details) { handle_event(event.account, details); }, event.details);
+  }
+}
+
+void AccountKeeper::handle_event(const std::string& account, const AccountAcquired& acquired) {
+  const auto entry = accounts_.try_emplace(account).first;
+  entry->second.host = std::make_unique<AccountHost>(context_, account, acquired.epoch);
+  AccountHost& host = *entry->second.host;
+  claimed_accounts_.erase(account);
+  const bool is_partition = AccountStore::is_partition_name(account);
+  // The account of a handoff can arrive before its session.
+  queue_check(entry, keeps_sessions() && !is_partition ? context_.settings.convergence_delay : Duration{});
+  if (!has_accounts_ || is_partition) return;
+  try {
+    host.restore_account(acquired);
+  } catch (const std::exception& error) {
+    log_error("cannot restore the account", {{"account", account}, {"reason", error.what()}});
+    host.destroy_account();
+  }
+  for (SessionHost* session : context_.sessions.find_hosts(account)) {
+    if (!session->is_owned() || !session->session) continue;
+    attach_session(*session, host);
+    if (const auto target = attempt_targets_.find(session->handle); target != attempt_targets_.end()) {
+      if (session->phase == SessionPhase::kFrozen) entry->second.next_owner = target->second;
+      store_->offer_account(account, target->second);
+    }
+    runner_.queue_runnable(*session);
+  }
+}
+
+void AccountKeeper::handle_event(const std::string& account, const AccountLost&) {
+  if (const auto entry = accounts_.find(account); entry != accounts_.end()) remove_account(entry);
+}
+
+void AccountKeeper::handle_event(const std::string& account, const AccountRequested& request) {
+  const auto entry = accounts_.find(account);
+  if (entry == accounts_.end()) return;
+  if (entry->second.next_owner == request.claimant || (request.keeps_sessions && !keeps_sessions()) ||
+      !has_sessions(account)) {
+    release_account(entry, request.claimant);
+  } else if (request.has_sessions) {
+    store_->refuse_claim(account, request.claimant);
+  }
+}
+
+void AccountKeeper::handle_event(const std::string& account, const AccountRefused& refusal) {
+  if (!claimed_accounts_.contains(account)) return;
+  const TimePoint now = context_.get_time();
+  const auto plan = std::make_shared<MovePlan>(MovePlan{
+      .cause = MoveCause::kAccount, .targets = {refusal.owner}, .deadline = now + MovePolicy{}.timeout});
+  for (const SessionHost* session : context_.sessions.find_hosts(account)) {
+    if (needs_account(*session) && !scheduler_.has_request(*session))
+      scheduler_.request_move(*session, plan, now);
+  }
+}
+
+bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
+  entry->second.host->record_changes();
+  return true;
+} catch (const std::exception& error) {
+  log_error("cannot save the account", {{"account", entry->first}, {"reason", error.what()}});
+  reload_account(entry->first);
+  return false;
+}
+
+void AccountKeeper::reload_account(const std::string& account) {
+  store_->abandon_account(account);
+  remove_account(accounts_.find(account));
+}
+
+void AccountKeeper::release_account(Accounts::iterator entry, const std::string& claimant) {
+  if (try_record_changes(entry) && store_->release_account(entry->first, claimant)) remove_account(entry);
+}
+
+void AccountKeeper::remove_account(Accounts::iterator entry) {
+  for (SessionHost* session : context_.sessions.find_hosts(entry->first)) {
+    if (std::exchange(session->account, nullptr) != nullptr) session->flags.awaits_account = true;
+  }
+  const auto node = accounts_.extract(entry);
+  node.mapped().host->destroy_account();
+  if (has_accounts_) update_claim(node.key(), {node.mapped().next_owner});
+}
+
+// --- Accounts without sessions ---
+
+const ClusterNode* AccountKeeper::find_target(std::string_view account) const {
+  const auto is_available = [this](const ClusterNode& gateway) {
+    return gateway.name != context_.self.name && store_->probe_node(gateway.name);
+  };
+  if (!keeps_sessions()) return context_.directory.find_gateway(account, is_available);
+  const ClusterNode* placement = context_.directory.find_gateway(account);
+  return placement != nullptr && is_available(*placement) ? placement : nullptr;
+}
+
+void AccountKeeper::queue_check(Accounts::iterator entry, Duration delay) {
+  if (std::exchange(entry->second.is_check_queued, true)) return;
+  checks_.emplace(context_.get_time() + delay, entry->first);
+  check_timer_.set_timeout(delay);
+}
+
+void AccountKeeper::run_due_checks() {
+  for (int count = 0; count < kMaxAccountChecksPerIteration && !checks_.empty() &&
+                      checks_.begin()->first <= context_.get_time();
+       ++count) {
+    const auto entry = accounts_.find(checks_.extract(checks_.begin()).value().second);
+    if (entry == accounts_.end() || !std::exchange(entry->second.is_check_queued, false)) continue;
+    const std::string& account = entry->first;
+    const ClusterNode* placement = context_.directory.find_gateway(account);
+    const bool is_placed = keeps_sessions() && placement != nullptr && placement->name == context_.self.name;
+    if (is_placed || has_sessions(account)) continue;
+    if (const ClusterNode* target = find_target(account)) store_->offer_account(account, target->name);
+    queue_check(entry, kAccountCheckInterval);
+  }
+  if (!checks_.empty()) check_timer_.set_deadline(checks_.begin()->first);
+}
+
+}  // namespace hst::server

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/account_host.h"
+
+namespace hst::server {
+
+class Drainer;
+class HandoffScheduler;
+
+// Brings each account and its sessions to one node (docs/account-protocol.md, "Placement").
+//
+// - An account follows its first session that freezes for a handoff.
+// - A session without its account waits and claims it. If the owner has sessions too, it follows the account.
+// - An account without sessions returns to its placement.
+class AccountKeeper {
+ public:
+  AccountKeeper(const Context& context, SessionRunner& runner, HandoffScheduler& scheduler,
+                const Drainer& drainer);
+
+  bool is_owner(std::string_view account) const { return accounts_.contains(account); }
+  // Null unless this node owns it.
+  Account* find_account(std::string_view account) const;
+  std::size_t get_count() const;
+  // Whether this node has an account, and another gateway may take it.
+  bool can_move_accounts() const;
+  bool has_due_work() const;
+
+  // The Server calls it before each event, so that no turn runs on an account that it could know to be lost.
+  void apply_events() {
+    if (has_accounts_) apply_store_events();
+  }
+  void run_due_work();
+  void handle_directory_change();
+  void destroy_accounts();
+
+  // A session's events, in their order.
+  void handle_offer(const SessionHost& session, const HandoffOffered& offer);
+  void handle_validation(const SessionHost& session);
+  void handle_activation(SessionHost& session);
+  void handle_attempt(const SessionHost& session, const std::string& target_name);
+  void handle_freeze(const SessionHost& session);
+  void handle_outcome(const SessionHost& session, HandoffOutcome outcome);
+  void handle_close(const SessionHost& session);
+
+  // Discards the account's unrecorded changes, by taking it from the log again.
+  void reload_account(const std::string& account);
+  // For AccountHost.
+  void queue_record(const std::string& account) { changed_accounts_.push_back(account); }
+  void close_ended_session(SessionHost& session);
+
+ private:
+  struct Entry {
+    std::unique_ptr<AccountHost> host;
+    std::string next_owner;  // The target of a frozen or departed session, until its claim arrives.
+    bool is_check_queued = false;
+  };
+  struct Origin {
+    std::string source_name;
+    Duration failover_timeout{};
+  };
+  using Accounts = std::map<std::string, Entry, std::less<>>;
+
+  bool keeps_sessions() const;
+  // The sessions that need the account here, now or after a handoff to this node.
+  bool has_sessions(const std::string& account) const;
+  void apply_store_events();
+  void handle_event(const std::string& account, const AccountAcquired& acquired);
+  void handle_event(const std::string& account, const AccountLost&);
+  void handle_event(const std::string& account, const AccountRequested& request);
+  void handle_event(const std::string& account, const AccountRefused& refusal);
+  void attach_session(SessionHost& session, AccountHost& host);
+  bool try_record_changes(Accounts::iterator entry);
+  void release_account(Accounts::iterator entry, const std::string& claimant);
+  void remove_account(Accounts::iterator entry);
+  void update_claim(const std::string& account, const Origin& origin);
+  std::vector<std::string> list_hints(const std::string& account, const std::string& source_name);
+  const ClusterNode* find_target(std::string_view account) const;
+  void queue_check(Accounts::iterator entry, Duration delay);
+  void run_due_checks();
+
+  const Context& context_;
+  SessionRunner& runner_;
+  HandoffScheduler& scheduler_;
+  const Drainer& drainer_;
+  AccountStore* const store_;  // Null without a replicated log.
+  // Otherwise this node only keeps the accounts that it adopts from a failed owner, until they can move on.
+  const bool has_accounts_;
+  Accounts accounts_;
+  std::vector<std::string> changed_accounts_;
+  std::set<std::string> claimed_accounts_;
+  std::map<ConnectionHandle, Origin> origins_;                   // From the offer until the activation.
+  std::set<std::pair<std::string, ConnectionHandle>> arrivals_;  // From the validation until then.
+  std::map<ConnectionHandle, std::string> attempt_targets_;
+  std::set<std::pair<TimePoint, std::string>> checks_;
+  std::optional<Directory> unmarked_directory_;  // Without drain marks and overrides.
+  bool was_keeping_sessions_ = true;
+  Timer check_timer_{context_.timers, [this] { run_due_checks(); }};
+};
+
+}  // namespace hst::server

@@ -1,0 +1,300 @@
+#include "tests/server/server_fixture.h"
+
+namespace hst::server {
+namespace {
+
+// Each line is an order that costs one unit, or a command.
+struct CreditAccount final : Account {
+  Bytes save_state() const override { return encode_state(spent); }
+
+  std::uint64_t spent = 0;
+};
+
+class CreditSession final : public Session {
+ public:
+  Bytes save_state() const override { return {}; }
+
+  std::size_t handle_input(ByteView input) override {
+    const std::size_t size = to_text(input).find('\n');
+    if (size == std::string_view::npos) return 0;
+    const std::string_view line = to_text(input.first(size));
+    auto& account = get_account_state<CreditAccount>();
+    if (line == "end others") {
+      for (const SessionProgress& other : account.list_sessions()) {
+        if (other.connection == get_connection_id()) continue;
+        write("final " + std::to_string(account.end_session(other.connection)->get_value()) + '\n');
+      }
+    } else {
+      write(std::to_string(++account.spent) + '\n');
+      if (line == "throw") throw std::runtime_error("internal detail");
+    }
+    return size + 1;
+  }
+};
+
+class CreditApplication final : public Application {
+ public:
+  explicit CreditApplication(ApplicationProbe& probe) : probe_(probe) {}
+
+  ApplicationProtocol get_protocol() const override { return {.name = "credit", .has_accounts = true}; }
+  std::unique_ptr<Session> create_session(const Logon&) override { return std::make_unique<CreditSession>(); }
+  std::unique_ptr<Session> restore_session(const SavedSession&) override {
+    return std::make_unique<CreditSession>();
+  }
+  std::unique_ptr<Account> create_account(const std::string&) override {
+    return std::make_unique<CreditAccount>();
+  }
+  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override {
+    if (saved.account == probe_.undecodable_account) throw std::runtime_error("undecodable");
+    auto account = std::make_unique<CreditAccount>();
+    decode_state(saved.state, account->spent);
+    return account;
+  }
+
+ private:
+  ApplicationProbe& probe_;
+};
+
+class AccountTest : public ServerFixture {
+ protected:
+  AccountTest() {
+    is_replicated_ = true;
+    connect_options_.failover_timeout = 200ms;
+    make_application_ = [](ApplicationProbe& probe) { return std::make_unique<CreditApplication>(probe); };
+    start_cluster(3);
+    run_for(2s);
+    account_ = choose_account(0);
+  }
+
+  void place_order(TestTerminal& terminal, int expected_total) {
+    terminal.write_text("order\n");
+    expect_output(terminal, std::to_string(expected_total) + '\n');
+  }
+
+  void log_off(TestTerminal& terminal) {
+    terminal.endpoint->finish(terminal.handle);
+    run_until([&] { return terminal.closed.has_value(); });
+  }
+
+  // It places one order, and leaves no session.
+  void expect_next_total(int expected_total) {
+    TestTerminal& terminal = log_on(account_);
+    place_order(terminal, expected_total);
+    log_off(terminal);
+  }
+
+  void resume_terminal(TestTerminal& terminal) {
+    run_until([&] { return terminal.resume_state != nullptr; });
+    terminal.handle = terminal.endpoint->resume(*std::exchange(terminal.resume_state, nullptr));
+    terminal.closed.reset();
+  }
+
+  std::vector<std::string> list_owners() {
+    std::vector<std::string> names;
+    for (const TestNode& node : nodes_) {
+      if (node.server && node.server->find_account(account_) != nullptr) names.push_back(node.member.name);
+    }
+    return names;
+  }
+
+  void stop_node(TestNode& node) {
+    node.server.reset();
+    node.log.reset();
+  }
+
+  // The seed selects the next incarnation.
+  void erase_disk(TestNode& node) {
+    node.disk = std::make_unique<sim::MemoryDisk>(now_.time_since_epoch().count(), [this] { return now_; });
+  }
+
+  std::string account_;
+};
+
+TEST_F(AccountTest, SessionsShareTheStateAndItOutlivesThem) {
+  TestTerminal& first = log_on(account_);
+  TestTerminal& second = log_on(account_);
+  place_order(first, 1);
+  place_order(second, 2);
+  place_order(log_on(choose_account(0)), 1);
+  log_off(first);
+  log_off(second);
+  run_for(10s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-0"));
+  EXPECT_TRUE(std::get<AccountLocation>(send_request(get_gateway(0), LocateRequest{account_})).owns_state);
+  EXPECT_FALSE(std::get<AccountLocation>(send_request(get_gateway(1), LocateRequest{account_})).owns_state);
+  expect_next_total(3);
+}
+
+TEST_F(AccountTest, DrainedNodeHasNoAccountAndCanLoseItsDisk) {
+  expect_next_total(1);
+  directory_.drain_marks.insert("gateway-0");
+  publish_directory();
+  EXPECT_TRUE(run_control_request(get_gateway(0), DrainRequest{}).is_finished);
+  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
+  ASSERT_THAT(list_owners(), ElementsAre(testing::Ne("gateway-0")));
+  stop_node(get_gateway(0));
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, PausedTerminalDoesNotHoldTheOthersAndFollows) {
+  TestTerminal& moving = log_on(account_);
+  TestTerminal& paused = log_on(account_);
+  paused.is_cut_off = true;
+  get_gateway(0).server->start_drain();
+  run_for(200ms);
+  ASSERT_EQ(get_gateway(0).server->get_connection_count(), 1);
+  place_order(moving, 1);
+  paused.is_cut_off = false;
+  place_order(paused, 2);
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
+}
+
+TEST_F(AccountTest, MoveOfOneSessionTakesTheAccountAndTheOtherSessions) {
+  TestTerminal& first = log_on(account_);
+  TestTerminal& second = log_on(account_);
+  place_order(first, 1);
+  get_gateway(0).server->move_sessions({get_gateway(0).get_session(account_).get_id()},
+                                       {.targets = {"gateway-2"}});
+  run_for(10s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-2"));
+  EXPECT_EQ(get_gateway(2).server->get_connection_count(), 2);
+  place_order(second, 2);
+  place_order(log_on(account_), 3);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-2"));
+}
+
+TEST_F(AccountTest, TerminalsResumeWithOneState) {
+  std::vector<TestTerminal*> terminals;
+  for (int index = 1; index <= 6; ++index) place_order(*terminals.emplace_back(&log_on(account_)), index);
+  stop_node(get_gateway(0));
+  for (TestTerminal* terminal : terminals) terminal->write_text("order\n");
+  for (TestTerminal* terminal : terminals) resume_terminal(*terminal);
+  run_for(1s);
+  std::set<std::string> outputs;
+  for (const TestTerminal* terminal : terminals) outputs.insert(terminal->output);
+  EXPECT_EQ(outputs, (std::set<std::string>{"7\n", "8\n", "9\n", "10\n", "11\n", "12\n"}));
+}
+
+TEST_F(AccountTest, IsolatedOwnersTurnsAreVoidForAllSessions) {
+  TestTerminal& resuming = log_on(account_);
+  connect_options_.failover_timeout = 20s;
+  TestTerminal& waiting = log_on(account_);
+  place_order(resuming, 1);
+  // The owner handles the order, and cannot commit it.
+  waiting.write_text("order\n");
+  run_until(
+      [&] { return static_cast<CreditAccount*>(get_gateway(0).server->find_account(account_))->spent == 2; });
+  stop_transmission(get_gateway(0));
+  resuming.write_text("order\n");
+  resume_terminal(resuming);
+  expect_output(resuming, "2\n");
+  get_gateway(0).is_cut_off = false;
+  resume_terminal(waiting);
+  expect_output(waiting, "3\n");
+}
+
+TEST_F(AccountTest, IdleAccountOutlivesItsOwnersSealedLog) {
+  expect_next_total(1);
+  stop_node(get_gateway(0));
+  erase_disk(get_gateway(0));
+  run_for(7min);
+  EXPECT_THAT(list_owners(), testing::SizeIs(1));
+  start_node(get_gateway(0));
+  run_for(5s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-0"));
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, LogonTakesAnIdleAccountFromAFailedOwner) {
+  expect_next_total(1);
+  stop_node(get_gateway(0));
+  const TimePoint failure_time = now_;
+  expect_next_total(2);
+  EXPECT_LT(now_ - failure_time, 4s);
+}
+
+// The admission node's name sorts first, so it would be the one to create a second registry.
+TEST_F(AccountTest, PowerLossWithAnEmptyFirstNodeCreatesNoSecondChain) {
+  expect_next_total(1);
+  for (int total = 2; total <= 4; ++total) {
+    for (TestNode& node : nodes_) stop_node(node);
+    erase_disk(get_admission());
+    now_ += 1h;
+    for (TestNode& node : nodes_) start_node(node);
+    run_for(1s);
+    expect_next_total(total);
+    run_for(15s);
+  }
+}
+
+TEST_F(AccountTest, SealedLogsKeepTheirAccountsUntilTheyAreAdopted) {
+  expect_next_total(1);
+  for (TestNode& node : nodes_) node.server->close_connections();
+  run_until([&] {
+    return std::ranges::all_of(
+        nodes_, [](const TestNode& node) { return node.server->get_shutdown_result().has_value(); });
+  });
+  for (TestNode& node : nodes_) node.log->flush_changes();
+  for (TestNode& node : nodes_) stop_node(node);
+  now_ += 24h;
+  for (TestNode& node : nodes_) start_node(node);
+  run_for(1s);
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, ExceptionDiscardsTheTurnsChanges) {
+  TestTerminal& failing = log_on(account_);
+  TestTerminal& other = log_on(account_);
+  place_order(failing, 1);
+  failing.write_text("order\nthrow\n");
+  run_until([&] { return failing.closed.has_value(); });
+  EXPECT_EQ(failing.output, "");
+  EXPECT_EQ(failing.closed->sent_offset - failing.closed->saved_offset, 12);
+  place_order(other, 2);
+}
+
+TEST_F(AccountTest, StateThatCannotBeRestoredIsKept) {
+  expect_next_total(1);
+  for (TestNode& node : nodes_) node.probe.undecodable_account = account_;
+  run_control_request(get_gateway(0), DrainRequest{});
+  TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});
+  run_until([&] { return terminal.closed.has_value(); });
+  EXPECT_EQ(terminal.closed->reason_code, ReasonCode::kInvalidState);
+  get_gateway(0).probe.undecodable_account.clear();
+  get_gateway(0).server->end_drain();
+  run_for(5s);
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, EndedSessionHasAFinalOffsetAndCannotContinue) {
+  TestTerminal& earlier = log_on(account_);
+  place_order(earlier, 1);
+  place_order(earlier, 2);
+  earlier.is_cut_off = true;
+  earlier.write_text("order\n");
+  stop_node(get_gateway(0));
+  TestTerminal& restarted = log_on(account_);
+  restarted.write_text("end others\n");
+  expect_output(restarted, "final 12\n");
+  earlier.is_cut_off = false;
+  resume_terminal(earlier);
+  run_until([&] { return earlier.closed.has_value(); });
+  EXPECT_EQ(earlier.closed->reason, "the account has ended this session");
+  place_order(restarted, 3);
+}
+
+TEST_F(AccountTest, ChangeOutsideAHandlerIsSavedWithoutASession) {
+  expect_next_total(1);
+  static_cast<CreditAccount*>(get_gateway(0).server->find_account(account_))->spent = 40;
+  run_for(100ms);
+  stop_node(get_gateway(0));
+  expect_next_total(41);
+}
+
+TEST_F(AccountTest, ApplicationWithAccountsNeedsAReplicatedLog) {
+  is_replicated_ = false;
+  EXPECT_THAT([&] { start_node(get_gateway(0)); }, testing::ThrowsMessage<Error>(HasSubstr("replica_count")));
+}
+
+}  // namespace
+}  // namespace hst::server
