@@ -14,14 +14,14 @@
 
 namespace exchange {
 
-// Keeps each connection's fills, and answers the latest request for them.
+// Keeps each account's fills, and answers the latest request for them.
 class FillPublisher {
  public:
   FillPublisher(hst::EventLoop& loop, const hst::SocketAddress& address)
-      : socket_(loop, address, std::bind_front(&FillPublisher::handle_request, this)) {}
+      : socket_(loop, address, FillSocket::kEngine, std::bind_front(&FillPublisher::handle_request, this)) {}
 
   void publish_fill(const Execution& execution) {
-    FillStream& stream = streams_[execution.connection];
+    FillStream& stream = streams_[execution.account];
     stream.fills.push_back(execution.fill);
     answer_request(stream);
   }
@@ -34,7 +34,7 @@ class FillPublisher {
   };
 
   void handle_request(const hst::SocketAddress& source, const FillMessage& request) {
-    FillStream& stream = streams_[request.connection];
+    FillStream& stream = streams_[request.account];
     stream.request = request;
     stream.gateway_address = source;
     answer_request(stream);
@@ -48,7 +48,7 @@ class FillPublisher {
     socket_.send_message(stream.gateway_address, reply);
   }
 
-  std::unordered_map<hst::ConnectionId, FillStream> streams_;
+  std::unordered_map<std::string, FillStream> streams_;
   FillSocket socket_;
 };
 

@@ -9,19 +9,20 @@ namespace exchange {
 namespace {
 
 hst::Bytes encode_message(const FillMessage& message) {
-  hst::Bytes datagram = hst::encode_state(message.connection, message.session, message.first_index);
+  hst::Bytes datagram = hst::encode_state(message.account, message.first_index);
   for (const Fill& fill : message.fills)
-    hst::StateWriter(datagram).write_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
+    hst::StateWriter(datagram).write_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id,
+                                            fill.limit_price);
   return datagram;
 }
 
 std::optional<FillMessage> decode_message(hst::ByteView datagram) try {
   hst::StateReader reader(datagram);
   FillMessage message;
-  reader.read_fields(message.connection, message.session, message.first_index);
+  reader.read_fields(message.account, message.first_index);
   while (!reader.is_at_end()) {
     Fill& fill = message.fills.emplace_back();
-    reader.read_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id);
+    reader.read_fields(fill.order_id, fill.quantity, fill.price, fill.trade_id, fill.limit_price);
   }
   return message;
 } catch (const hst::Error&) {
@@ -36,8 +37,16 @@ int open_socket(const hst::SocketAddress& address) {
 
 }  // namespace
 
-FillSocket::FillSocket(hst::EventLoop& loop, const hst::SocketAddress& bind_address, Handler handler)
-    : loop_(loop), handler_(std::move(handler)), socket_(open_socket(bind_address)) {
+FillSocket::FillSocket(hst::EventLoop& loop, const hst::SocketAddress& engine_address, Role role,
+                       Handler handler)
+    : loop_(loop),
+      engine_address_(engine_address),
+      role_(role),
+      handler_(std::move(handler)),
+      socket_(open_socket(engine_address)) {
+  const hst::SocketAddress bind_address =
+      role == kEngine ? engine_address
+                      : hst::parse_address(engine_address.is_ipv4() ? "0.0.0.0:0" : "[::]:0");
   sockaddr_storage address{};
   const socklen_t address_size = hst::to_sockaddr(bind_address, address);
   check_call(::bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), address_size),
@@ -60,13 +69,24 @@ void FillSocket::receive_message() const {
   socklen_t address_size = sizeof storage;
   auto* const address = reinterpret_cast<sockaddr*>(&storage);
   const ssize_t size = ::recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, address, &address_size);
-  if (size < 0) return;
+  if (size < 0 || (role_ == kGateway && hst::from_sockaddr(*address) != engine_address_)) return;
   if (const auto message = decode_message(hst::ByteView(buffer).first(size)))
     handler_(hst::from_sockaddr(*address), *message);
 }
 
-hst::SocketAddress get_wildcard_address(const hst::SocketAddress& peer_address) {
-  return hst::parse_address(peer_address.is_ipv4() ? "0.0.0.0:0" : "[::]:0");
+void FillPoller::set_request(const std::string& account, std::uint64_t first_index, bool is_enabled) {
+  if (is_enabled && request_ && request_->first_index == first_index) return;
+  socket_.loop_.cancel_timer(timer_);
+  request_.reset();
+  if (!is_enabled) return;
+  request_ = {account, first_index, {}};
+  send_request();
+}
+
+void FillPoller::send_request() {
+  constexpr hst::Duration kRequestTimeout = std::chrono::seconds{1};
+  socket_.send_message(socket_.engine_address_, *request_);
+  timer_ = socket_.loop_.add_timer(socket_.loop_.get_time() + kRequestTimeout, [this] { send_request(); });
 }
 
 }  // namespace exchange

@@ -1,4 +1,4 @@
-// The exchange's node. It checks each order's credit, and relays the fills from the matching engine.
+// The exchange's node. It checks each order against its account's credit, and relays the engine's fills.
 #include <fmt/core.h>
 #include <hst/runtime.h>
 
@@ -7,19 +7,27 @@
 namespace exchange {
 
 constexpr std::size_t kMaxLineSize = 256;
-constexpr std::uint64_t kFillRequestTimer = 0;
-constexpr hst::Duration kFillRequestTimeout = std::chrono::seconds{1};
+constexpr std::size_t kMaxUnsentSize = 4096;  // The engine keeps the further fills of an offline trader.
+
+// The three fields are saved together, so the next owner requests exactly the fills that it lacks.
+struct Portfolio final : hst::Account {
+  explicit Portfolio(FillSocket& socket) : poller(socket) {}
+  hst::Bytes save_state() const override { return hst::encode_state(used_credit, fill_count, unsent_fills); }
+  void handle_activation() override { poll_fills(); }
+  void poll_fills() {
+    poller.set_request(get_name(), fill_count, used_credit > 0 && unsent_fills.size() < kMaxUnsentSize);
+  }
+
+  std::uint64_t used_credit = 0;  // The value of the open orders.
+  std::uint64_t fill_count = 0;
+  std::string unsent_fills;
+  FillPoller poller;
+};
 
 class TraderSession final : public hst::Session {
  public:
-  using RequestSender = std::function<void(const FillMessage&)>;
-  TraderSession(RequestSender send_request, std::uint64_t credit)
-      : send_request_(std::move(send_request)), credit_(credit) {}
-
-  hst::Bytes save_state() const override { return hst::encode_state(credit_, open_quantity_, fill_count_); }
-  void load_state(hst::ByteView state) { hst::decode_state(state, credit_, open_quantity_, fill_count_); }
-
-  void handle_activation(hst::ActivationCause) override { request_writable(); }
+  explicit TraderSession(std::uint64_t credit_limit) : credit_limit_(credit_limit) {}
+  hst::Bytes save_state() const override { return {}; }
 
   // It sends nothing to the engine, which gets the order from the feed once the record is committed.
   std::size_t handle_input(hst::ByteView input) override {
@@ -38,48 +46,32 @@ class TraderSession final : public hst::Session {
   }
 
   void handle_end_of_input(hst::ByteView unread_input) override {
+    if (!unread_input.empty()) return Session::handle_end_of_input(unread_input);
     is_input_finished_ = true;
-    if (!unread_input.empty() || open_quantity_ == 0) Session::handle_end_of_input(unread_input);
+    handle_writable();
   }
 
-  // Fills are requested only while the trader reads them.
+  void handle_activation(hst::ActivationCause) override { request_writable(); }
   void handle_writable() override {
-    if (open_quantity_ == 0) return;
-    send_request_({.connection = get_connection_id(), .session = get_id(), .first_index = fill_count_});
-    set_timer(kFillRequestTimer, kFillRequestTimeout);
+    auto& portfolio = get_account_state<Portfolio>();
+    write(std::exchange(portfolio.unsent_fills, {}));
+    portfolio.poll_fills();
+    if (is_input_finished_ && portfolio.used_credit == 0) finish();
   }
-  void handle_timer(std::uint64_t) override { request_writable(); }
-
-  // The written fills and fill_count_ survive a handoff or a crash together or not at all, so the next owner
-  // requests exactly the fills that the trader lacks.
-  void handle_fills(const FillMessage& message) {
-    if (message.connection != get_connection_id() || message.first_index != fill_count_) return;
-    for (const Fill& fill : message.fills) {
-      write(format_fill(fill));
-      open_quantity_ -= fill.quantity;
-      ++fill_count_;
-    }
-    if (is_input_finished_ && open_quantity_ == 0) finish();
-    request_writable();
-  }
-  void handle_undelivered_output(hst::ByteView) override {}  // The engine still has those fills.
 
  private:
   bool reserve_credit(const Order& order) {
-    const bool is_accepted = order.get_value() <= credit_;
-    if (is_accepted) {
-      credit_ -= order.get_value();
-      open_quantity_ += order.quantity;
-      request_writable();
-    }
-    write(fmt::format("{} {} {}\n", is_accepted ? "accepted" : "rejected", order.id, credit_));
+    auto& portfolio = get_account_state<Portfolio>();
+    const bool is_accepted =
+        portfolio.used_credit <= credit_limit_ && order.get_value() <= credit_limit_ - portfolio.used_credit;
+    if (is_accepted) portfolio.used_credit += order.get_value();
+    handle_writable();  // The fills that have released credit precede the reply.
+    write(fmt::format("{} {} {}\n", is_accepted ? "accepted" : "rejected", order.id,
+                      credit_limit_ - std::min(portfolio.used_credit, credit_limit_)));
     return is_accepted;
   }
 
-  RequestSender send_request_;
-  std::uint64_t credit_;
-  std::uint64_t open_quantity_ = 0;
-  std::uint64_t fill_count_ = 0;
+  const std::uint64_t credit_limit_;
   bool is_input_finished_ = false;  // Not saved: handle_end_of_input() runs again on each owner.
 };
 
@@ -87,32 +79,40 @@ class Gateway final : public hst::Application {
  public:
   explicit Gateway(hst::Runtime& runtime)
       : credit_limit_(runtime.get_settings().get("credit_limit").as_integer()),
-        engine_address_(runtime.get_settings().get("engine_address").parse_with(hst::resolve_address)),
-        socket_(runtime.get_loop(), get_wildcard_address(engine_address_),
-                std::bind_front(&Gateway::route_fills, this)) {}
+        socket_(runtime.get_loop(),
+                runtime.get_settings().get("engine_address").parse_with(hst::resolve_address),
+                FillSocket::kGateway, [this](auto&, const FillMessage& message) { apply_fills(message); }) {}
 
-  hst::ApplicationProtocol get_protocol() const override { return {.name = "exchange", .state_version = 1}; }
-  std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return make_session(); }
-  std::unique_ptr<hst::Session> restore_session(const hst::SavedSession& saved) override {
-    std::unique_ptr<TraderSession> session = make_session();
-    session->load_state(saved.state);
-    return session;
+  hst::ApplicationProtocol get_protocol() const override {
+    return {.name = "exchange", .state_version = 2, .has_accounts = true};
+  }
+  std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return restore_session({}); }
+  std::unique_ptr<hst::Session> restore_session(const hst::SavedSession&) override {
+    return std::make_unique<TraderSession>(credit_limit_);
+  }
+  std::unique_ptr<hst::Account> create_account(const std::string&) override {
+    return std::make_unique<Portfolio>(socket_);
+  }
+  std::unique_ptr<hst::Account> restore_account(const hst::SavedAccount& saved) override {
+    auto portfolio = std::make_unique<Portfolio>(socket_);
+    hst::decode_state(saved.state, portfolio->used_credit, portfolio->fill_count, portfolio->unsent_fills);
+    return portfolio;
   }
 
  private:
-  std::unique_ptr<TraderSession> make_session() {
-    return std::make_unique<TraderSession>(
-        [this](const FillMessage& request) { socket_.send_message(engine_address_, request); },
-        credit_limit_);
-  }
-
-  void route_fills(const hst::SocketAddress& source, const FillMessage& message) {
-    hst::Session* session = get_server().find_session(message.session);
-    if (session && source == engine_address_) static_cast<TraderSession*>(session)->handle_fills(message);
+  void apply_fills(const FillMessage& message) {
+    auto* portfolio = static_cast<Portfolio*>(get_server().find_account(message.account));
+    if (portfolio == nullptr || message.first_index != portfolio->fill_count) return;
+    for (const Fill& fill : message.fills) {
+      portfolio->used_credit -= std::uint64_t{fill.quantity} * fill.limit_price;
+      portfolio->unsent_fills += format_fill(fill);
+      ++portfolio->fill_count;
+    }
+    portfolio->poll_fills();
+    for (hst::Session* session : get_server().find_sessions(message.account)) session->request_writable();
   }
 
   const std::uint64_t credit_limit_;
-  const hst::SocketAddress engine_address_;
   FillSocket socket_;
 };
 

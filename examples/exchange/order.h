@@ -32,6 +32,7 @@ struct Fill {
   std::uint32_t quantity = 0;
   std::uint32_t price = 0;
   std::uint64_t trade_id = 0;
+  std::uint32_t limit_price = 0;  // The order's, at which it has reserved credit.
 };
 
 // Parses "buy|sell ID QUANTITY PRICE", with a positive quantity and price.

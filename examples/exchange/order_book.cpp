@@ -16,7 +16,8 @@ std::vector<Execution> OrderBook::match_order(AcceptedOrder incoming) {
     for (AcceptedOrder* party : {&resting, &incoming}) {
       party->order.quantity -= quantity;
       executions.push_back(
-          {party->connection, {party->order.id, quantity, resting.order.price, trade_count_}});
+          {party->account,
+           {party->order.id, quantity, resting.order.price, trade_count_, party->order.price}});
     }
     if (resting.order.quantity == 0) opposite_queue.erase(opposite_queue.begin());
   }

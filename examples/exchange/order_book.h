@@ -8,7 +8,7 @@
 namespace exchange {
 
 struct Execution {
-  hst::ConnectionId connection;
+  std::string account;
   Fill fill;
 };
 

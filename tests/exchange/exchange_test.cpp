@@ -1,9 +1,13 @@
 // Runs the processes of docs/exchange.md, on free ports.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
+#include <thread>
 
 #include "support/files.h"
 #include "tests/exchange/trading_history.h"
@@ -14,6 +18,7 @@ namespace {
 
 constexpr std::uint64_t kCreditLimit = 1'000'000'000;
 constexpr const char* kTraders[] = {"alice", "bob", "carol", "dave", "erin", "frank"};
+constexpr const char* kTerminals[] = {"first", "second", "third", "fourth"};
 // The first order is below the traders' price, so it rests. The second exceeds the credit and would match.
 constexpr const char* kInvestorOrders = "buy 1 5 90\nbuy 2 100000000 200\n";
 constexpr const char* kSellerOrders = "sell 1 2 90\nsell 2 3 90\n";
@@ -102,6 +107,60 @@ class ExchangeTest : public testing::Test {
     EXPECT_GT(count_resumes(), 0U);
   }
 
+  // Each order of a terminal that this starts reserves 10 units of credit, and no engine releases them.
+  RunningProgram& start_terminal(const std::string& name, const std::string& account) {
+    const std::filesystem::path input_path = cluster.get_directory().get_path() / (name + ".fifo");
+    EXPECT_EQ(mkfifo(input_path.c_str(), 0600), 0);
+    std::fstream& input = inputs[name] = std::fstream{input_path, std::ios::in | std::ios::out};
+    input << "buy 0 1 10" << std::endl;
+    cluster.start_process(name,
+                          {"-c", R"(exec "$0" connect --resume --cluster "$1" --account "$2" <"$3")",
+                           HST_PROGRAM_PATH, config.path, account, input_path},
+                          "/bin/sh");
+    return cluster.get_process(name);
+  }
+
+  void send_orders(const std::string& name, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) inputs.at(name) << "buy 1 1 10" << std::endl;
+  }
+
+  std::string wait_for_replies(const std::string& name, std::size_t count) {
+    RunningProgram& terminal = cluster.get_process(name);
+    EXPECT_TRUE(wait_until([&] { return count_occurrences(terminal.read_output(), "\n") == count; })) << name;
+    return terminal.read_output();
+  }
+
+  // Four terminals have each used 10 of 100 units. After `fault`, each asks for another 100.
+  void check_shared_limit(double loss, const std::function<void(const std::string& owner)>& fault) {
+    cluster.replace_setting("1_000_000_000", "100");
+    cluster.start_cluster(loss);
+    cluster.wait_for_replication();
+    for (const char* name : kTerminals) start_terminal(name, "alice");
+    fault(find_state_owner("alice"));
+    for (const char* name : kTerminals) send_orders(name, 10);
+    std::string replies;
+    for (const char* name : kTerminals) replies += wait_for_replies(name, 11);
+    EXPECT_EQ(count_occurrences(replies, "accepted"), 10U) << replies;
+    for (int credit = 0; credit < 100; credit += 10)
+      EXPECT_THAT(replies, testing::ContainsRegex(fmt::format("accepted . {}\n", credit)));
+  }
+
+  std::string find_state_owner(const std::string& account) {
+    nlohmann::json owner;
+    EXPECT_TRUE(wait_until([&] {
+      owner =
+          nlohmann::json::parse(cluster.run_command({"ctl", "locate", account, "--json"})).at("state_owner");
+      return owner.is_string();
+    }));
+    return owner;
+  }
+
+  void log_off(const std::string& name) {
+    cluster.get_process(name).get_process().send_signal(SIGTERM);
+    cluster.get_process(name).wait_for_result();
+  }
+
+  std::map<std::string, std::fstream> inputs;
   ExampleCluster cluster{EXCHANGE_EXAMPLE_DIRECTORY, EXCHANGE_GATEWAY_PATH};
   const ClusterConfig& config = cluster.get_config();
   std::filesystem::path journal_path = cluster.get_directory().get_path() / "journal";
@@ -121,6 +180,61 @@ TEST_F(ExchangeTest, OnlyOrdersWithinTheCreditAreMatched) {
             "accepted 1 40\nrejected 2 40\nerror: expected buy|sell ID QUANTITY PRICE\naccepted 4 10\n"
             "fill 1 6 10 1\nfill 4 6 10 1\n");
   EXPECT_EQ(cluster.run_command({"log", "--raw"}), "buy 1 6 10\nsell 4 6 5\n");
+}
+
+// The parameter is the percentage of lost datagrams.
+class CreditLimitTest : public ExchangeTest, public testing::WithParamInterface<int> {
+ protected:
+  const double loss = GetParam() / 100.0;
+};
+INSTANTIATE_TEST_SUITE_P(Loss, CreditLimitTest, testing::Values(0, 30));
+
+TEST_P(CreditLimitTest, TerminalsShareTheLimitAfterTheirGatewayIsDestroyed) {
+  check_shared_limit(loss, [&](const std::string& owner) { cluster.destroy_node(owner); });
+}
+
+TEST_P(CreditLimitTest, TerminalsShareTheLimitAfterADrainWithOnePaused) {
+  std::optional<RunningProgram> drain;
+  check_shared_limit(loss, [&](const std::string& owner) {
+    ChildProcess& paused = cluster.get_process("first").get_process();
+    paused.send_signal(SIGSTOP);
+    drain.emplace(std::vector<std::string>{"ctl", "--cluster", config.path, "drain", owner});
+    EXPECT_TRUE(wait_until([&] { return find_state_owner("alice") != owner; }));
+    std::this_thread::sleep_for(std::chrono::seconds{1});
+    paused.send_signal(SIGCONT);
+  });
+  EXPECT_EQ(drain->wait_for_result().exit_status, 0);
+}
+
+TEST_P(CreditLimitTest, CreditStaysUsedAfterALogoffAndADrain) {
+  cluster.replace_setting("1_000_000_000", "100");
+  cluster.start_cluster(loss);
+  start_terminal("first", "alice");
+  send_orders("first", 9);
+  EXPECT_THAT(wait_for_replies("first", 10), testing::EndsWith("accepted 1 0\n"));
+  log_off("first");
+  const std::string owner = find_state_owner("alice");
+  cluster.run_command({"ctl", "drain", owner});
+  EXPECT_NE(find_state_owner("alice"), owner);
+  cluster.destroy_node(owner);
+  EXPECT_EQ(start_terminal("second", "alice").read_output(), "rejected 0 0\n");
+}
+
+TEST_F(ExchangeTest, OfflineTraderGetsItsFillAndItsCreditAtTheNextLogon) {
+  cluster.replace_setting("1_000_000_000", "10");
+  cluster.start_cluster(0);
+  start_terminal("first", "alice");
+  // Both orders are in the feed before alice's session ends, and the engine matches them afterwards.
+  cluster.start_process("bob", {"connect", "--cluster", config.path, "--account", "bob"}, HST_PROGRAM_PATH,
+                        "sell 7 1 10\n");
+  log_off("first");
+  start_engine();
+  EXPECT_EQ(cluster.get_process("bob").wait_for_result().output, "accepted 7 0\nfill 7 1 10 1\n");
+  cluster.destroy_node(find_state_owner("alice"));
+  cluster.start_process("second", {"connect", "--cluster", config.path, "--account", "alice"},
+                        HST_PROGRAM_PATH);
+  EXPECT_EQ(cluster.get_process("second").wait_for_result().output, "fill 0 1 10 1\n");
+  EXPECT_EQ(start_terminal("third", "alice").read_output(), "accepted 0 0\n");
 }
 
 TEST_F(ExchangeTest, IncompleteOrOversizedLineFailsTheConnection) {

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 
 namespace hst {
 namespace {
@@ -26,6 +27,7 @@ class HistoryChecker {
     for (const auto& [account, transcript] : history.transcripts) {
       Trader trader{.account = account, .credit = history.credit_limit};
       for (const std::string& line : split_text(transcript, '\n')) apply_line(trader, line);
+      while (!trader.unanswered_orders.empty()) apply_next_order(trader);
       compare_lines("replies to " + account, trader.replies, trader.expected_replies);
       compare_lines("journal of " + account, journaled_orders[account], trader.accepted_orders);
       journaled_orders.erase(account);
@@ -41,11 +43,13 @@ class HistoryChecker {
   struct OpenOrder {
     bool is_buy = false;
     std::int64_t quantity = 0;
+    std::uint64_t price = 0;
   };
   struct Trader {
     std::string account;
     std::uint64_t credit = 0;
     std::uint64_t last_trade_id = 0;
+    std::deque<std::string> unanswered_orders;
     Strings accepted_orders;
     Strings expected_replies;
     Strings replies;
@@ -60,20 +64,29 @@ class HistoryChecker {
   void apply_line(Trader& trader, const std::string& line) {
     const Strings words = split_text(line, ' ');
     if (words.at(0) == "buy" || words[0] == "sell") {
-      const std::uint64_t value = std::stoull(words.at(2)) * std::stoull(words.at(3));
-      const bool is_accepted = value <= trader.credit;
-      if (is_accepted) {
-        trader.credit -= value;
-        trader.accepted_orders.push_back(line);
-        trader.open_orders[words[1]] = {words[0] == "buy", std::stoll(words[2])};
-      }
-      trader.expected_replies.push_back(
-          fmt::format("{} {} {}", is_accepted ? "accepted" : "rejected", words[1], trader.credit));
+      trader.unanswered_orders.push_back(line);
     } else if (words[0] == "fill") {
       apply_fill(trader, words);
     } else {
       trader.replies.push_back(line);
+      if (!trader.unanswered_orders.empty()) apply_next_order(trader);
     }
+  }
+
+  // Exactly the fills that precede an order's reply have released their credit.
+  static void apply_next_order(Trader& trader) {
+    const std::string line = std::move(trader.unanswered_orders.front());
+    trader.unanswered_orders.pop_front();
+    const Strings words = split_text(line, ' ');
+    const OpenOrder order{words[0] == "buy", std::stoll(words.at(2)), std::stoull(words.at(3))};
+    const bool is_accepted = order.quantity * order.price <= trader.credit;
+    if (is_accepted) {
+      trader.credit -= order.quantity * order.price;
+      trader.accepted_orders.push_back(line);
+      trader.open_orders[words[1]] = order;
+    }
+    trader.expected_replies.push_back(
+        fmt::format("{} {} {}", is_accepted ? "accepted" : "rejected", words[1], trader.credit));
   }
 
   void apply_fill(Trader& trader, const Strings& words) {
@@ -83,6 +96,7 @@ class HistoryChecker {
     trader.last_trade_id = trade_id;
     OpenOrder& order = trader.open_orders[words[1]];
     order.quantity -= std::stoll(words[2]);
+    trader.credit += std::stoull(words[2]) * order.price;
     Trade& trade = trades_[trade_id];
     (order.is_buy ? trade.buyer_fills : trade.seller_fills).push_back(words[2] + " " + words[3]);
   }

@@ -33,6 +33,8 @@ TEST(TradingHistoryTest, ReportsEachViolation) {
       {"unequal prices", "fill 8 1 10", "fill 8 1 11", "trade 2"},
       {"lost reply", "accepted 8 80\n", "", "replies to bob"},
       {"lost credit state", "accepted 8 80", "accepted 8 90", "replies to bob"},
+      {"credit that a fill has not released", "accepted 8 80\nfill 7 1 10 1", "fill 7 1 10 1\naccepted 8 80",
+       "replies to bob"},
       {"lost order", "order\tbob\tb\tsell 8 1 10\n", "", "journal of bob"},
       {"duplicated order", "cursor", "order\tbob\tb\tsell 8 1 10", "journal of bob"},
       {"rejected order in the journal", "cursor", "order\talice\ta\tbuy 2 9 10", "journal of alice"},
