@@ -16,6 +16,12 @@ foreach(application IN ITEMS echo orders)
                         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()
 
+add_test(NAME audit_account_checks_test COMMAND Python3::Interpreter -m unittest tests.audit.account_checks_test
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+add_test(NAME audit_accounts_test
+         COMMAND Python3::Interpreter -m tests.audit.accounts --duration 20 --program $<TARGET_FILE:hst_program>
+         WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+
 add_test(NAME audit_caveats_test
          COMMAND Python3::Interpreter -m tests.audit.caveats_runner --program $<TARGET_FILE:hst_program>
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,28 @@
+"""Shows that a correct history of an account passes, and that each planted violation is detected."""
+
+import unittest
+from dataclasses import replace
+
+from .account_checks import AccountHistory, find_account_violations
+
+# The reply to the second order of `b` was lost with its connection.
+HISTORY = AccountHistory({"a": [1, 3], "b": [2], "c": [5]}, ["a 0", "b 0", "a 1", "b 1", "c 0"], 5)
+
+
+class AccountChecksTest(unittest.TestCase):
+    def test_correct_history_passes(self) -> None:
+        self.assertEqual(list(find_account_violations(HISTORY)), [])
+
+    def test_each_violation_is_detected(self) -> None:
+        histories = {
+            "several orders": replace(HISTORY, replies={"a": [1, 2], "b": [2]}),
+            "counts 4 orders": replace(HISTORY, final_count=4),
+            "counts 6 orders": replace(HISTORY, final_count=6),
+            "counts None orders": replace(HISTORY, final_count=None),
+            "an unsaved order": replace(HISTORY, replies={"a": [1, 6]}),
+            "went back": replace(HISTORY, replies={"a": [3, 1]}),
+            "2 replies to 1": replace(HISTORY, replies={"c": [4, 5]}),
+        }
+        for expected_text, history in histories.items():
+            with self.subTest(expected_text):
+                self.assertIn(expected_text, "\n".join(find_account_violations(history)))
