@@ -103,3 +103,19 @@ blocks, exactly as many as after the run without faults. The thread cache was al
 - No process ran longer than 31 minutes. etcd was not tested, and only the soak combined fault kinds.
 - Two lists grow with the retained log, which has no limit by default: 40 bytes for each segment and 24 bytes for each 1,024 ownerships.
   By calculation, that is 640 KiB for a TiB of 64 MiB segments, and 23 KiB for a million logons.
+
+## With three copies
+
+The soak's limit had been raised from 1 to 25 MiB for three open generations. It is 1 MiB again, and **the soak still exceeds it**. These are the medians of the last fifth of
+one 900 s run of each application with seed 7, in MiB. The runs differ in their commit too, and shared their machine.
+
+| Change | Admission node, `echo` and `orders` | Gateway |
+|---|---|---|
+| A generation also closes after 20 s, if it has 64 KiB | 33, 37 | 30, 32 |
+| Each tick also frees 1,024 entries of the previous generation, which an idle or sealed log had kept | 25, 24 | 25, 30 |
+
+With both, the admission node is level after 400 s, within 3 MiB. The gateway still gains about 1.5 MiB in 90 s at the end. heaptrack showed its live heap after 400 s:
+15 MiB, of which about 5 are fixed buffers and at least 4 are entries, snapshots and resumable output. The admission node had 21 MiB, half of it of that kind. A sealed log keeps all three for `answer_retention`,
+so memory follows the number of crashes in the last five minutes. No other allocation site had over 1 MiB on the gateway. Whether its later growth is fragmentation or a leak is not known.
+
+We had guessed that the open generations explain all of it, because a simulation without crashes had levelled off when they filled.
