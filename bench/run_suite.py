@@ -32,7 +32,7 @@ class Case:
 PARTS: dict[str, list[Case]] = {
     "venue": [
         Case("venue", "hst,hst_loss_1,no_handoffs", "."),
-        Case("recovery", "hst,hst_third_core", "."),
+        Case("recovery", "hst,hst_half_core", "."),
         Case("slow_node", "hst,hst_tenth_core", "."),
     ],
     "handoffs": [

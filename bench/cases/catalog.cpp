@@ -108,7 +108,7 @@ std::vector<BenchmarkCase> list_cases() {
        {},
        1,
        {{"hst", std::bind_front(measure_recovery, std::nullopt)},
-        {"hst_third_core", std::bind_front(measure_recovery, 1.0 / 3)}}},
+        {"hst_half_core", std::bind_front(measure_recovery, 0.5)}}},
       {"slow_node",
        "Time until normal latency after one gateway has lost 90% of its CPU",
        {},

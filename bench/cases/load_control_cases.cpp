@@ -98,13 +98,14 @@ class FaultTimeline {
 
 // Failed connections are a result of these cases, so only the load generator makes a run invalid.
 Measurement add_common_metrics(std::vector<Metric> metrics, const ScenarioReport& report) {
+  constexpr double kMaxLagMs = 5;  // Half of the lowest target of these cases. The latencies include it.
   const double order_count = report.get_number("/orders/sent");
   metrics.insert(metrics.end(),
                  {{"failed_count", report.get_number("/connections/failed"), "connections"},
                   {"datagrams_per_order", report.get_number("/wire/datagrams") / order_count, "datagrams"},
                   {"cpu_per_order", 1e6 * report.get_number("/servers/cpu_s") / order_count, "us"},
                   {"p99_generator_lag", report.get_number("/generator_lag_ms/p99"), "ms"}});
-  return {metrics, report.get_number("/generator_lag_ms/p99") <= kMaxGeneratorLagMs};
+  return {metrics, report.get_number("/generator_lag_ms/p99") <= kMaxLagMs};
 }
 
 }  // namespace

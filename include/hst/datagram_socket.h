@@ -31,6 +31,8 @@ class DatagramSocket {
     // Valid until the next receive_datagrams() of any socket on the same loop.
     std::span<const ReceivedDatagram> datagrams;
     bool may_have_more = false;
+    Duration wait{};            // Of the first datagram in the socket, or zero if that is unknown.
+    bool has_overflow = false;  // Whether the socket has dropped datagrams since the previous result.
   };
 
   virtual ~DatagramSocket() = default;

@@ -96,13 +96,16 @@ class Endpoint {
   void handle_datagram(const SocketAddress& source, ByteView datagram);
   // Like handle_datagram, with overload control: the endpoint handles a bounded amount of work before each
   // transmission, the most urgent first, and keeps a copy of the other datagrams. A driver passes all that
-  // its socket holds, and then calls handle_queued_datagrams().
+  // its socket holds, and then calls handle_queued_datagrams(). `arrival_time` is the kernel's receive
+  // timestamp, or else the current time.
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
   // Like queue_datagram for each of `datagrams`, but faster: it prefetches their connections.
   void queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time);
   // `is_socket_backlogged` says that the driver stopped reading early. Queries then wait, because a peer that
   // seems silent may only be unread.
   void handle_queued_datagrams(bool is_socket_backlogged = false);
+  // Says that the socket has dropped datagrams because it was full. The queue delay grows until that ends.
+  void report_socket_overflow();
   std::optional<Event> poll_event();
   // The handle of the event that follows `index` others in the queue, or an invalid one. An application can
   // prefetch its state for that event.
@@ -207,9 +210,6 @@ class Endpoint {
   Duration get_queue_delay() const;
   // When another server last reported that it waits for a core. TimePoint::min() if none has.
   TimePoint get_peer_overload_time() const;
-  // Whether the endpoint has served a client with a failover_timeout. Its driver must then alternate between
-  // reading and sending within milliseconds, even if that leaves a backlog in the socket.
-  bool needs_short_iterations() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is

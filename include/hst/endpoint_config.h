@@ -31,6 +31,9 @@ struct KeyLogRecord {
   Secret secret;
 };
 
+// The CPU time that the calling thread has used.
+Duration read_thread_cpu_time();
+
 struct EndpointConfig {
   // At 250 commits per second, a longer interval has little CPU left to save.
   static constexpr Duration kMaxCommitInterval = std::chrono::milliseconds{4};
@@ -81,6 +84,8 @@ struct EndpointConfig {
 
   // Must be unpredictable, except in simulation.
   std::function<void(MutableByteView)> random_source = fill_random;
+  // Measures the work of Endpoint::queue_datagram(). A simulation replaces it.
+  std::function<Duration()> cpu_clock = read_thread_cpu_time;
 
   // No callback may call the Endpoint.
 

@@ -30,6 +30,12 @@ void Process::start_program(EndpointConfig config) {
                                        : monitor_store(*log_.local, store_observations_);
     config.delivery_store = monitored_store_.get();
   }
+  // read_socket() spends the time of the handled datagrams only at its end.
+  config.cpu_clock = [this] {
+    const auto handled_count =
+        static_cast<Duration::rep>(program_->get_endpoint().get_statistics().datagrams_received);
+    return total_cpu_time_ + step_cpu_time_ + handled_count * host_.get_config().cpu_costs.datagram;
+  };
   const ProgramFactory& factory = host_.get_config().program_factory;
   program_ =
       factory ? factory(*this, std::move(config)) : std::make_unique<Application>(*this, std::move(config));
@@ -81,7 +87,7 @@ void Process::append_to_socket(Datagram datagram) {
     ++socket_drop_count_;
     return;
   }
-  socket_buffer_.push_back(std::move(datagram));
+  socket_buffer_.emplace_back(std::move(datagram), get_local_time());
   Scheduler& scheduler = environment_.scheduler;
   schedule_step(scheduler.get_time() +
                 scheduler.get_random().draw_duration(host_.get_config().max_wakeup_delay));
@@ -194,10 +200,12 @@ void Process::read_socket() {
   Endpoint& endpoint = program_->get_endpoint();
   const HostConfig& config = host_.get_config();
   const std::uint64_t earlier_count = endpoint.get_statistics().datagrams_received;
+  if (std::exchange(reported_drop_count_, socket_drop_count_) < socket_drop_count_)
+    endpoint.report_socket_overflow();
   while (!socket_buffer_.empty() && step_cpu_time_ < kMaxIoTime) {
-    const Datagram& datagram = socket_buffer_.front();
+    const auto& [datagram, arrival_time] = socket_buffer_.front();
     if (config.queues_datagrams) {
-      endpoint.queue_datagram(datagram.source, datagram.bytes, get_local_time());
+      endpoint.queue_datagram(datagram.source, datagram.bytes, arrival_time);
     } else {
       endpoint.handle_datagram(datagram.source, datagram.bytes);
     }

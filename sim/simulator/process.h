@@ -59,7 +59,7 @@ class Process : public std::enable_shared_from_this<Process> {
   Host& host_;
   LogStorage* storage_;
   Duration clock_offset_;
-  std::deque<Datagram> socket_buffer_;
+  std::deque<std::pair<Datagram, TimePoint>> socket_buffer_;  // With their local arrival times.
   std::deque<Scheduler::Task> due_tasks_;
   TimePoint resume_time_;
   TimePoint step_time_ = kNever;
@@ -67,6 +67,7 @@ class Process : public std::enable_shared_from_this<Process> {
   Duration total_cpu_time_{};
   TimePoint arrival_queue_end_time_;
   std::uint64_t socket_drop_count_ = 0;
+  std::uint64_t reported_drop_count_ = 0;
   TimePoint disk_work_time_ = kNever;
   TimePoint time_slice_end_;
   bool is_waiting_for_pool_ = false;

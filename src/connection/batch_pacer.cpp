@@ -3,31 +3,26 @@
 namespace hst::core {
 namespace {
 
-// The mean wait is then 3% of the client's round trip.
-constexpr int kIntervalsPerRtt = 16;
-// A commit on three nodes costs as much CPU as this many orders, or bytes, cost by themselves. Waiting for
-// more could save less than half.
-constexpr std::size_t kFullWaiterCount = 16;
+// An order waits for a core this often during its commit: at a member's loop, at that member's sync thread,
+// at its loop again, and at the owner's loop. A batch that waits as long at most doubles the commit's
+// latency.
+constexpr int kCoreWaitsPerCommit = 4;
+// These bytes cost as much CPU as their commit. Waiting for more could save less than half.
 constexpr std::size_t kFullSize = std::size_t{256} << 10;
 // Each uncommitted batch adds the time of an ordinary commit to the interval. Such commits therefore follow
-// each other, those between distant servers overlap, and batches grow while the members lack CPU.
+// each other, and those between distant servers overlap.
 constexpr Duration kIntervalPerUncommittedBatch = 1ms;
 
 }  // namespace
 
-void BatchPacer::add_waiter(Duration rtt) {
-  open_batch_.client_interval = std::min(open_batch_.client_interval, rtt / kIntervalsPerRtt);
-  ++open_batch_.waiter_count;
-}
-
 TimePoint BatchPacer::get_submit_time(std::size_t size, std::size_t uncommitted_count) const {
   if (size >= kFullSize) return kImmediately;
-  if (fixed_interval_) return open_batch_.is_expedited ? kImmediately : last_submit_time_ + *fixed_interval_;
-  const Duration load_interval = static_cast<Duration::rep>(uncommitted_count) * kIntervalPerUncommittedBatch;
+  if (fixed_interval_) return is_expedited_ ? kImmediately : last_submit_time_ + *fixed_interval_;
+  const Duration interval =
+      std::max(static_cast<Duration::rep>(uncommitted_count) * kIntervalPerUncommittedBatch,
+               std::min(kCoreWaitsPerCommit * mean_wait_, EndpointConfig::kMaxCommitInterval));
   // A single handoff never waits, but a drain cannot start a commit for each.
-  if (open_batch_.is_expedited) return last_expedited_time_ + load_interval;
-  const bool is_full = open_batch_.waiter_count >= kFullWaiterCount;
-  return last_submit_time_ + (is_full ? load_interval : std::max(load_interval, open_batch_.client_interval));
+  return (is_expedited_ ? last_expedited_time_ : last_submit_time_) + interval;
 }
 
 }  // namespace hst::core

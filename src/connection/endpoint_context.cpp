@@ -50,6 +50,7 @@ void require_range(std::string_view name, std::size_t value, std::size_t minimum
 EndpointConfig validate_config(EndpointConfig config) {
   if (!config.credentials) throw Error(ErrorKind::kInvalidArgument, "credentials must be set");
   if (!config.random_source) throw Error(ErrorKind::kInvalidArgument, "random_source must be set");
+  if (!config.cpu_clock) throw Error(ErrorKind::kInvalidArgument, "cpu_clock must be set");
   require_timeout("liveness_timeout", config.liveness_timeout);
   require_timeout("prepare_timeout", config.prepare_timeout);
   require_timeout("freeze_timeout", config.freeze_timeout);

@@ -28,12 +28,11 @@ void Recorder::append_record(const OwnershipRecord& record, std::size_t payload_
   open_size_ += kRecordOverhead + payload_size;
 }
 
-BatchNumber Recorder::hold_output(const HeldOutput& output, Duration client_rtt) {
+BatchNumber Recorder::hold_output(const HeldOutput& output) {
   if (is_holding_open_output() && holds_.back().output.handle == output.handle) {
     holds_.back().output = output;
   } else {
     holds_.push_back({get_open_batch(), output});
-    pacer_.add_waiter(client_rtt);
   }
   return holds_.back().batch;
 }
@@ -50,7 +49,7 @@ void Recorder::submit_batch(TimePoint now) {
     ++uncommitted_count_;
     pacer_.handle_submission(now);
   } else {
-    pacer_.discard_waiters();
+    pacer_.discard_batch();
   }
   batches_.push_back({submitted_position_, open_size_, now});
   submitted_size_ += std::exchange(open_size_, 0);

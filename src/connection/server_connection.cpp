@@ -336,8 +336,7 @@ void ServerConnection::hold_output() {
   // A cutover waits for the source's last batch and the target's first.
   if (last_batch_ == BatchNumber{} || get_access() != Access::kFull) context_.recorder.expedite_batch();
   last_batch_ = context_.recorder.hold_output({handle_, stream_.get_receive_buffer().get_consumed_offset(),
-                                               stream_.get_send_buffer().get_end_offset()},
-                                              stream_.get_rtt());
+                                               stream_.get_send_buffer().get_end_offset()});
 }
 
 void ServerConnection::release_output(const Recorder::HeldOutput& output) {

@@ -18,20 +18,12 @@ std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
 
 }  // namespace
 
-void Dispatcher::measure_scheduling_delay(TimePoint now) {
-  // A client's application may leave its endpoint alone for a long time.
-  if (!context_.status_secret) return;
-  const TimePoint deadline = std::min(context_.scheduler.get_next_deadline(), store_poller_.get_deadline());
-  if (deadline <= context_.now || deadline > now) return;
-  scheduling_delay_.add_timer_lateness(now - deadline, now);
-}
-
 void Dispatcher::update_queue_delay() {
-  context_.queue_delay = ingress_queue_.get_delay(context_.now) + context_.scheduling_delay;
+  context_.scheduling_delay = socket_delay_.get_delay(context_.now);
+  context_.queue_delay = connection_delay_.get_delay(context_.now);
 }
 
 void Dispatcher::advance_time(TimePoint now) {
-  measure_scheduling_delay(now);
   context_.now = std::max(context_.now, now);
   update_queue_delay();
   context_.handoff_credit.advance_time(context_.now);
@@ -62,13 +54,41 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
   dispatch_pending();
 }
 
+void Dispatcher::start_due_round() {
+  if (!std::exchange(has_round_ended_, false)) return;
+  work_scheduler_.start_round();
+  ingress_queue_.release_memory();
+  immediate_count_ = 0;
+}
+
 void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time) {
+  start_due_round();
+  // A client's application may leave its endpoint alone for a long time, which is not load.
+  if (!context_.status_secret) arrival_time = context_.now;
+  socket_delay_.add_wait(context_.now - arrival_time);
+  connection_delay_.add_wait(context_.now - arrival_time);
   const IngressQueue::Classification classification = classify_datagram(datagram);
   if (ingress_queue_.is_duplicate(classification)) return context_.count_drop(DropReason::kDuplicate);
-  if (ingress_queue_.try_admit(classification, datagram.size())) return handle_datagram(source, datagram);
+  if (try_handle_at_once(classification, {source, datagram})) return;
   if (should_defer_client(classification)) return shed_datagram(source, datagram);
   if (classification.first_flight) report_queued_link(source, datagram);
-  if (!ingress_queue_.push({source, datagram}, arrival_time, classification)) shed_datagram(source, datagram);
+  if (!ingress_queue_.push({source, datagram}, classification, arrival_time, context_.now))
+    shed_datagram(source, datagram);
+}
+
+bool Dispatcher::try_handle_at_once(const IngressQueue::Classification& classification,
+                                    const ReceivedDatagram& datagram) {
+  const TrafficClass traffic_class = classification.traffic_class;
+  if (traffic_class != TrafficClass::kControl) {
+    // A query or a handshake waits until the datagrams behind it have been classified.
+    if (traffic_class == TrafficClass::kQuery || classification.first_flight ||
+        ingress_queue_.has_datagrams(traffic_class) || !work_scheduler_.has_time(traffic_class))
+      return false;
+    // Reading the CPU clock is a system call, which a short round does without.
+    if (++immediate_count_ % kPrefetchBatchSize == 0) work_scheduler_.charge_time(traffic_class);
+  }
+  handle_datagram(datagram.source, datagram.payload);
+  return true;
 }
 
 bool Dispatcher::should_defer_client(const IngressQueue::Classification& classification) const {
@@ -76,7 +96,8 @@ bool Dispatcher::should_defer_client(const IngressQueue::Classification& classif
   // A client that has not waited yet gets only the time that the deferred ones leave unused.
   const bool is_overtaking =
       listener_.get_retry_backlog_time() > 0s && classification.handshake_age < RetrySchedule::kMinDelay;
-  return is_busy_ || (is_overtaking && ingress_queue_.has_handshake_backlog());
+  return is_busy_ ||
+         (is_overtaking && ingress_queue_.get_wait(TrafficClass::kNewHandshake, context_.now) > DelaySignal::kMinDelay);
 }
 
 void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
@@ -90,7 +111,7 @@ void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, Ti
 
 // Without an answer, the link's opener would take this server for dead.
 void Dispatcher::report_queued_link(const SocketAddress& source, ByteView datagram) {
-  if (ingress_queue_.get_in_progress_wait(context_.now) < kOverdueSilence) return;
+  if (ingress_queue_.get_wait(TrafficClass::kInProgress, context_.now) < kOverdueSilence) return;
   const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram);
   if (packet && packet->is_peer_link) listener_.defer_handshake(source, *packet);
 }
@@ -99,36 +120,51 @@ Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
   const Duration silence = peer_router_.get_silence(target);
   if (silence == 0s || peer_router_.get_link_state(target) != PeerLinkState::kOpening) return silence;
   // The answer may be in this endpoint's own queue.
-  return std::max<Duration>(silence - ingress_queue_.get_in_progress_wait(context_.now), 0s);
+  return std::max<Duration>(silence - ingress_queue_.get_wait(TrafficClass::kInProgress, context_.now), 0s);
+}
+
+void Dispatcher::report_socket_overflow() {
+  if (!context_.status_secret) return;
+  socket_delay_.add_overflow();
+  connection_delay_.add_overflow();
 }
 
 void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
-  context_.scheduling_delay = scheduling_delay_.get_delay();
-  if (context_.has_served_failover_client) ingress_queue_.require_short_iterations();
-  ingress_queue_.set_retry_backlog_time(listener_.get_retry_backlog_time());
-  ingress_queue_.observe_socket(context_.now, is_socket_backlogged);
-  if (ingress_queue_.has_recent_socket_backlog(context_.now) ||
-      ingress_queue_.get_delay(context_.now) >= PeerRouter::kMinReportedOverload)
-    peer_router_.report_overload();
-  if (ingress_queue_.is_empty()) return;
-  while (const auto datagram = ingress_queue_.pop_expired(context_.now))
-    shed_datagram(datagram->source, datagram->bytes);
-  while (handle_queued_batch() == kPrefetchBatchSize) continue;
+  start_due_round();
+  if (!ingress_queue_.is_empty()) {
+    while (const auto datagram = ingress_queue_.pop_expired(context_.now))
+      shed_datagram(datagram->source, datagram->bytes);
+    work_scheduler_.start_measurement();
+  }
+  for (const TrafficClass traffic_class : kQueuedClasses) {
+    // The answer of the owner that a query suspects may be among the unread datagrams.
+    if (traffic_class == TrafficClass::kQuery && is_socket_backlogged) continue;
+    while (ingress_queue_.has_datagrams(traffic_class) && work_scheduler_.has_time(traffic_class))
+      handle_queued_batch(traffic_class);
+  }
+  socket_delay_.finish_round(context_.now);
+  connection_delay_.finish_round(context_.now);
   update_queue_delay();
+  context_.recorder.set_mean_wait(connection_delay_.get_mean_wait());
+  if (is_socket_backlogged || context_.queue_delay >= PeerRouter::kMinReportedOverload)
+    peer_router_.report_overload();
 }
 
-std::size_t Dispatcher::handle_queued_batch() {
+void Dispatcher::handle_queued_batch(TrafficClass traffic_class) {
   absl::InlinedVector<IngressQueue::Datagram, kPrefetchBatchSize> storage;
   absl::InlinedVector<ReceivedDatagram, kPrefetchBatchSize> batch;
-  while (batch.size() < kPrefetchBatchSize) {
-    std::optional<IngressQueue::Datagram> next = ingress_queue_.pop_next(context_.now);
-    if (!next) break;
-    const IngressQueue::Datagram& datagram = storage.emplace_back(std::move(*next));
+  do {
+    const IngressQueue::Datagram& datagram = storage.emplace_back(ingress_queue_.pop(traffic_class));
     batch.push_back({datagram.source, datagram.bytes});
-  }
+    // A connection that sends more than its turn delays only itself.
+    if (traffic_class == TrafficClass::kEstablished &&
+        !ingress_queue_.has_flow_backlog(datagram.classification.route))
+      connection_delay_.add_wait(context_.now - datagram.arrival_time);
+  } while (batch.size() < kPrefetchBatchSize && !storage.back().classification.first_flight &&
+           ingress_queue_.has_datagrams(traffic_class));
   prefetch_batch(table_, context_.scheduler, batch);
   for (const auto& [source, payload] : batch) handle_datagram(source, payload);
-  return batch.size();
+  work_scheduler_.charge_time(traffic_class);
 }
 
 IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) const {
@@ -228,7 +264,7 @@ std::optional<Event> Dispatcher::poll_event() {
 std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
-  ingress_queue_.start_slice();
+  has_round_ended_ = true;
   store_poller_.submit_due_batch();
   dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
@@ -287,11 +323,11 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
-      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter())
+      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() || !ingress_queue_.is_empty())
     return context_.now;
   return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
                    context_.early_handshakes->get_deadline(), store_poller_.get_deadline(),
-                   peer_router_.get_deadline(), ingress_queue_.get_deadline(context_.now)});
+                   peer_router_.get_deadline()});
 }
 
 }  // namespace hst::core

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "endpoint/delay_signal.h"
 #include "endpoint/ingress_queue.h"
 #include "endpoint/listener.h"
-#include "endpoint/scheduling_delay.h"
 #include "endpoint/status_responder.h"
 #include "endpoint/store_poller.h"
 #include "peer/peer_router.h"
@@ -20,6 +20,7 @@ class Dispatcher {
   void queue_datagram(const SocketAddress& source, ByteView datagram, TimePoint arrival_time);
   void queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time);
   void handle_queued_datagrams(bool is_socket_backlogged);
+  void report_socket_overflow();
   void set_busy(bool is_busy) { is_busy_ = is_busy; }
   std::optional<Event> poll_event();
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
@@ -43,11 +44,11 @@ class Dispatcher {
   Duration get_peer_silence(const HandoffTarget& target) const;
 
  private:
-  void measure_scheduling_delay(TimePoint now);
+  void start_due_round();
   void update_queue_delay();
   void report_queued_link(const SocketAddress& source, ByteView datagram);
-  // Returns the number of datagrams.
-  std::size_t handle_queued_batch();
+  bool try_handle_at_once(const IngressQueue::Classification& classification, const ReceivedDatagram& datagram);
+  void handle_queued_batch(TrafficClass traffic_class);
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
   bool should_defer_client(const IngressQueue::Classification& classification) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
@@ -67,9 +68,13 @@ class Dispatcher {
   StatusResponder status_responder_{context_, table_};
   StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
   IngressQueue ingress_queue_;
+  WorkScheduler work_scheduler_{context_.config.cpu_clock};
+  bool has_round_ended_ = false;
+  std::size_t immediate_count_ = 0;  // The datagrams of this round that were not queued.
+  DelaySignal socket_delay_;         // For peer links, whose datagrams wait only in the socket.
+  DelaySignal connection_delay_;     // For established connections.
   unsigned contested_poll_count_ = 0;  // Since both cleartext datagrams and connections have been waiting.
   bool is_busy_ = false;
-  SchedulingDelay scheduling_delay_;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

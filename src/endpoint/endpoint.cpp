@@ -144,7 +144,7 @@ Status Endpoint::set_buffer_quota(ConnectionHandle handle, std::size_t size, Con
 
 void Endpoint::set_input_delay(ConnectionHandle handle, Duration delay) {
   if (Connection* connection = implementation_->find_connection(handle))
-    connection->set_input_delay(delay < core::IngressQueue::kMinReportedDelay ? Duration{} : delay);
+    connection->set_input_delay(delay < core::DelaySignal::kMinDelay ? Duration{} : delay);
 }
 
 ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) const {
@@ -226,9 +226,7 @@ TimePoint Endpoint::get_peer_overload_time() const {
   return implementation_->get_context().link_load.peer_overload_time;
 }
 
-bool Endpoint::needs_short_iterations() const {
-  return implementation_->get_context().has_served_failover_client;
-}
+void Endpoint::report_socket_overflow() { implementation_->report_socket_overflow(); }
 
 void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
 

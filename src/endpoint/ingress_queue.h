@@ -7,26 +7,17 @@
 #include <list>
 #include <memory_resource>
 
-#include "base/timers.h"
+#include "endpoint/work_scheduler.h"
 #include "hst/endpoint.h"
 #include "wire/frames.h"
 #include "wire/packet_header.h"
 
 namespace hst::core {
 
-// In descending order of urgency.
-enum class TrafficClass : std::uint8_t { kControl, kQuery, kEstablished, kInProgress, kNewHandshake };
-
-// Decides which received datagrams an endpoint handles before its next transmission, and keeps the others
-// (protocol.md, "Overload"). Work is counted in nominal CPU time, because the time stands still during a
-// call.
+// The received datagrams that wait for their class's time (protocol.md, "Scheduler"). Established connections
+// take turns. The other classes are FIFO queues whose datagrams expire.
 class IngressQueue {
  public:
-  // Bounds how long a vote or a commit waits for other work.
-  static constexpr Duration kSliceWork = 3ms;
-  // A wait of up to two slices is an ordinary burst.
-  static constexpr Duration kMinReportedDelay = 2 * kSliceWork;
-
   struct Classification {
     TrafficClass traffic_class;
     Route route = 0;                    // For kEstablished.
@@ -35,8 +26,9 @@ class IngressQueue {
   };
   struct Datagram {
     SocketAddress source;
-    std::pmr::vector<std::uint8_t> bytes;  // Destroy it before the next start_slice().
-    TimePoint arrival_time;
+    std::pmr::vector<std::uint8_t> bytes;  // Destroy it before the next release_memory().
+    TimePoint arrival_time;                // At the socket.
+    TimePoint push_time;
     Classification classification;
   };
 
@@ -45,66 +37,38 @@ class IngressQueue {
     return classification.traffic_class == TrafficClass::kNewHandshake &&
            queued_tokens_.contains(*classification.first_flight);
   }
-  // Returns whether the datagram may be handled at once, and then counts its work.
-  bool try_admit(const Classification& classification, std::size_t size);
   // Returns false if the queue, or the connection's share of it, is full.
-  [[nodiscard]] bool push(const ReceivedDatagram& received, TimePoint arrival_time,
-                          const Classification& classification);
-  void observe_socket(TimePoint now, bool is_backlogged);
-  // Small slices prevent needless failovers, but on a shared core their fixed costs prolong the overload.
-  void require_short_iterations() { needs_short_iterations_ = true; }
-  // Clients that have been deferred for `backlog_time` can share larger slices.
-  void set_retry_backlog_time(Duration backlog_time);
-  // Returns a datagram that has waited too long.
+  [[nodiscard]] bool push(const ReceivedDatagram& received, const Classification& classification,
+                          TimePoint arrival_time, TimePoint now);
+  // Requires has_datagrams().
+  Datagram pop(TrafficClass traffic_class);
   std::optional<Datagram> pop_expired(TimePoint now);
-  // Returns nothing once the slice is used up.
-  std::optional<Datagram> pop_next(TimePoint now);
-  // Call it for each transmission.
-  void start_slice();
+  // Frees what a backlog has allocated, once it has ended.
+  void release_memory();
 
   bool is_empty() const { return size_ == 0; }
-  // Whether the waiting new clients more than fill the next slice.
-  bool has_handshake_backlog() const;
-  // When pop_expired() or the next slice will return a datagram.
-  TimePoint get_deadline(TimePoint now) const;
-  // The longest recent wait of an established connection's datagram, fading out. Zero without overload.
-  Duration get_delay(TimePoint now) const;
-  bool has_recent_socket_backlog(TimePoint now) const { return now <= query_hold_time_; }
-  // How long the oldest datagram of kInProgress has waited.
-  Duration get_in_progress_wait(TimePoint now) const {
-    return in_progress_.empty() ? 0s : now - in_progress_.front().arrival_time;
+  bool has_datagrams(TrafficClass traffic_class) const {
+    return traffic_class == TrafficClass::kEstablished ? !turns_.empty() : !get_fifo(traffic_class).empty();
   }
+  // How long the oldest datagram of a class other than kEstablished has been queued.
+  Duration get_wait(TrafficClass traffic_class, TimePoint now) const {
+    return has_datagrams(traffic_class) ? now - get_fifo(traffic_class).front().push_time : 0s;
+  }
+  // Whether the connection has more than one turn queued.
+  bool has_flow_backlog(Route route) const;
 
  private:
-  // The fixed cost of an iteration is still small beside these 30 turns.
-  static constexpr Duration kMinSliceWork = kSliceWork / 8;
-
   struct Flow {
     explicit Flow(std::pmr::memory_resource* memory) : datagrams(memory) {}
 
     std::pmr::list<Datagram> datagrams;
     std::size_t size = 0;
   };
-  struct Slice {
-    Duration work{};
-    Duration query_work{};
-    std::optional<Route> last_route;
-    bool is_measured = false;
-    // Each lower class gets a part of every slice, so that a drain or a resume cannot starve.
-    Duration in_progress_work{};
-    bool has_served_handshake = false;
-  };
 
-  Duration get_slice_work() const {
-    return needs_short_iterations_ ? max_slice_work_ : kSliceWork + extra_slice_work_;
+  const std::deque<Datagram>& get_fifo(TrafficClass traffic_class) const {
+    return fifos_[static_cast<std::size_t>(traffic_class)];
   }
-  bool has_time() const { return slice_.work < get_slice_work(); }
-  bool has_time_for_queries() const;
-  // Call it when a slice has left datagrams waiting.
-  void adapt_slice_size(TimePoint now);
-  std::deque<Datagram>& get_queue(TrafficClass traffic_class);
-  void count_work(const Classification& classification, std::size_t size);
-  Datagram pop_established(TimePoint now);
+  Datagram pop_established();
   Datagram pop_front(auto& queue);
 
   // Unlike malloc, the pool touches no freed block and leaves no holes between the connections.
@@ -113,20 +77,9 @@ class IngressQueue {
   absl::flat_hash_map<Route, Flow> flows_;
   std::deque<Route> turns_;
   std::size_t turn_size_ = 0;  // What the first of `turns_` has had.
-  std::deque<Datagram> queries_;
-  std::deque<Datagram> in_progress_;
-  std::deque<Datagram> handshakes_;
-  absl::flat_hash_set<Token> queued_tokens_;  // Of `handshakes_`.
+  std::array<std::deque<Datagram>, kQueuedClasses.size()> fifos_;
+  absl::flat_hash_set<Token> queued_tokens_;  // Of kNewHandshake.
   std::size_t size_ = 0;
-  Slice slice_;
-  Duration max_slice_work_ = kMinSliceWork;
-  Duration extra_slice_work_{};
-  std::optional<TimePoint> last_slice_time_;  // Empty if the queue has been empty since.
-  TimePoint backlog_start_time_ = kNever;
-  TimePoint query_hold_time_ = kImmediately;  // No query is handled up to this time.
-  bool needs_short_iterations_ = false;
-  Duration peak_delay_{};
-  TimePoint peak_time_;
 };
 
 }  // namespace hst::core

@@ -13,6 +13,8 @@ namespace {
 struct MessageMetadata {
   std::size_t segment_size = 0;
   std::optional<IpAddress> local_ip;
+  timespec receive_time{};
+  std::uint32_t drop_count = 0;
 };
 
 template <typename Value>
@@ -28,6 +30,10 @@ MessageMetadata read_metadata(mmsghdr& message) {
   for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       metadata.segment_size = read_control_value<int>(control);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      metadata.receive_time = read_control_value<timespec>(control);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+      metadata.drop_count = read_control_value<std::uint32_t>(control);
     } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
       metadata.local_ip = std::bit_cast<IpAddress>(read_control_value<in6_pktinfo>(control).ipi6_addr);
     } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
@@ -69,7 +75,12 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(int descriptor
   for (int index = 0; index < message_count_; ++index) {
     const SocketAddress source = from_sockaddr(reinterpret_cast<const sockaddr&>(storage_[index].address));
     ByteView remainder{&buffer_[index * kMessageCapacity], messages_[index].msg_len};
-    const auto [segment_size, local_ip] = read_metadata(messages_[index]);
+    const auto [segment_size, local_ip, receive_time, drop_count] = read_metadata(messages_[index]);
+    if (index == 0) {
+      first_receive_time_ = std::chrono::system_clock::time_point{std::chrono::seconds{receive_time.tv_sec} +
+                                                                  Duration{receive_time.tv_nsec}};
+    }
+    drop_count_ = drop_count;
     if (local_ip && sources != nullptr) sources->set_source(source, *local_ip);
     do {  // An empty datagram is returned too, so that it counts toward the caller's work limit.
       datagrams_.push_back({source, remainder.first(std::min(segment_size, remainder.size()))});

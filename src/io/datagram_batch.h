@@ -9,11 +9,12 @@
 
 namespace hst::io {
 
-// What one mmsghdr points to. The control messages are the segment size and the local address.
+// What one mmsghdr points to. The control messages are the segment size, the local address, the receive
+// timestamp and the drop count.
 struct MessageStorage {
   sockaddr_storage address;
   iovec payload;
-  alignas(cmsghdr) std::uint8_t control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))];
+  alignas(cmsghdr) std::uint8_t control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))];
 };
 
 class ReceiveBatch {
@@ -29,6 +30,10 @@ class ReceiveBatch {
   std::span<const ReceivedDatagram> receive_datagrams(int descriptor, SourceAddressTable* sources = nullptr);
   // Whether the last call filled every message, so that the socket may have more.
   bool is_full() const { return message_count_ == kMaxMessageCount; }
+  // These two describe the last call, which must have returned a datagram.
+  std::chrono::system_clock::time_point get_first_receive_time() const { return first_receive_time_; }
+  // The socket's total when the last datagram arrived.
+  std::uint32_t get_drop_count() const { return drop_count_; }
 
  private:
   static constexpr int kMaxMessageCount = 32;
@@ -41,6 +46,8 @@ class ReceiveBatch {
   std::array<mmsghdr, kMaxMessageCount> messages_;
   std::array<MessageStorage, kMaxMessageCount> storage_;
   int message_count_ = 0;
+  std::chrono::system_clock::time_point first_receive_time_;
+  std::uint32_t drop_count_ = 0;
   std::vector<ReceivedDatagram> datagrams_;
 };
 

@@ -18,7 +18,12 @@ KernelSocket::KernelSocket(ReceiveBatch& receive_batch, const SocketConfig& conf
 
 DatagramSocket::ReceiveResult KernelSocket::receive_datagrams() {
   const auto datagrams = receive_batch_.receive_datagrams(get_descriptor(), &sender_.get_source_addresses());
-  return {datagrams, receive_batch_.is_full()};
+  if (datagrams.empty()) return {};
+  // The timestamp is wall-clock time. A step of that clock distorts one sample, which the endpoint ignores.
+  const Duration wait = std::chrono::system_clock::now() - receive_batch_.get_first_receive_time();
+  const std::uint32_t drop_count = receive_batch_.get_drop_count();
+  return {datagrams, receive_batch_.is_full(), std::max(wait, Duration{}),
+          std::exchange(seen_drop_count_, drop_count) < drop_count};
 }
 
 bool KernelSocket::can_send(const Transmit& transmit) const {

@@ -37,6 +37,7 @@ class KernelSocket final : public DatagramSocket {
   UdpSocket socket_;
   DatagramSender sender_;
   TimePoint block_time_;  // Since when the backlog has waited for the current send buffer.
+  std::uint32_t seen_drop_count_ = 0;
   std::uint64_t replaced_socket_drops_ = 0;
 };
 

@@ -4,14 +4,20 @@
 namespace hst {
 namespace {
 
-// Datagrams per driver and iteration, after which no further batch is started. Reading is ten times cheaper
-// than handling, so under overload the queue forms in the endpoint, which can prioritize it.
-constexpr std::size_t kReceiveLimit = 2048;
-constexpr std::size_t kSendLimit = 1024;
-// On a slow or shared CPU, those counts would leave the log's members without an answer for too long.
-constexpr Duration kMaxIoTime = std::chrono::milliseconds{3};
-// Fewer datagrams cannot use up that time, but a wait for a core can. Peer links would then take every turn.
-constexpr std::size_t kMinTimedCount = 256;
+// The CPU time that a driver has for reading, or for sending, in one iteration (protocol.md, "Scheduler"). A
+// wait for a core does not count, because a shorter iteration would not shorten it.
+class IoQuantum {
+ public:
+  // Call it after each full batch. The first is free, so a short iteration never reads the clock.
+  bool has_time() {
+    const Duration cpu_time = read_thread_cpu_time();
+    end_time_ = std::min(end_time_, cpu_time + std::chrono::milliseconds{3});
+    return cpu_time < end_time_;
+  }
+
+ private:
+  Duration end_time_ = Duration::max();
+};
 
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
@@ -93,16 +99,10 @@ class UdpDriver::Implementation final : public io::Task {
   void send_datagrams() override {
     is_socket_backlogged_ = false;
     if (socket_.is_blocked()) socket_.send_backlog();
-    TimePoint deadline = kNever;
-    for (std::size_t count = 0; count < kSendLimit && !socket_.is_blocked();) {
+    for (IoQuantum quantum; !socket_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
-      const TimePoint now = read_clock();
-      deadline = std::min(deadline, now + kMaxIoTime);
-      if (now >= deadline && is_time_limited(count)) break;
-      endpoint_.advance_time(now);
-      const std::size_t batch_size = send_batch();
-      if (batch_size < io::SendBatch::kMaxDatagramCount) break;
-      count += batch_size;
+      endpoint_.advance_time(read_clock());
+      if (send_batch() < io::SendBatch::kMaxDatagramCount || !quantum.has_time()) break;
     }
     if (should_watch_writable(socket_.get_socket()) != is_watching_writable_)
       watch_socket(socket_.get_socket());
@@ -111,12 +111,6 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
  private:
-  // On a shared core, the time limit leaves the queue in the socket. The endpoint can neither prioritize nor
-  // report it there.
-  bool is_time_limited(std::size_t datagram_count) const {
-    return datagram_count >= kMinTimedCount && endpoint_.needs_short_iterations();
-  }
-
   // Returns the number of datagrams.
   std::size_t send_batch() {
     DatagramSequence datagrams = loop_.send_batch.collect_datagrams(
@@ -160,19 +154,16 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void receive_datagrams(DatagramSocket& socket) {
-    std::size_t count = 0;
-    TimePoint now;
-    TimePoint deadline = kNever;
+    IoQuantum quantum;
     do {
-      const auto [datagrams, may_have_more] = socket.receive_datagrams();
+      const DatagramSocket::ReceiveResult result = socket.receive_datagrams();
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
-      now = read_clock();
-      deadline = std::min(deadline, now + kMaxIoTime);
+      const TimePoint now = read_clock();
       endpoint_.advance_time(now);
-      endpoint_.queue_datagrams(datagrams, now);
-      count += datagrams.size();
-      is_socket_backlogged_ = may_have_more;
-    } while (is_socket_backlogged_ && count < kReceiveLimit && (now < deadline || !is_time_limited(count)));
+      if (result.has_overflow) endpoint_.report_socket_overflow();
+      endpoint_.queue_datagrams(result.datagrams, now - result.wait);
+      is_socket_backlogged_ = result.may_have_more;
+    } while (is_socket_backlogged_ && quantum.has_time());
     endpoint_.handle_queued_datagrams(is_socket_backlogged_);
   }
 

@@ -45,6 +45,8 @@ SocketAddress configure_and_bind(int descriptor, const SocketAddress& bind_addre
   check_result(set_option(descriptor, SOL_SOCKET, SO_RCVBUF, requested_size), "set SO_RCVBUF");
   check_result(set_option(descriptor, SOL_SOCKET, SO_SNDBUF, requested_size), "set SO_SNDBUF");
   set_option(descriptor, SOL_UDP, UDP_GRO, 1);  // On failure, each message holds one datagram.
+  check_result(set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1), "set SO_TIMESTAMPNS");
+  check_result(set_option(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1), "set SO_RXQ_OVFL");
   // A client has no fixed port, and its source address must follow the routing table.
   if (bind_address.is_wildcard() && bind_address.port != 0) {
     check_result(bind_address.is_ipv4() ? set_option(descriptor, SOL_IP, IP_PKTINFO, 1)

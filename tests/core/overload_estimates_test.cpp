@@ -2,7 +2,6 @@
 
 #include "connection/link_load.h"
 #include "endpoint/retry_schedule.h"
-#include "endpoint/scheduling_delay.h"
 
 namespace hst::core {
 namespace {
@@ -35,29 +34,6 @@ TEST(RetryScheduleTest, DelaysAreBoundedWhileNoHandshakeStarts) {
   EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMaxDelay);
   EXPECT_EQ(schedule.get_backlog_time(now), RetrySchedule::kMaxDelay);
   EXPECT_EQ(schedule.get_backlog_time(now + RetrySchedule::kMaxDelay), 0s);
-}
-
-TEST(SchedulingDelayTest, OnePauseIsNoDelay) {
-  SchedulingDelay delay;
-  delay.add_timer_lateness(20s, TimePoint{20s});
-  EXPECT_EQ(delay.get_delay(), 0s);
-}
-
-TEST(SchedulingDelayTest, PunctualTimersBetweenWaitsDoNotHideThem) {
-  constexpr Duration kCoreWait = 300ms;
-  SchedulingDelay delay;
-  TimePoint now;
-  const auto run_punctual_timers = [&](Duration duration) {
-    for (const TimePoint end_time = now + duration; now < end_time;)
-      delay.add_timer_lateness(0s, now += 100us);
-  };
-  for (int wait_count = 0; wait_count < 20; ++wait_count) {
-    delay.add_timer_lateness(kCoreWait, now += kCoreWait);
-    run_punctual_timers(3ms);
-  }
-  EXPECT_GT(delay.get_delay(), kCoreWait);
-  run_punctual_timers(2 * kCoreWait);
-  EXPECT_EQ(delay.get_delay(), 0s);
 }
 
 TEST(LinkLoadTest, HeavyLossIsRememberedForTenSeconds) {

@@ -42,17 +42,23 @@ OrderCosts measure_orders(const TestbedConfig& config, Duration order_interval) 
   return costs;
 }
 
-TEST(BatchingTest, IntervalFollowsTheClientsRtt) {
-  for (const Duration rtt : {16ms, 32ms, 128ms}) {
-    SCOPED_TRACE(to_seconds(rtt));
-    const Duration interval = std::min(rtt / 16, EndpointConfig::kMaxCommitInterval);
-    const OrderCosts costs = measure_orders(
-        {.server = {.store = StoreKind::kReplicated}, .access_link = {.delay = rtt / 2}}, 300us);
-    EXPECT_NEAR(costs.commit_count, 1s / interval, 0.1 * (1s / interval));
-    EXPECT_LE(costs.max_excess_latency, interval + kCommitTime);
-    EXPECT_LE(costs.datagram_count, costs.commit_count + 5)
-        << "acknowledgements did not wait for the replies";
-  }
+TEST(BatchingTest, IntervalFollowsTheWaitForACore) {
+  const auto count_commits = [](Duration max_core_wait) {
+    return measure_orders(
+               {.server = {.store = StoreKind::kReplicated, .cpu_costs = {.max_core_wait = max_core_wait}},
+                .access_link = {.delay = 16ms}},
+               100us)
+        .commit_count;
+  };
+  EXPECT_GT(count_commits(0s), 2000U);
+  EXPECT_LT(count_commits(2ms), 400U);
+}
+
+TEST(BatchingTest, OrderOfADistantClientWaitsOnlyForThePreviousCommit) {
+  const OrderCosts costs =
+      measure_orders({.server = {.store = StoreKind::kReplicated}, .access_link = {.delay = 64ms}}, 300us);
+  EXPECT_LE(costs.max_excess_latency, kCommitTime);
+  EXPECT_LE(costs.datagram_count, costs.commit_count + 5) << "acknowledgements did not wait for the replies";
 }
 
 TEST(BatchingTest, SomeOrdersNeverWaitForABatch) {
@@ -143,16 +149,6 @@ TEST_F(OpenBatchTest, FreezeSubmitsTheBatchDuringACommit) {
   ASSERT_EQ(source.freeze(moved, handoff.epoch, {}), Status::kOk);
   testbed.run_for(1us);
   EXPECT_FALSE(has_open_batch());
-}
-
-TEST_F(OpenBatchTest, SixteenOrdersFillTheBatch) {
-  std::vector<ConnectionHandle> traders(16);
-  for (ConnectionHandle& trader : traders) consume_byte(trader = connect_trader());
-  testbed.run_for(kCommitTime);
-  for (const ConnectionHandle trader : traders) {
-    consume_byte(trader);
-    EXPECT_EQ(has_open_batch(), trader != traders.back());
-  }
 }
 
 }  // namespace
