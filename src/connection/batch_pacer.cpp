@@ -3,14 +3,10 @@
 namespace hst::core {
 namespace {
 
-// An order waits for a core this often during its commit: at a member's loop, at that member's sync thread,
-// at its loop again, and at the owner's loop. A batch that waits as long at most doubles the commit's
-// latency.
-constexpr int kCoreWaitsPerCommit = 4;
 // These bytes cost as much CPU as their commit. Waiting for more could save less than half.
 constexpr std::size_t kFullSize = std::size_t{256} << 10;
 // Each uncommitted batch adds the time of an ordinary commit to the interval. Such commits therefore follow
-// each other, and those between distant servers overlap.
+// each other, those between distant servers overlap, and batches grow while any member waits for a core.
 constexpr Duration kIntervalPerUncommittedBatch = 1ms;
 
 }  // namespace
@@ -18,9 +14,7 @@ constexpr Duration kIntervalPerUncommittedBatch = 1ms;
 TimePoint BatchPacer::get_submit_time(std::size_t size, std::size_t uncommitted_count) const {
   if (size >= kFullSize) return kImmediately;
   if (fixed_interval_) return is_expedited_ ? kImmediately : last_submit_time_ + *fixed_interval_;
-  const Duration interval =
-      std::max(static_cast<Duration::rep>(uncommitted_count) * kIntervalPerUncommittedBatch,
-               std::min(kCoreWaitsPerCommit * mean_wait_, EndpointConfig::kMaxCommitInterval));
+  const Duration interval = static_cast<Duration::rep>(uncommitted_count) * kIntervalPerUncommittedBatch;
   // A single handoff never waits, but a drain cannot start a commit for each.
   return (is_expedited_ ? last_expedited_time_ : last_submit_time_) + interval;
 }

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "base/timers.h"
-#include "hst/endpoint_config.h"
 
 namespace hst::core {
 
@@ -15,8 +14,6 @@ class BatchPacer {
   // Without `fixed_interval`, the interval follows the load.
   explicit BatchPacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
 
-  // See DelaySignal::get_mean_wait.
-  void set_mean_wait(Duration mean_wait) { mean_wait_ = mean_wait; }
   // A handoff or a resume waits for the open batch.
   void expedite_batch() { is_expedited_ = true; }
   // When a batch of `size` bytes is due, while `uncommitted_count` earlier ones are in progress.
@@ -30,7 +27,6 @@ class BatchPacer {
 
  private:
   const std::optional<Duration> fixed_interval_;
-  Duration mean_wait_{};
   TimePoint last_submit_time_ = kImmediately;
   TimePoint last_expedited_time_ = kImmediately;
   bool is_expedited_ = false;

@@ -36,7 +36,6 @@ class Recorder {
   BatchNumber hold_output(const HeldOutput& output);
   // See BatchPacer.
   void expedite_batch() { pacer_.expedite_batch(); }
-  void set_mean_wait(Duration mean_wait) { pacer_.set_mean_wait(mean_wait); }
 
   bool has_open_batch() const { return open_size_ > 0 || is_holding_open_output(); }
   // When the open batch is due, or kNever if there is none.

@@ -9,7 +9,6 @@ constexpr int kFadeFactor = 4;
 constexpr Duration kMaxFadeTime = 500ms;
 // Waits that are further apart are separate pauses.
 constexpr Duration kMaxRepeatTime = 4 * kMaxFadeTime;
-constexpr int kMeanSampleCount = 16;
 
 }  // namespace
 
@@ -32,7 +31,6 @@ void DelaySignal::finish_round(TimePoint now) {
   const Duration repeated_wait = std::min(wait, earlier_wait);
   if (wait > earlier_wait) single_peak_ = {wait, now};
   if (repeated_wait > repeated_peak_.get_wait(now, kMaxFadeTime)) repeated_peak_ = {repeated_wait, now};
-  mean_wait_ += (std::min(wait, kMinDelay) - mean_wait_) / kMeanSampleCount;
 }
 
 Duration DelaySignal::get_delay(TimePoint now) const {

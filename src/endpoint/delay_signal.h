@@ -19,8 +19,6 @@ class DelaySignal {
 
   // The longest wait that has recently occurred twice. Zero without overload.
   Duration get_delay(TimePoint now) const;
-  // The moving average of the samples, which also shows a load far below overload.
-  Duration get_mean_wait() const { return mean_wait_; }
 
  private:
   struct Peak {
@@ -36,7 +34,6 @@ class DelaySignal {
   TimePoint round_start_time_;
   Peak single_peak_;
   Peak repeated_peak_;
-  Duration mean_wait_{};
 };
 
 }  // namespace hst::core

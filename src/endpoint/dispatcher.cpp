@@ -145,7 +145,6 @@ void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   socket_delay_.finish_round(context_.now);
   connection_delay_.finish_round(context_.now);
   update_queue_delay();
-  context_.recorder.set_mean_wait(connection_delay_.get_mean_wait());
   if (is_socket_backlogged || context_.queue_delay >= PeerRouter::kMinReportedOverload)
     peer_router_.report_overload();
 }
