@@ -29,12 +29,12 @@ hold on queries and four limits on datagram counts went with it.
 
 | Case | Before | After |
 |---|---|---|
-| Orders/s in the first 2 s at four times the capacity, a tenth of a core, overflowing sockets | 575 | 1,627 |
-| The same on a twentieth of a core | 248 | 1,582 |
+| Orders/s in the first 2 s at four times the capacity, a tenth of a core, overflowing sockets | 575 | 1,924 |
+| The same on a twentieth of a core | 248 | 2,124 |
 
 **Wrong guess.** At first that test failed: its backlog outlasted the 15 s. We suspected retransmissions that fill one gap per packet, but filling the packet left 6,735 orders waiting instead of 7,528.
-The cause was the turn of 12,000 bytes, in which one connection spent 30 to 100 stale probes. A round over 4,000 connections took seconds, and they all kept probing meanwhile.
-Counting each datagram as 1,000 bytes, which is what it costs, fixed it. Dropping a queued probe when the next one arrives fixed it too, but would have been a new rule.
+The cause was stale probes: each connection had 30 to 100 of them queued, so a round over 4,000 connections took seconds, and they all kept probing meanwhile.
+Turns of 12 datagrams fixed that test, but sent more replies, so goodput on a quarter of a core fell from about 17,000 to 13,137 orders/s. Skipping the packets without data that have been repeated since passes both, with 19,072 orders/s.
 
 ## Batching by load
 

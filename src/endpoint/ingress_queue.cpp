@@ -15,9 +15,8 @@ constexpr std::array<FifoLimits, kQueuedClasses.size()> kFifoLimits{{
     {250ms, 500},                    // One core completes these handshakes in that time.
 }};
 
-// In bytes whose decryption costs as much: a connection's event, reply and system calls, and one datagram.
+// Decrypting this many bytes costs as much as a connection's event, reply and system calls.
 constexpr std::size_t kTurnSize = 12'000;
-constexpr std::size_t kDatagramCost = 1000;
 // This many turns take longer than a cache miss.
 constexpr std::size_t kFlowPrefetchDistance = 8;
 
@@ -77,9 +76,14 @@ IngressQueue::Datagram IngressQueue::pop_established() {
   const Route route = turns_.front();
   if (turns_.size() > kFlowPrefetchDistance) flows_.prefetch(turns_[kFlowPrefetchDistance]);
   Flow& flow = flows_.at(route);
+  // Probes and acknowledgements that have been repeated since would only keep the queue long.
+  const TimePoint newest_time = flow.datagrams.back().push_time;
+  while (newest_time - flow.datagrams.front().push_time > kMaxRepeatInterval &&
+         !has_segment(flow.datagrams.front().bytes))
+    flow.size -= get_memory_size(pop_front(flow.datagrams));
   Datagram datagram = pop_front(flow.datagrams);
   flow.size -= get_memory_size(datagram);
-  turn_size_ += kDatagramCost + datagram.bytes.size();
+  turn_size_ += datagram.bytes.size();
   if (flow.size == 0 || turn_size_ >= kTurnSize) {
     turn_size_ = 0;
     turns_.pop_front();

@@ -56,6 +56,8 @@ StrongInteger<Tag> read_truncated(Reader& reader, bool is_wide, StrongInteger<Ta
 
 }  // namespace
 
+bool has_segment(ByteView datagram) { return (datagram.front() & kSegmentFlag) != 0; }
+
 std::optional<Destination> decode_destination(ByteView datagram) {
   Reader reader(datagram);
   const std::uint64_t prefix = reader.read_fixed<4>();

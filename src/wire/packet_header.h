@@ -88,6 +88,8 @@ struct ExpansionBase {
 using AssociatedData = std::array<std::uint8_t, 32>;
 
 inline bool is_protected_packet(ByteView datagram) { return !datagram.empty() && datagram[0] < 0x80; }
+// Requires is_protected_packet(). The flag is not authenticated yet.
+bool has_segment(ByteView datagram);
 std::optional<Destination> decode_destination(ByteView datagram);
 void encode_header(const PacketHeader& header, Writer& writer);
 // The result is meaningful if `reader` is still valid.

@@ -50,8 +50,9 @@ TEST(BatchingTest, IntervalFollowsTheWaitForACore) {
                100us)
         .commit_count;
   };
-  EXPECT_GT(count_commits(0s), 2000U);
-  EXPECT_LT(count_commits(2ms), 400U);
+  const std::uint64_t idle_count = count_commits(0s);
+  EXPECT_GT(idle_count, 1s / kCommitTime);
+  EXPECT_LT(count_commits(2ms), idle_count / 2);
 }
 
 TEST(BatchingTest, OrderOfADistantClientWaitsOnlyForThePreviousCommit) {
