@@ -45,6 +45,34 @@ BenchmarkCase make_loss_case(const std::string& suffix, const std::string& condi
                                 {"quic_x3", bind(kQuic, 3)}})};
 }
 
+std::vector<BenchmarkCase> list_load_control_cases() {
+  using enum Implementation;
+  return {
+      {"venue",
+       "p99 handoff delay of the venue's traffic in a drain at 30% loss",
+       {},
+       1,
+       {{"hst", std::bind_front(measure_venue, VenueVariant::kSuddenLoss)},
+        {"hst_loss_1", std::bind_front(measure_venue, VenueVariant::kSteadyLoss)},
+        {"no_handoffs", std::bind_front(measure_venue, VenueVariant::kNoHandoffs)},
+        {"hst_relay", std::bind_front(measure_relayed_venue, kHst, 1)},
+        {"quic_x3", std::bind_front(measure_relayed_venue, kQuic, 3)},
+        {"tcp_pipelined_x3", std::bind_front(measure_relayed_venue, kTcpPipelined, 3)}}},
+      {"recovery",
+       "Goodput and recovery time of gateways at 70% CPU after 5 s of 30% loss",
+       {},
+       1,
+       {{"hst", std::bind_front(measure_recovery, std::nullopt)},
+        {"hst_half_core", std::bind_front(measure_recovery, 0.5)}}},
+      {"slow_node",
+       "Time until normal latency after one gateway has lost 90% of its CPU",
+       {},
+       1,
+       {{"hst", std::bind_front(measure_slow_node, std::nullopt)},
+        {"hst_tenth_core", std::bind_front(measure_slow_node, 0.1)}}},
+  };
+}
+
 std::vector<BenchmarkCase> list_command_cases() {
   using namespace std::chrono_literals;
   return {
@@ -93,28 +121,6 @@ std::vector<BenchmarkCase> list_cases() {
   order_cpu.front().name = "hst_colocated";
   order_cpu.insert(order_cpu.begin(), {"hst", std::bind_front(measure_order_cpu_at, kClientRtt, kHst)});
   std::vector<BenchmarkCase> cases{
-      {"venue",
-       "p99 handoff delay of the venue's traffic in a drain at 30% loss",
-       {},
-       1,
-       {{"hst", std::bind_front(measure_venue, VenueVariant::kSuddenLoss)},
-        {"hst_loss_1", std::bind_front(measure_venue, VenueVariant::kSteadyLoss)},
-        {"no_handoffs", std::bind_front(measure_venue, VenueVariant::kNoHandoffs)},
-        {"hst_relay", std::bind_front(measure_relayed_venue, kHst, 1)},
-        {"quic_x3", std::bind_front(measure_relayed_venue, kQuic, 3)},
-        {"tcp_pipelined_x3", std::bind_front(measure_relayed_venue, kTcpPipelined, 3)}}},
-      {"recovery",
-       "Goodput and recovery time of gateways at 70% CPU after 5 s of 30% loss",
-       {},
-       1,
-       {{"hst", std::bind_front(measure_recovery, std::nullopt)},
-        {"hst_half_core", std::bind_front(measure_recovery, 0.5)}}},
-      {"slow_node",
-       "Time until normal latency after one gateway has lost 90% of its CPU",
-       {},
-       1,
-       {{"hst", std::bind_front(measure_slow_node, std::nullopt)},
-        {"hst_tenth_core", std::bind_front(measure_slow_node, 0.1)}}},
       {"handoff_delay", "p99 delay that a handoff adds to an order, at 30 ms RTT", 14s, 1334,
        add_one_copy_variant(bind_implementations(measure_handoff_delay, handoff_methods),
                             {"hst", "tcp_pipelined"})},
@@ -194,6 +200,7 @@ std::vector<BenchmarkCase> list_cases() {
       {"wire_overhead", "Bytes per datagram above the payload", 15s, 1,
        add_one_copy_variant({{"hst", measure_wire_overhead}})},
   };
+  std::ranges::copy(list_load_control_cases(), std::inserter(cases, cases.begin()));
   std::ranges::copy(list_command_cases(), std::back_inserter(cases));
   return cases;
 }
