@@ -96,8 +96,8 @@ bool Dispatcher::should_defer_client(const IngressQueue::Classification& classif
   // A client that has not waited yet gets only the time that the deferred ones leave unused.
   const bool is_overtaking =
       listener_.get_retry_backlog_time() > 0s && classification.handshake_age < RetrySchedule::kMinDelay;
-  return is_busy_ ||
-         (is_overtaking && ingress_queue_.get_wait(TrafficClass::kNewHandshake, context_.now) > DelaySignal::kMinDelay);
+  return is_busy_ || (is_overtaking && ingress_queue_.get_wait(TrafficClass::kNewHandshake, context_.now) >
+                                           DelaySignal::kMinDelay);
 }
 
 void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
@@ -322,7 +322,8 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
 
 TimePoint Dispatcher::get_next_deadline() const {
   if (context_.scheduler.has_ready() || !context_.application.events.empty() ||
-      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() || !ingress_queue_.is_empty())
+      !context_.cleartext_datagrams.empty() || context_.capacity_waiters.find_due_waiter() ||
+      !ingress_queue_.is_empty())
     return context_.now;
   return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
                    context_.early_handshakes->get_deadline(), store_poller_.get_deadline(),

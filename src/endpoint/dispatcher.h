@@ -47,7 +47,8 @@ class Dispatcher {
   void start_due_round();
   void update_queue_delay();
   void report_queued_link(const SocketAddress& source, ByteView datagram);
-  bool try_handle_at_once(const IngressQueue::Classification& classification, const ReceivedDatagram& datagram);
+  bool try_handle_at_once(const IngressQueue::Classification& classification,
+                          const ReceivedDatagram& datagram);
   void handle_queued_batch(TrafficClass traffic_class);
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
   bool should_defer_client(const IngressQueue::Classification& classification) const;
@@ -70,9 +71,9 @@ class Dispatcher {
   IngressQueue ingress_queue_;
   WorkScheduler work_scheduler_{context_.config.cpu_clock};
   bool has_round_ended_ = false;
-  std::size_t immediate_count_ = 0;  // The datagrams of this round that were not queued.
-  DelaySignal socket_delay_;         // For peer links, whose datagrams wait only in the socket.
-  DelaySignal connection_delay_;     // For established connections.
+  std::size_t immediate_count_ = 0;    // The datagrams of this round that were not queued.
+  DelaySignal socket_delay_;           // For peer links, whose datagrams wait only in the socket.
+  DelaySignal connection_delay_;       // For established connections.
   unsigned contested_poll_count_ = 0;  // Since both cleartext datagrams and connections have been waiting.
   bool is_busy_ = false;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.

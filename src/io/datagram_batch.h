@@ -14,7 +14,8 @@ namespace hst::io {
 struct MessageStorage {
   sockaddr_storage address;
   iovec payload;
-  alignas(cmsghdr) std::uint8_t control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))];
+  alignas(cmsghdr) std::uint8_t
+      control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec))];
 };
 
 class ReceiveBatch {
