@@ -116,10 +116,6 @@ using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
 // when either restarts. No call here calls the store.
 class PeerNetwork {
  public:
-  // An empty message reports that its sender is overloaded, and may need this long for its next sign of life.
-  // It is the period of a Linux CPU quota.
-  static constexpr Duration kOverloadReportLifetime = std::chrono::milliseconds{100};
-
   static constexpr std::uint32_t kStoreVersion = 2;
   static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
   static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
@@ -132,15 +128,12 @@ class PeerNetwork {
   virtual void send_message(PeerLinkId link, ByteView message) = 0;
   // The number of bytes that the peer has not confirmed.
   virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
-  // It changes whenever further bytes of a message arrive.
-  virtual std::uint64_t get_received_size(PeerLinkId /*link*/) const { return 0; }
-  // How long the other server's process waits for a core, according to its latest packet.
-  virtual Duration get_peer_scheduling_delay(PeerLinkId /*link*/) const { return {}; }
+  // For how long the other server has been silent on `link`, given a request that has been unanswered for
+  // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
+  virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }
   // The newest version of the store's messages and entries that the other server understands. It is known
   // once a message has arrived on `link`.
   virtual std::uint32_t get_store_version(PeerLinkId /*link*/) const { return kStoreVersion; }
-  // How long a live peer may currently take to answer, judging by the other links.
-  virtual Duration get_max_answer_time() const { return {}; }
 
  protected:
   ~PeerNetwork() = default;
@@ -177,6 +170,9 @@ class ReplicatedStore : public DeliveryStore {
   // `failover_timeout` is its client's, or zero for kFence. Idempotent.
   virtual DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                       QueryKind query, Duration failover_timeout) = 0;
+  // Whether the owner of that log has sent a message so recently that a client with `failover_timeout` need
+  // not suspect it.
+  virtual bool is_owner_active(Incarnation /*log*/, Duration /*failover_timeout*/) const { return false; }
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.
   virtual ResumeResult request_resume(const ResumeRequest& request) = 0;

@@ -7,10 +7,8 @@ namespace {
 
 // After a deliberate close, delays the fence so that CLOSE, which carries the reason, arrives first.
 constexpr Duration kFenceDelay = 1s;
-// An overloaded owner's silence rarely means a restart, and the queries would double its input.
-constexpr int kQueueDelaysPerQuery = 8;
-// At 30% loss, half of all keepalives go unanswered, but only one in eight does so three times.
-constexpr int kLostKeepalivesPerQuery = 3;
+// A server needs longer than this to restart, so an earlier status query would learn nothing.
+constexpr Duration kMinRestartTime = 100ms;
 
 }  // namespace
 
@@ -48,7 +46,7 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
 
 void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
   if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
-  keepalive_.reset_silence();
+  keepalive_.record_packet();
   handshake_->handle_packet(packet);
   open_channel_if_complete();
 }
@@ -79,7 +77,7 @@ void ClientConnection::handle_cleartext_packet(const RetryPacket& packet) {
 
 void ClientConnection::handle_cleartext_packet(const BusyPacket& packet) {
   // A busy server is not a silent one.
-  if (handshake_ && handshake_->handle_packet(packet)) keepalive_.reset_silence();
+  if (handshake_ && handshake_->handle_packet(packet)) keepalive_.record_packet();
 }
 
 void ClientConnection::handle_query_reply(const auto& reply) {
@@ -99,7 +97,10 @@ void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) 
   handle_query_reply(packet);
 }
 
-void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) { handle_query_reply(packet); }
+void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) {
+  if (failover_ && owner_ && owner_->confirms_activity(packet)) failover_->handle_active_owner();
+  handle_query_reply(packet);
+}
 
 void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {
   if (channel_ && try_handle_datagram(*channel_, datagram)) return;
@@ -281,7 +282,7 @@ void ClientConnection::reconcile_candidate() {
     stall_start_time_ = kNever;
     owner_ = candidate->owner;
     owner_end_.reset();
-    keepalive_.reset_silence();
+    keepalive_.record_packet();
     checkpoint_offset_ = get_info().saved_offset;
     start_epoch(stream_.estimate_path(candidate->handoff.get_target_rtt()));
     notify_application();
@@ -358,41 +359,42 @@ std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) 
   if (!channel_ || is_behind_flight_ || context_.now < get_batch_time()) return std::nullopt;
   OutgoingPacket packet = channel_->start_packet(context_, stream_);
   if (candidate_) candidate_->handoff.write_source_frames(context_.now, packet.frames);
-  const TimePoint earlier_ping_time = keepalive_.get_last_ping_time();
-  if (failover_ && !has_ended() && failover_->poll_ping(keepalive_.get_silence_start_time())) {
-    packet.frames.write_tagged(PingFrame{});
-    keepalive_.record_ping(context_.now);
+  const bool is_query_due = context_.now >= get_status_query_time();
+  if (is_query_due) {
+    last_query_time_ = context_.now;
+    (owner_end_ && has_consented() ? candidate_->owner : *owner_).send_liveness_query(context_);
+  }
+  // An owner that still has the connection answers only the ping.
+  if (is_query_due || context_.now >= get_input_ping_time()) {
+    write_ping(packet.frames);
   }
   const std::optional<Transmit> transmit = send_packet(packet, buffer);
   if (is_awaiting_activation()) failover_->record_poll(transmit.has_value(), stream_.get_rtt());
-  if (!transmit) {
-    std::optional<Transmit> control = poll_non_owner_channels(buffer);
-    if (control) control->flow = handle_.get_value();
-    return control;
-  }
-  if (keepalive_.get_last_ping_time() == earlier_ping_time) return transmit;
-  if (owner_end_ && has_consented()) {
-    candidate_->owner.send_liveness_query(context_);
-  } else if (owner_ && is_liveness_query_due()) {
-    owner_->send_liveness_query(context_);
-  }
-  return transmit;
+  if (transmit) return transmit;
+  std::optional<Transmit> control = poll_non_owner_channels(buffer);
+  if (control) control->flow = handle_.get_value();
+  return control;
 }
 
-bool ClientConnection::is_liveness_query_due() const {
-  if (!is_answer_overdue() || get_silence() < kQueueDelaysPerQuery * stream_.get_peer_queue_delay())
-    return false;
-  const bool is_idle = !failover_ && !candidate_ && !group_.profile.repeats_keepalives_early &&
-                       stream_.get_send_buffer().get_unsaved_range().is_empty();
-  return !is_idle || get_silence() >= kLostKeepalivesPerQuery *
-                                          KeepaliveTimer::get_min_interval(context_.config.liveness_timeout);
-}
-
-// The server of a resume denies the ownership until the last handshake flight has reached it.
-bool ClientConnection::is_answer_overdue() const {
+TimePoint ClientConnection::get_status_query_time() const {
+  const bool is_source_lost = owner_end_ && has_consented();
+  const TimePoint request_time = is_source_lost ? owner_end_->time : keepalive_.get_request_time();
+  if (has_ended() || request_time == kNever || (!owner_ && !is_source_lost)) return kNever;
+  if (last_query_time_ >= request_time) {
+    const TimePoint time =
+        last_query_time_ +
+        std::max(get_answer_timeout(), std::min<Duration>((last_query_time_ - request_time) / 4, 500ms));
+    return failover_ ? std::max(time, failover_->get_pause_end_time()) : time;
+  }
+  // The server of a resume denies the ownership until the last handshake flight has reached it.
   const bool may_lack_flight = is_awaiting_activation() && failover_->is_resuming();
-  return get_silence() >=
-         get_expected_rtt() + (may_lack_flight ? failover_->get_handshake_timeout() : kOverdueSilence);
+  return request_time + get_answer_timeout() +
+         (may_lack_flight ? failover_->get_handshake_timeout() : kMinRestartTime);
+}
+
+TimePoint ClientConnection::get_input_ping_time() const {
+  if (!failover_ || has_ended() || handshake_ || keepalive_.get_request_time() != kNever) return kNever;
+  return failover_->get_ping_time(keepalive_.get_last_ping_time());
 }
 
 void ClientConnection::update_timers() {
@@ -417,7 +419,7 @@ void ClientConnection::monitor_owner() {
   if (owner_end_ && has_consented())
     return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
   failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,
-                           std::min(keepalive_.get_silence_start_time(), stall_start_time_), rtt);
+                           std::min(keepalive_.get_request_time(), stall_start_time_), rtt);
   if (failover_->is_fencing()) failover_->prepare_resume(*owner_, get_resume_point());
 }
 
@@ -454,8 +456,8 @@ TimePoint ClientConnection::get_deadline() const {
       std::min(std::max(Connection::get_deadline(), get_batch_time()), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
   if (failover_) deadline = std::min(deadline, failover_->get_deadline());
-  if (failover_ && !has_ended() && !handshake_)
-    deadline = std::min(deadline, failover_->get_ping_time(keepalive_.get_silence_start_time()));
+  deadline = std::min(deadline,
+                      std::max(std::min(get_status_query_time(), get_input_ping_time()), get_batch_time()));
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
   return deadline;

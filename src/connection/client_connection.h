@@ -88,9 +88,9 @@ class ClientConnection final : public Connection {
   TimePoint get_batch_time() const {
     return is_awaiting_activation() ? failover_->get_batch_time() : kImmediately;
   }
-  bool is_answer_overdue() const;
-  // Whether a ping also asks if the owner has restarted.
-  bool is_liveness_query_due() const;
+  // When to ask whether the silent owner has restarted.
+  TimePoint get_status_query_time() const;
+  TimePoint get_input_ping_time() const;
   ResumePoint get_resume_point() const;
   void report_final_offset(FinalOffsetResolved result);
   std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);
@@ -101,7 +101,8 @@ class ClientConnection final : public Connection {
   std::unique_ptr<FinalOffsetResolver> resolver_;
   RetiredChannels retired_channels_;
   std::unique_ptr<OwnerEnd> owner_end_;
-  TimePoint stall_start_time_ = kNever;  // Since when the owner cannot commit, by its own report.
+  TimePoint stall_start_time_ = kNever;       // Since when the owner cannot commit, by its own report.
+  TimePoint last_query_time_ = kImmediately;  // Of a status query.
   bool is_behind_flight_ = false;
   bool is_established_ = false;  // The client has had a ticket, so it may send.
   std::optional<PossibleOwner> owner_;

@@ -228,8 +228,8 @@ Duration Connection::get_reply_delay() const {
 }
 
 void Connection::receive_packet(const Packet& packet) {
-  const Duration silence = get_silence();
-  keepalive_.reset_silence();
+  const Duration silence = get_request_age();
+  keepalive_.record_packet();
   if (packet.header.has_frames) {
     is_reply_due_ |= packet.find_frame<PingFrame>() != nullptr;
     for (const Frame& frame : packet.frames) {
@@ -251,6 +251,13 @@ void Connection::receive_packet(const Packet& packet) {
   if (stream_.get_latest_rtt() != earlier_rtt)
     group_.load_policy->handle_rtt_sample(get_route(), stream_,
                                           silence - packet.header.acknowledgement->delay);
+  // A peer that only repeats its requests may be cut off in one direction, unless it reports a delay.
+  if (stream_.get_latest_rtt() != earlier_rtt) {
+    failure_detector_.record_answer(context_.now, silence);
+  } else if (!packet.header.has_frames || packet.find_frame<PingFrame>() == nullptr ||
+             packet.find_frame<QueueDelayFrame>() != nullptr) {
+    failure_detector_.record_activity(context_.now);
+  }
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   // After a burst with loss, these allocations would keep all pages of the burst resident.
@@ -270,9 +277,10 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   const TimePoint now = context_.now;
   update_peer_lateness();
   stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
-  if (now >= get_keepalive_deadline() || (is_sending() && stream_.is_probe_due())) {
-    packet.frames.write_tagged(PingFrame{});
-    keepalive_.record_ping(now);
+  if (is_sending() && stream_.is_probe_due()) {
+    write_ping(packet.frames);
+  } else if (now >= get_keepalive_deadline()) {
+    write_keepalive(packet.frames);
   }
   if (close_state_) {
     // A frozen source does not own FIN, so it must not acknowledge it.
@@ -340,11 +348,38 @@ TimePoint Connection::get_liveness_deadline() const {
                                           context_.config.liveness_timeout);
 }
 
+// A server has hundreds of idle clients, whose repetitions would add to an overload. At 30% loss, their 53
+// attempts within the liveness timeout still all fail less than once in 10^15 times.
+Duration Connection::get_min_keepalive_interval() const {
+  return group_.profile.repeats_keepalives_early ? 0s : context_.config.liveness_timeout / 64;
+}
+
+TimePoint Connection::get_first_keepalive_time() const {
+  return channel_->get_last_receive_time() +
+         KeepaliveTimer::get_idle_time(side_, context_.config.liveness_timeout);
+}
+
 TimePoint Connection::get_keepalive_deadline() const {
   if (has_ended()) return kNever;
-  return keepalive_.get_deadline(side_, group_.profile.repeats_keepalives_early,
-                                 channel_->get_last_receive_time(), get_expected_rtt(),
-                                 context_.config.liveness_timeout);
+  const Duration timeout =
+      std::max(get_answer_timeout(), keepalive_.get_request_age(keepalive_.get_last_ping_time()) / 4);
+  return keepalive_.get_deadline(
+      get_first_keepalive_time(),
+      std::clamp(timeout, get_min_keepalive_interval(), context_.config.liveness_timeout / 16));
+}
+
+void Connection::write_ping(Writer& frames) {
+  frames.write_tagged(PingFrame{});
+  keepalive_.record_ping(context_.now);
+  keepalive_.record_request(context_.now);
+}
+
+// No order waits for a keepalive, so only the third is a request whose missing answer has consequences.
+void Connection::write_keepalive(Writer& frames) {
+  frames.write_tagged(PingFrame{});
+  keepalive_.record_ping(context_.now);
+  if (context_.now >= get_first_keepalive_time() + 2 * get_min_keepalive_interval())
+    keepalive_.record_request(context_.now);
 }
 
 TimePoint Connection::get_deadline() const {

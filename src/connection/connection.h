@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/failure_detector.h"
 #include "connection/acknowledgement_gate.h"
 #include "connection/channel.h"
 #include "connection/close_state.h"
@@ -34,7 +35,11 @@ class Connection : public HandoffHost {
   ConnectionHandle get_handle() const final { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
   // The time since the oldest unanswered request.
-  Duration get_silence() const { return keepalive_.get_silence(context_.now); }
+  Duration get_request_age() const { return keepalive_.get_request_age(context_.now); }
+  // As in FailureDetector.
+  Duration get_silence(Duration request_age) const {
+    return failure_detector_.get_silence(context_.now, request_age, get_answer_timeout());
+  }
   Side get_side() const { return side_; }
   bool is_in_group(const ConnectionGroup& group) const { return &group_ == &group; }
   bool is_established() const { return get_access() != Access::kNone; }
@@ -124,7 +129,13 @@ class Connection : public HandoffHost {
   }
   bool is_closed() const { return close_state_ && close_state_->get_phase() >= CloseState::Phase::kClosing; }
   TimePoint get_liveness_deadline() const;
+  // How long an answer usually takes at most, including the queues at both ends.
+  Duration get_answer_timeout() const {
+    return stream_.get_rtt() + 4 * stream_.get_rtt_jitter() + 2ms + 2 * stream_.get_peer_queue_delay() +
+           get_queue_delay();
+  }
   Duration get_expected_rtt() const { return group_.load_policy->get_expected_rtt(stream_); }
+  void write_ping(Writer& frames);
   Route get_route() const { return get_index(handle_); }
 
   EndpointContext& context_;
@@ -156,7 +167,10 @@ class Connection : public HandoffHost {
   Duration get_reply_delay() const;
   Status check_writable() const;
   void join_buffer_quota(std::shared_ptr<BufferQuota> quota);
+  Duration get_min_keepalive_interval() const;
+  TimePoint get_first_keepalive_time() const;
   TimePoint get_keepalive_deadline() const;
+  void write_keepalive(Writer& frames);
   void write_stream(OutgoingPacket& packet);
   void update_peer_lateness();
   void close_if_ack_is_final();
@@ -171,6 +185,7 @@ class Connection : public HandoffHost {
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;
+  FailureDetector failure_detector_;
   Duration input_delay_{};
   TimePoint stream_deadline_ = kNever;
   std::unique_ptr<DatagramQueue> datagrams_;

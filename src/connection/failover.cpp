@@ -5,6 +5,12 @@
 #include "crypto/key_schedule.h"
 
 namespace hst::core {
+namespace {
+
+// The members then notice the owner's failure without a client, by the default member_timeout.
+constexpr Duration kMaxQueryPause = 2s;
+
+}  // namespace
 
 Failover::Failover(EndpointContext& context, Duration timeout)
     : context_(context), timeout_(timeout), secret_(context.generate_random<Secret>()) {}
@@ -54,13 +60,19 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   const TimePoint fence_time = silence_start_time + timeout;
   const auto get_next_time = [&] {
     if (last_query_time_ < probe_time) return probe_time;
-    const TimePoint time = last_query_time_ + get_repeat_interval(timeout, last_query_time_ - probe_time);
-    return last_query_time_ < fence_time ? std::min(time, fence_time) : time;
+    const Duration interval = is_owner_active_
+                                  ? std::min(last_query_time_ - silence_start_time, kMaxQueryPause)
+                                  : get_repeat_interval(timeout, last_query_time_ - probe_time);
+    return last_query_time_ < fence_time ? std::min(last_query_time_ + interval, fence_time)
+                                         : last_query_time_ + interval;
   };
-  is_fencing_ = context_.now >= fence_time;
+  if (last_query_time_ < probe_time) is_owner_active_ = false;
   if (context_.now >= get_next_time()) {
     last_query_time_ = context_.now;
-    owner->query_group(context_, is_fencing_ ? QueryKind::kFenceIfSilent : QueryKind::kProbe, timeout);
+    const bool is_fence_due = context_.now >= fence_time;
+    is_fencing_ = is_fence_due && !std::exchange(is_owner_active_, false);
+    is_owner_active_ = false;
+    owner->query_group(context_, is_fence_due ? QueryKind::kFenceIfSilent : QueryKind::kProbe, timeout);
   }
   query_deadline_ = get_next_time();
 }
@@ -73,16 +85,10 @@ void Failover::prepare_resume(const PossibleOwner& owner, const ResumePoint& poi
                                              {make_parameters().properties, point});
 }
 
-bool Failover::poll_ping(TimePoint silence_start_time) {
-  if (context_.now < get_ping_time(silence_start_time)) return false;
-  input_monitor_.record_ping(context_.now);
-  return true;
-}
-
-TimePoint Failover::get_ping_time(TimePoint silence_start_time) const {
+TimePoint Failover::get_ping_time(TimePoint last_ping_time) const {
   return input_monitor_.get_ping_time(
       timeout_, KeepaliveTimer::get_idle_time(Side::kClient, context_.config.liveness_timeout),
-      silence_start_time);
+      last_ping_time);
 }
 
 void Failover::save_stream(const ResumePoint& point, const SendBuffer& output) {

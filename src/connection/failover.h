@@ -63,9 +63,11 @@ class Failover {
   void prepare_resume(const PossibleOwner& owner, const ResumePoint& point);
   bool is_fencing() const { return is_fencing_; }
   void handle_owner_data() { input_monitor_.record_data(context_.now); }
-  // Returns whether the client must ping its owner now.
-  bool poll_ping(TimePoint silence_start_time);
-  TimePoint get_ping_time(TimePoint silence_start_time) const;
+  TimePoint get_ping_time(TimePoint last_ping_time) const;
+  // A member has just heard the owner, which is therefore slow or behind a lossy path. Queries would only add
+  // to its load, so they pause until its silence has doubled.
+  void handle_active_owner() { is_owner_active_ = true; }
+  TimePoint get_pause_end_time() const { return is_owner_active_ ? query_deadline_ : kImmediately; }
   TimePoint get_deadline() const { return query_deadline_; }
 
   // --- After a failure ---
@@ -102,6 +104,7 @@ class Failover {
   TimePoint batch_time_ = kImmediately;
   bool is_batch_open_ = false;
   bool is_fencing_ = false;
+  bool is_owner_active_ = false;  // According to a reply to the last query.
 };
 
 }  // namespace core

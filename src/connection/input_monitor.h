@@ -16,21 +16,15 @@ class InputMonitor {
       const Duration gap = now - last_data_time_;
       mean_gap_ = (3 * mean_gap_.value_or(gap) + gap) / 4;
     }
-    last_data_time_ = last_ping_time_ = now;
+    last_data_time_ = now;
   }
-  void record_ping(TimePoint now) { last_ping_time_ = now; }
 
   // The pause doubles between answered pings, until keepalives are as frequent.
   TimePoint get_ping_time(Duration failover_timeout, Duration keepalive_interval,
-                          TimePoint silence_start_time) const {
+                          TimePoint last_ping_time) const {
     if (!mean_gap_) return kNever;
-    if (silence_start_time != kNever) {
-      if (last_ping_time_ < silence_start_time || last_ping_time_ == last_data_time_) return kNever;
-      return last_ping_time_ +
-             get_repeat_interval(2 * failover_timeout, last_ping_time_ - silence_start_time);
-    }
-    const Duration pause =
-        std::max({failover_timeout, kGapFactor * *mean_gap_, 2 * (last_ping_time_ - last_data_time_)});
+    const Duration pause = std::max({failover_timeout, kGapFactor * *mean_gap_,
+                                     2 * (std::max(last_ping_time, last_data_time_) - last_data_time_)});
     return pause < keepalive_interval ? last_data_time_ + pause : kNever;
   }
 
@@ -39,7 +33,6 @@ class InputMonitor {
   static constexpr int kGapFactor = 3;
 
   TimePoint last_data_time_ = kNever;
-  TimePoint last_ping_time_ = kNever;
   std::optional<Duration> mean_gap_;
 };
 

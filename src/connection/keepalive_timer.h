@@ -4,23 +4,14 @@
 
 namespace hst::core {
 
-// After this much silence beyond the RTT, a client's server may have restarted.
-inline constexpr Duration kOverdueSilence = 100ms;
-
-// Schedules keepalives and measures the peer's silence (protocol.md, "Liveness and addresses").
+// Schedules keepalives, and knows the oldest unanswered request (protocol.md, "Liveness and addresses").
 class KeepaliveTimer {
  public:
   // A request is a ping, a handshake packet or stream data that needs a prompt acknowledgement.
-  void record_request(TimePoint now) {
-    silence_start_time_ = std::min(silence_start_time_, now);
-    last_request_time_ = now;
-  }
-  void record_ping(TimePoint now) {
-    last_ping_time_ = now;
-    record_request(now);
-  }
-  void reset_silence() {
-    silence_start_time_ = kNever;
+  void record_request(TimePoint now) { request_time_ = std::min(request_time_, now); }
+  void record_ping(TimePoint now) { last_ping_time_ = now; }
+  void record_packet() {
+    request_time_ = kNever;
     was_dormant_ = is_dormant_;
   }
   void set_dormant(bool is_dormant) {
@@ -29,13 +20,12 @@ class KeepaliveTimer {
   }
 
   bool is_dormant() const { return is_dormant_; }
-  // The time since the oldest unanswered request.
-  Duration get_silence(TimePoint now) const { return now - std::min(now, silence_start_time_); }
-  TimePoint get_silence_start_time() const { return silence_start_time_; }
-  TimePoint get_last_ping_time() const { return last_ping_time_; }
+  // Of the oldest request since the last packet. kNever if there is none.
+  TimePoint get_request_time() const { return request_time_; }
+  Duration get_request_age(TimePoint now) const { return now - std::min(now, request_time_); }
   TimePoint get_liveness_deadline(Side side, TimePoint last_receive_time, Duration liveness_timeout) const {
     if (!was_dormant_) return last_receive_time + liveness_timeout;
-    if (silence_start_time_ != kNever) return silence_start_time_ + liveness_timeout;
+    if (request_time_ != kNever) return request_time_ + liveness_timeout;
     // The client ends first, so it never uses a connection that its server has forgotten.
     return last_receive_time + (side == Side::kClient ? kDormantLifetime : 2 * kDormantLifetime);
   }
@@ -43,33 +33,18 @@ class KeepaliveTimer {
   static Duration get_idle_time(Side side, Duration liveness_timeout) {
     return side == Side::kClient ? liveness_timeout / 6 : liveness_timeout / 3;
   }
-  // Between unanswered keepalives.
-  static Duration get_min_interval(Duration liveness_timeout) { return liveness_timeout / 64; }
-
-  // The time of the next keepalive.
-  TimePoint get_deadline(Side side, bool repeats_early, TimePoint last_receive_time, Duration rtt,
-                         Duration liveness_timeout) const {
-    if (is_dormant_ && silence_start_time_ == kNever) return kNever;
-    const Duration idle_time = get_idle_time(side, liveness_timeout);
-    Duration interval = std::clamp(rtt, get_min_interval(liveness_timeout), liveness_timeout / 16);
-    if (repeats_early && side == Side::kClient)
-      interval = std::min(interval, get_repeat_interval(rtt, get_silence(last_ping_time_)));
-    const TimePoint deadline = std::max(last_receive_time + idle_time, last_ping_time_ + interval);
-    if (side == Side::kServer || silence_start_time_ == kNever || last_request_time_ <= last_ping_time_)
-      return deadline;
-    // New data postpones the stream's probe, so a busy client pings on its own.
-    const Duration repeat_interval = get_repeat_interval(4 * kOverdueSilence, get_silence(last_ping_time_));
-    return std::min(deadline,
-                    std::max(silence_start_time_ + rtt + kOverdueSilence, last_ping_time_ + repeat_interval));
+  // The time of the next keepalive: `first_time`, and then one after each `interval`.
+  TimePoint get_deadline(TimePoint first_time, Duration interval) const {
+    return is_dormant_ && request_time_ == kNever ? kNever : std::max(first_time, last_ping_time_ + interval);
   }
+  TimePoint get_last_ping_time() const { return last_ping_time_; }
 
  private:
   static constexpr Duration kDormantLifetime = 24h;
 
   bool is_dormant_ = false;
   bool was_dormant_ = false;  // At some time since the last packet.
-  TimePoint silence_start_time_ = kNever;
-  TimePoint last_request_time_ = kImmediately;
+  TimePoint request_time_ = kNever;
   TimePoint last_ping_time_ = kImmediately;
 };
 

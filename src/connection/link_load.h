@@ -29,11 +29,6 @@ class LinkLoad {
     return std::chrono::duration_cast<Duration>(peak_sample_.rtt *
                                                 std::exp2(-1.0 * (now - peak_sample_.time) / kPeakHalfLife));
   }
-  // How long a live peer may take to answer.
-  Duration get_max_answer_time(TimePoint now, Duration link_rtt = 0s) const {
-    return std::min(kRttsPerAnswer * std::max({link_rtt, get_common_rtt(now), get_peak_rtt(now)}),
-                    kSampleLifetime);
-  }
   // Call it for each sent packet. A link that rarely sends has an outdated rate, and little weight.
   void add_loss_sample(std::uint16_t link_loss_rate, TimePoint now) {
     loss_rate = (loss_rate * (kLossAverageLength - 1) + link_loss_rate) / kLossAverageLength;

@@ -86,6 +86,11 @@ bool PossibleOwner::handle_reply(const GroupReplyPacket& reply) {
   return true;
 }
 
+bool PossibleOwner::confirms_activity(const GroupReplyPacket& reply) const {
+  return reply.state == DeliveryState::kPending && reply.end_offset == GroupReplyPacket::kOwnerIsActive &&
+         is_own_reply(reply);
+}
+
 void PossibleOwner::record_answer(const DeliveryAnswer& answer) {
   if (answer.state == DeliveryState::kPending || answer_.state != DeliveryState::kPending) return;
   answer_ = answer;

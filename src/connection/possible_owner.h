@@ -35,6 +35,8 @@ class PossibleOwner {
   // These return whether the reply is about this ownership.
   bool handle_reply(const StatusReplyPacket& reply);
   bool handle_reply(const GroupReplyPacket& reply);
+  // Whether an authentic `reply` says that its sender has just heard the owner.
+  bool confirms_activity(const GroupReplyPacket& reply) const;
   void record_answer(const DeliveryAnswer& answer);
 
   // Whether a server has reported that the ownership is over.

@@ -111,7 +111,9 @@ void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, Ti
 
 // Without an answer, the link's opener would take this server for dead.
 void Dispatcher::report_queued_link(const SocketAddress& source, ByteView datagram) {
-  if (ingress_queue_.get_wait(TrafficClass::kInProgress, context_.now) < kOverdueSilence) return;
+  // A quarter of the silence after which a source avoids its target.
+  constexpr Duration kMaxLinkWait = 100ms;
+  if (ingress_queue_.get_wait(TrafficClass::kInProgress, context_.now) < kMaxLinkWait) return;
   const std::optional<HandshakePacket> packet = decode_handshake_packet(datagram);
   if (packet && packet->is_peer_link) listener_.defer_handshake(source, *packet);
 }
@@ -145,8 +147,6 @@ void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   socket_delay_.finish_round(context_.now);
   connection_delay_.finish_round(context_.now);
   update_queue_delay();
-  if (is_socket_backlogged || context_.queue_delay >= PeerRouter::kMinReportedOverload)
-    peer_router_.report_overload();
 }
 
 void Dispatcher::handle_queued_batch(TrafficClass traffic_class) {

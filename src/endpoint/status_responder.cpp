@@ -99,7 +99,11 @@ void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnsw
   const GroupQueryPacket& query = pending.query;
   GroupReplyPacket reply{query.question, query.group_version, query.member_index, answer.state,
                          answer.end_offset};
-  const LogGroup* group = context_.recorder.get_replicated_store()->find_group(query.question.incarnation);
+  const ReplicatedStore& store = *context_.recorder.get_replicated_store();
+  if (answer.state == DeliveryState::kPending &&
+      store.is_owner_active(query.question.incarnation, query.failover_timeout))
+    reply.end_offset = GroupReplyPacket::kOwnerIsActive;
+  const LogGroup* group = store.find_group(query.question.incarnation);
   if (group != nullptr && group->version > query.group_version)
     reply.newer_group = select_member_addresses(context_.config, *group, pending.source);
   context_.send_cleartext(pending.source, encode_with_mac(pending.key, reply));

@@ -57,8 +57,12 @@ void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
     if (!members.contains(name)) forget_inventory(name);
   }
   std::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
+  advance_clock(now);
   for (const FeedNode& node : nodes) {
-    if (nodes_.try_emplace(node.name, Node{.last_reply_time = now}).second) open_channel(node.name);
+    if (const auto [entry, is_new] = nodes_.try_emplace(node.name); is_new) {
+      entry->second.detector.record_activity(running_time_);
+      open_channel(node.name);
+    }
     nodes_.at(node.name).has_drain_mark = node.has_drain_mark;
   }
   topology_ = GroupTopology(nodes, replica_count_);
@@ -91,12 +95,20 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   }
 }
 
+void ClusterView::advance_clock(TimePoint now) {
+  running_time_ += std::min(now - std::exchange(now_, now), kRoundInterval);
+}
+
+// A round begins at most one interval after the one before.
+void ClusterView::record_reply(const std::string& name, TimePoint now) {
+  advance_clock(now);
+  Node& node = nodes_.at(name);
+  const auto missed_count = static_cast<Duration::rep>(round_ - std::min(round_, node.answered_round + 1));
+  node.detector.record_answer(running_time_, missed_count * kRoundInterval + (now - round_start_));
+}
+
 void ClusterView::advance_time(TimePoint now) {
-  // The time during which the consumer itself was blocked is nobody's silence.
-  if (const Duration stall = now - now_; stall > kRoundInterval) {
-    for (auto& [name, node] : nodes_) node.last_reply_time = std::min(node.last_reply_time + stall, now);
-  }
-  now_ = now;
+  advance_clock(now);
   if (now - round_start_ >= kRoundInterval) start_round(get_next_round());
 }
 
@@ -204,7 +216,7 @@ bool ClusterView::has_identified_lost_disk() const {
 }
 
 bool ClusterView::is_unreachable(const Node& node) const {
-  return now_ - node.last_reply_time >= kSilenceTimeout;
+  return node.detector.get_silence(running_time_, Duration::max(), /*timeout=*/{}) >= kSilenceTimeout;
 }
 
 void ClusterView::forget_inventory(const std::string& name) {

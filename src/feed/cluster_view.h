@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/failure_detector.h"
 #include "feed/feed_protocol.h"
 #include "feed/frame_channel.h"
 #include "feed/group_topology.h"
@@ -47,7 +48,7 @@ class ClusterView {
   void open_channel(const std::string& name);
   FrameChannel& get_channel(const std::string& name) { return nodes_.at(name).channel; }
   void handle_inventory(const std::string& name, const Inventory& inventory);
-  void record_reply(const std::string& name, TimePoint now) { nodes_.at(name).last_reply_time = now; }
+  void record_reply(const std::string& name, TimePoint now);
   void advance_time(TimePoint now);
 
   // A round asks every node for its inventory, which then covers all that was committed before the round.
@@ -73,13 +74,14 @@ class ClusterView {
   struct Node {
     FrameChannel channel;
     std::uint64_t answered_round = 0;
-    TimePoint last_reply_time;  // Or when the node was added.
+    core::FailureDetector detector;
     std::set<Incarnation> logs;
     bool has_drain_mark = false;
     bool is_history_new = false;
     std::optional<SystemTime> history_start_time;  // An older node reports none.
   };
 
+  void advance_clock(TimePoint now);
   bool is_unreachable(const Node& node) const;
   // By owner: until when its logs show that it has been running.
   std::map<std::string_view, SystemTime> find_last_seen_times() const;
@@ -97,6 +99,7 @@ class ClusterView {
   bool has_expired_entries_ = false;
   std::uint64_t round_ = 1;
   TimePoint now_;
+  TimePoint running_time_;  // It omits the time for which the consumer was blocked.
   TimePoint round_start_;
 };
 

@@ -27,20 +27,6 @@ void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& hand
   }
 }
 
-std::uint64_t PeerLink::get_received_size() const {
-  const ReceiveBuffer& buffer = connection_.get_stream().get_receive_buffer();
-  std::uint64_t size = buffer.get_consumed_offset().get_value();
-  for (const OffsetRange& range : buffer.get_held_ranges()) size += range.get_size();
-  return size;
-}
-
-Duration PeerLink::get_silence() const {
-  constexpr Duration kMaxRtt = 100ms;  // An idle link keeps the RTT of a past overload.
-  const Duration rtt = std::min(connection_.get_stream().get_rtt(), kMaxRtt);
-  return std::max<Duration>(
-      connection_.get_silence() - context_.link_load.get_max_answer_time(context_.now, rtt), 0s);
-}
-
 void PeerLink::verify_peer(const std::string& name, const std::string& key_fingerprint) {
   const auto& key_filter = context_.config.peer_key_filter;
   const auto& filter = context_.config.peer_filter;

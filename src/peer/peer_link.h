@@ -26,16 +26,14 @@ class PeerLink {
 
   // The part of the stream that the peer has yet to read.
   OffsetRange get_backlog() const { return connection_.get_stream().get_send_buffer().get_unsaved_range(); }
-  // It includes the bytes behind a gap.
-  std::uint64_t get_received_size() const;
   // Asks for a Writable event when the backlog shrinks.
   void watch_backlog() { use_connection().request_writable(); }
   Capabilities get_peer_capabilities() const { return connection_.get_peer_capabilities(); }
-  Duration get_peer_scheduling_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
   bool is_established() const { return connection_.is_established(); }
   Duration get_peer_queue_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
-  // How long an answer has been overdue, beyond what packet loss explains.
-  Duration get_silence() const;
+  // As in FailureDetector, for the link's own oldest request or for another.
+  Duration get_silence() const { return get_silence(connection_.get_request_age()); }
+  Duration get_silence(Duration request_age) const { return connection_.get_silence(request_age); }
 
  private:
   Connection& use_connection() {

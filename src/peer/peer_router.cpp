@@ -201,33 +201,15 @@ std::size_t PeerRouter::get_backlog_size(PeerLinkId link) const {
   return peer_link == nullptr ? 0 : peer_link->get_backlog().get_size();
 }
 
-std::uint64_t PeerRouter::get_received_size(PeerLinkId link) const {
+Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
   const PeerLink* peer_link = find_link(link);
-  return peer_link == nullptr ? 0 : peer_link->get_received_size();
-}
-
-Duration PeerRouter::get_peer_scheduling_delay(PeerLinkId link) const {
-  const PeerLink* peer_link = find_link(link);
-  return peer_link == nullptr ? 0s : peer_link->get_peer_scheduling_delay();
+  return peer_link == nullptr ? request_age : peer_link->get_silence(request_age);
 }
 
 std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
   const PeerLink* peer_link = find_link(link);
   return peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kStoreVersion2) ? 2
                                                                                                          : 1;
-}
-
-// A datagram needs no acknowledgement, so it leaves however late this server reads its socket.
-void PeerRouter::report_overload() {
-  constexpr int kReportCount = 5;  // At 30% loss, all are lost once in 400 times.
-  if (context_.now < next_overload_report_time_) return;
-  // Without a client that fails over, only a silence of a log group's default member_timeout has an effect.
-  const Duration max_silence = context_.has_served_failover_client ? kOverloadReportLifetime : 2s;
-  next_overload_report_time_ = context_.now + max_silence / kReportCount + context_.scheduling_delay;
-  for (const ConnectionHandle handle : store_links_) {
-    if (PeerLink* link = find_link(PeerLinkId{handle.get_value()}))
-      link->send_datagram({.body = StoreMessage{}});
-  }
 }
 
 // --- Routing ---
@@ -273,7 +255,6 @@ void PeerRouter::handle_event(const Event& event) {
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
     offers_.remove_link(event.handle);
-    store_links_.erase(event.handle);
     handle_link_failure(*peer, {closed->reason_code, closed->reason});
     if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)
       context_.use_replicated_store().handle_link_failure(PeerLinkId{event.handle.get_value()});
@@ -285,9 +266,6 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
     peer->keep_alive();
-    store_links_.insert(link);
-    // Clients take late commits for silence, and the answer to a member's ping may wait behind the entries.
-    if (context_.recorder.get_wait_start_time() <= context_.now - kMinReportedOverload) report_overload();
     return context_.use_replicated_store().handle_message(PeerLinkId{link.get_value()}, peer->key.name,
                                                           store_message->data);
   }

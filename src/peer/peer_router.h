@@ -13,9 +13,6 @@ namespace hst::core {
 // Owns an endpoint's peer links, and routes their messages to the handoffs and the replicated store.
 class PeerRouter final : public PeerNetwork {
  public:
-  // The least silence that a log group requires for a failover.
-  static constexpr Duration kMinReportedOverload = 20ms;
-
   PeerRouter(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
   ~PeerRouter();
 
@@ -25,8 +22,6 @@ class PeerRouter final : public PeerNetwork {
   PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();
-  // Tells the store's peers that this server runs, although their messages may wait or be dropped.
-  void report_overload();
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
                                           ConnectionHandle source);
@@ -45,12 +40,8 @@ class PeerRouter final : public PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
-  std::uint64_t get_received_size(PeerLinkId link) const override;
-  Duration get_peer_scheduling_delay(PeerLinkId link) const override;
+  Duration get_silence(PeerLinkId link, Duration request_age) const override;
   std::uint32_t get_store_version(PeerLinkId link) const override;
-  Duration get_max_answer_time() const override {
-    return context_.link_load.get_max_answer_time(context_.now);
-  }
 
  private:
   struct Peer;
@@ -83,8 +74,6 @@ class PeerRouter final : public PeerNetwork {
   ConnectionTable& table_;
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
-  absl::btree_set<ConnectionHandle> store_links_;  // Those that have brought a message for the store.
-  TimePoint next_overload_report_time_ = kImmediately;
   OfferQueue offers_;
   BacklogTimer backlog_timer_;  // Valid while an offer is queued.
 };

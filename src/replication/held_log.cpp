@@ -166,7 +166,6 @@ void HeldLog::run_update(bool is_tick) {
   const std::pair term(get_generation().number, get_replica().get_promised_term());
   if (std::exchange(proposal_term_, term) != term) {
     proposals_.mark_all_unsent();
-    ++terms_since_commit_;
   }
   if (needs_leader()) seek_leader();
   consensus_->update_role(writer_.poll_synced_state());
@@ -236,10 +235,7 @@ void HeldLog::seek_leader() {
   Follower* follower = consensus_->find_follower();
   if (!follower || !get_group().get_local_slot()) return;
   if (is_own() && !table_.is_sealed()) return consensus_->campaign(0s);
-  // A leader appears silent while it sends a large entry on a slow link, and each new term starts that again.
-  const Duration::rep failed_round_count = terms_since_commit_ / 3;
-  const Duration min_silence =
-      owner_monitor_.get_min_silence() * (1 + failed_round_count * failed_round_count);
+  const Duration min_silence = owner_monitor_.get_min_silence();
   // A working leader refuses the pre-vote, and sends the Append that renews the copy.
   if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
   // A stopping node has no members to offer.
@@ -315,7 +311,6 @@ void HeldLog::start_generation(Replica replica) {
 
 void HeldLog::apply_committed_entries() {
   if (applied_index_ >= get_replica().get_commit_index()) return;
-  terms_since_commit_ = 0;
   // The storage learns of the commit before a CloseCommand replaces the replica.
   writer_.write_changes(get_mutable_replica());
   while (applied_index_ < get_replica().get_commit_index()) {

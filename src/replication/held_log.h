@@ -27,6 +27,7 @@ class HeldLog {
   const Generation& get_generation() const { return get_group().get_generation(); }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
+  bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
   // Whether it has been sealed for answer_retention, and all its accounts have left.
   bool has_expired() const {
     return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty();
@@ -97,7 +98,6 @@ class HeldLog {
   ReplicaWriter writer_;
   OwnershipTable table_;
   std::uint64_t applied_index_;
-  Duration::rep terms_since_commit_ = 0;
   std::uint64_t recovered_commit_index_ = 0;
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.

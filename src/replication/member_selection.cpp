@@ -83,20 +83,11 @@ void MemberSelector::handle_node_change() {
   candidates_ = rank_candidates(config.nodes, config.node_name);
 }
 
-// The nodes of a large cluster do not start within member_timeout of each other. Substitutes for the late
-// ones would cost each node a dozen links and several generations.
-bool MemberSelector::may_be_starting(const Peer& peer) const {
-  constexpr Duration kNodeStartTime = 30ms;  // On a machine that starts many nodes.
-  return peer.get_incarnation() == Incarnation{} &&
-         context_.schedule.get_running_time() < std::ssize(context_.config.nodes) * kNodeStartTime;
-}
-
 // A node that has not been asked yet counts as serving, so that it gets asked.
 Suitability MemberSelector::get_suitability(const LogNode& node, const Peer& peer, bool is_member) const {
   using enum Suitability;
   const NodeHealth health = context_.peers.is_responsive(peer) ? peer.get_health() : NodeHealth{};
-  if ((context_.peers.is_silent(peer) && !may_be_starting(peer)) || health.is_disk_failed)
-    return is_member ? kUnusableMember : kUnusable;
+  if (context_.peers.is_silent(peer) || health.is_disk_failed) return is_member ? kUnusableMember : kUnusable;
   // A stopping node waits only for the groups that it is in already.
   if (health.state == LogNodeState::kStopping) return is_member ? kStoppingMember : kUnusable;
   if (node.is_draining || health.state == LogNodeState::kDraining)

@@ -26,7 +26,6 @@ class MemberSelector {
   std::optional<std::vector<Member>> select_members(const std::vector<Member>& current_members);
 
  private:
-  bool may_be_starting(const Peer& peer) const;
   Suitability get_suitability(const LogNode& node, const Peer& peer, bool is_member) const;
   // This node is the first.
   std::vector<MemberOption> list_options(const std::vector<Member>& current_members) const;

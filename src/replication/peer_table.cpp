@@ -30,9 +30,8 @@ void PeerTable::set_local_health(NodeHealth health) {
 
 void PeerTable::handle_message(PeerLinkId link_id, const std::string& peer_name, ByteView input) {
   Link& link = get_link(link_id, peer_name);
-  if (link.is_closed) return;
-  if (input.empty())
-    return record_activity(link, schedule_.get_time() + PeerNetwork::kOverloadReportLifetime);
+  // Earlier releases report overload with an empty message.
+  if (link.is_closed || input.empty()) return;
   std::optional<Message> message = decode_message(input);
   const auto* heartbeat = message ? std::get_if<Heartbeat>(&*message) : nullptr;
   if (heartbeat && link.incarnation == Incarnation{}) link.incarnation = heartbeat->incarnation;
@@ -85,11 +84,8 @@ void PeerTable::handle_heartbeat(Link& link, const Heartbeat& heartbeat) {
   if (std::exchange(peer.health_, heartbeat.health) != heartbeat.health) schedule_.request_tick();
   if (heartbeat.is_ping) {
     send_heartbeat(link.messages, /*is_ping=*/false);
-  } else if (std::exchange(peer.is_ping_unanswered_, false)) {
-    // The estimate at most doubles, because a sample may include retransmissions or a pause of the peer.
-    const Duration sample = schedule_.get_time() - peer.ping_time_;
-    peer.rtt_ = std::min<Duration>(sample, 2 * peer.rtt_ + 1ms);
-    peer.is_rtt_growing_ = peer.rtt_ < sample;
+  } else {
+    peer.is_ping_unanswered_ = false;
   }
 }
 
@@ -113,34 +109,14 @@ void PeerTable::flush_links() {
   }
 }
 
-void PeerTable::sample_link_input() {
-  const TimePoint now = schedule_.get_time();
-  if (now < next_sample_time_) return;
-  next_sample_time_ = now + kProbeInterval;
-  for (auto& [id, link] : links_) {
-    if (!link.peer.is_ping_unanswered_) continue;
-    const std::uint64_t size = network_->get_received_size(id);
-    if (std::exchange(link.received_size, size) < size) record_activity(link, now);
-    // The ping may be queued behind a large message, which the peer's transport is acknowledging.
-    const std::size_t backlog_size = link.messages.get_backlog_size();
-    if (std::exchange(link.backlog_size, backlog_size) > backlog_size && backlog_size > 0)
-      record_activity(link, now);
-    // If the waits are distributed exponentially, one in 3,000 is longer.
-    if (link.peer.link_ == &link.messages)
-      link.peer.max_core_wait_ = 4 * network_->get_peer_scheduling_delay(id);
-  }
-}
-
-void PeerTable::record_activity(const Link& link, TimePoint time) {
-  if (link.incarnation == link.peer.incarnation_)
-    link.peer.activity_time_ = std::max(link.peer.activity_time_, time);
-}
-
 void PeerTable::close_unused_links() {
   // Longer than any interval of heartbeats or repair rounds.
   constexpr Duration kIdleTimeout = 1min;
   for (auto& [id, link] : links_) {
-    if (!link.is_closed && schedule_.get_time() >= link.receive_time + kIdleTimeout) close_link(link);
+    // The answers to this node's messages may use another link.
+    const TimePoint use_time = std::max(
+        link.receive_time, link.peer.link_ == &link.messages ? link.peer.receive_time_ : TimePoint::min());
+    if (!link.is_closed && schedule_.get_time() >= use_time + kIdleTimeout) close_link(link);
   }
 }
 
@@ -186,11 +162,10 @@ void PeerTable::send_ping(Peer& peer, Duration min_interval) {
   send_heartbeat(*peer.link_, /*is_ping=*/true);
 }
 
-// Any message shows that the peer runs, its own ping included. Pings then only keep the RTT current.
+// Any message shows that the peer runs, its own ping included.
 void PeerTable::monitor_peer(Peer& peer) {
-  const Duration interval = kHeartbeatInterval + (get_member_timeout() - member_timeout_) / 2;
-  const bool is_ping_needed = peer.is_rtt_growing_ || schedule_.get_time() >= peer.receive_time_ + interval;
-  send_ping(peer, is_ping_needed ? interval : kQuietInterval);
+  if (!peer.link_ || peer.receive_time_ <= schedule_.get_time() - kHeartbeatInterval)
+    send_ping(peer, kHeartbeatInterval);
 }
 
 std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
@@ -199,17 +174,21 @@ std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
 
 Duration PeerTable::get_silence(const Peer& peer) const {
   if (!peer.is_ping_unanswered_) return 0s;
-  const TimePoint start_time =
-      std::max({peer.ping_time_ + peer.rtt_, peer.receive_time_, peer.activity_time_});
-  return std::max<Duration>(schedule_.get_time() - start_time - peer.max_core_wait_, 0s);
+  // Unlike the links' time, this one omits the pauses of this process.
+  const Duration request_age = schedule_.get_time() - std::max(peer.ping_time_, peer.receive_time_);
+  Duration silence = request_age;
+  for (const auto& [id, link] : links_) {
+    if (&link.peer == &peer && !link.is_closed && link.incarnation == peer.incarnation_)
+      silence = std::min(silence, network_->get_silence(id, request_age));
+  }
+  return silence;
 }
 
 bool PeerTable::is_responsive(const Peer& peer) const {
-  // A monitored peer becomes silent before its last message has this age.
-  const Duration max_age = 2 * kHeartbeatInterval + peer.rtt_ + peer.max_core_wait_ + get_member_timeout();
-  return &peer == &local_peer_ ||
-         (peer.incarnation_ != Incarnation{} && !is_silent(peer) &&
-          schedule_.get_time() < std::max(peer.receive_time_, peer.activity_time_) + max_age);
+  // A monitored peer gets a ping long before its last message has this age.
+  const Duration max_age = 2 * kHeartbeatInterval + member_timeout_;
+  const TimePoint check_time = peer.is_ping_unanswered_ ? peer.ping_time_ : schedule_.get_time();
+  return &peer == &local_peer_ || (peer.receive_time_ > check_time - max_age && !is_silent(peer));
 }
 
 }  // namespace hst::replication

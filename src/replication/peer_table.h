@@ -38,12 +38,8 @@ class Peer {
   bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.
   TimePoint next_open_time_ = TimePoint::min();
   TimePoint receive_time_ = TimePoint::min();
-  TimePoint activity_time_ = TimePoint::min();  // Up to which new bytes or an overload report show it alive.
   TimePoint ping_time_ = TimePoint::min();
   bool is_ping_unanswered_ = false;
-  Duration max_core_wait_{};  // For which its process may not run, as far as it has reported overload.
-  Duration rtt_{};
-  bool is_rtt_growing_ = true;  // The latest sample exceeded `rtt_`.
 };
 
 class PeerListener {
@@ -78,8 +74,6 @@ class PeerTable {
   // Whether the network has capacity for a queued message.
   bool can_flush_links() const;
   void flush_links();
-  // A large message, or one behind a lost packet, may take long. Its first bytes end the silence already.
-  void sample_link_input();
   void close_unused_links();
 
   Peer& get_peer(const std::string& name) { return peers_.try_emplace(name, name).first->second; }
@@ -101,10 +95,10 @@ class PeerTable {
   std::size_t get_backlog_size(const Peer& peer) const;
   // Whether an earlier answer with entries may still be on its way, so that a repeated request should wait.
   bool has_large_backlog(const Peer& peer) const { return get_backlog_size(peer) >= std::size_t{64} << 10; }
-  // For how long an answer has been overdue, without any other input.
+  // For how long the answer to a ping has been overdue, according to the failure detectors of all its links.
   Duration get_silence(const Peer& peer) const;
   // A peer that has not been monitored for long is neither silent nor responsive.
-  bool is_silent(const Peer& peer) const { return get_silence(peer) >= get_member_timeout(); }
+  bool is_silent(const Peer& peer) const { return get_silence(peer) >= member_timeout_; }
   bool is_responsive(const Peer& peer) const;
   // Whether `peer` can vote and acknowledge.
   bool is_usable(const Peer& peer) const {
@@ -125,8 +119,6 @@ class PeerTable {
     Peer& peer;
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first Heartbeat.
-    std::uint64_t received_size = 0;
-    std::size_t backlog_size = 0;
     bool is_closed = false;
   };
 
@@ -136,14 +128,9 @@ class PeerTable {
     link.send_message(buffer_);
     may_have_queue_ |= link.has_queue();
   }
-  // An overload of all links must not make their peers look dead.
-  Duration get_member_timeout() const {
-    return network_ == nullptr ? member_timeout_ : std::max(member_timeout_, network_->get_max_answer_time());
-  }
   Link& get_link(PeerLinkId link_id, const std::string& peer_name);
   void open_link(Peer& peer);
   void close_link(Link& link);
-  static void record_activity(const Link& link, TimePoint time);
   void detach_link(Link& link);
   void send_heartbeat(MessageLink& link, bool is_ping);
   void dispatch_message(Link& link, const Message& message);
@@ -158,7 +145,6 @@ class PeerTable {
   std::map<std::string, Peer> peers_;
   Peer& local_peer_;
   std::map<PeerLinkId, Link> links_;
-  TimePoint next_sample_time_ = TimePoint::min();
   bool may_have_queue_ = false;  // Otherwise no wake-up needs to visit `links_`.
   Bytes buffer_;
 };

@@ -73,7 +73,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
            context.peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       context.peers.flush_links();
-      context.peers.sample_link_input();
       if (is_tick) {
         context.peers.close_unused_links();
         publish_health();
@@ -402,6 +401,11 @@ const Secret* ReplicatedLog::find_log_secret(Incarnation incarnation) const {
 DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                            QueryKind query, Duration failover_timeout) {
   return implementation_->registry.answer_query(ownership, positions, query, failover_timeout);
+}
+
+bool ReplicatedLog::is_owner_active(Incarnation log, Duration failover_timeout) const {
+  const HeldLog* held_log = implementation_->registry.find_log(log);
+  return held_log != nullptr && held_log->is_owner_active(failover_timeout);
 }
 
 ResumeResult ReplicatedLog::request_resume(const ResumeRequest& request) {

@@ -20,16 +20,13 @@ class Schedule {
  public:
   static constexpr Duration kTickInterval = 250ms;
 
-  void start(TimePoint driver_time) {
-    start_time_ = driver_time_ = now_ = deadline_ = next_tick_time_ = driver_time;
-  }
+  void start(TimePoint driver_time) { driver_time_ = now_ = deadline_ = next_tick_time_ = driver_time; }
   void advance_time(TimePoint driver_time) {
     if (driver_time <= driver_time_) return;
     const Duration elapsed_time = driver_time - std::exchange(driver_time_, driver_time);
     now_ = std::min(now_ + elapsed_time, std::max(now_, deadline_) + kMaxLateness);
   }
   TimePoint get_time() const { return now_; }
-  Duration get_running_time() const { return now_ - start_time_; }
   TimePoint get_driver_time() const { return driver_time_; }
   TimePoint get_driver_deadline() const { return driver_time_ + (std::max(deadline_, now_) - now_); }
 
@@ -59,7 +56,6 @@ class Schedule {
   // A few scheduler time slices. A longer delay after a deadline means that the process did not run.
   static constexpr Duration kMaxLateness = 10ms;
 
-  TimePoint start_time_;
   TimePoint driver_time_;
   TimePoint now_;
   TimePoint deadline_;

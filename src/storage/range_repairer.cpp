@@ -13,14 +13,8 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleRoundInterval = 10s;
 constexpr Duration kRepairRoundInterval = 1s;
 constexpr Duration kMinRoundInterval = 50ms;
-// The rounds keep the links busy for at most a tenth of the time.
-constexpr int kReplyTimesPerRound = 10;
-// A drain waits for about five rounds in sequence.
-constexpr int kLeavingReplyTimesPerRound = 3;
 // A link's handshake and a round trip, at 30% loss.
 constexpr Duration kInventoryTimeout = 2s;
-// The same in reply times. Under overload, each round would otherwise start another candidate's handshake.
-constexpr int kReplyTimesPerTimeout = 20;
 // At about 100 bytes each, far below the size of a message.
 constexpr std::size_t kMaxLogsPerRequest = 256;
 
@@ -41,7 +35,6 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
       round_(storage.get_incarnation().get_value()),
       cluster_change_time_(now),
       round_start_(now),
-      min_round_interval_(kMinRoundInterval),
       deadline_(now + kMinRoundInterval) {}
 
 // A node whose disk has failed is silent, so the others replace its copies after repair_delay.
@@ -56,7 +49,7 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
                         },
                         [&](InventoryReply& reply) {
                           discard_early_expiry(reply.logs, expiry_time, storage_.get_time());
-                          handle_reply(node_name, reply, now);
+                          handle_reply(node_name, reply);
                         },
                         [&](const CopyRequest& request) { receiver_.store_copy(node_name, request, now); },
                         [&](const CopyConfirmation& confirmation) {
@@ -91,7 +84,7 @@ void RangeRepairer::handle_cluster_change(TimePoint now) {
 
 void RangeRepairer::schedule_round(TimePoint time) {
   needs_next_round_ = true;
-  if (!round_logs_) deadline_ = std::min(deadline_, std::max(time, round_start_ + min_round_interval_));
+  if (!round_logs_) deadline_ = std::min(deadline_, std::max(time, round_start_ + kMinRoundInterval));
 }
 
 std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
@@ -145,19 +138,11 @@ void RangeRepairer::answer_request(const std::string& node_name, const Inventory
   send_message(host_, node_name, reply, InventoryTrailer{storage_.get_expiry_time()});
 }
 
-void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply, TimePoint now) {
+void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply) {
   const auto entry = peers_.find(node_name);
   if (!round_logs_ || reply.round != round_ || entry == peers_.end() ||
       entry->second.pending_reply_count == 0)
     return;
-  // If even the first reply is slow, the cluster is overloaded.
-  if (std::exchange(answered_round_, round_) != round_) {
-    min_round_interval_ =
-        std::clamp((is_leaving() ? kLeavingReplyTimesPerRound : kReplyTimesPerRound) * (now - round_start_),
-                   kMinRoundInterval, kInventoryTimeout);
-  }
-  deadline_ = round_start_ + std::clamp(kReplyTimesPerTimeout * (now - round_start_),
-                                        deadline_ - round_start_, 3 * kInventoryTimeout);
   Peer& peer = entry->second;
   for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
   --pending_reply_count_;
@@ -254,7 +239,7 @@ void RangeRepairer::finish_round(TimePoint now) {
   // A repair needs a few rounds in sequence. They are frequent at first, and add at most a quarter to a long
   // one.
   const Duration repair_interval =
-      std::max(std::min((now - cluster_change_time_) / 4, kRepairRoundInterval), min_round_interval_);
+      std::clamp((now - cluster_change_time_) / 4, kMinRoundInterval, kRepairRoundInterval);
   const bool is_active = is_under_replicated || is_leaving() || has_cluster_changed_recently();
   deadline_ = now + (is_active ? repair_interval : kIdleRoundInterval);
   if (needs_next_round_ || !outdated_logs_.empty()) schedule_round(now);

@@ -46,7 +46,7 @@ class RangeRepairer {
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
-  void handle_reply(const std::string& node_name, const InventoryReply& reply, TimePoint now);
+  void handle_reply(const std::string& node_name, const InventoryReply& reply);
   void learn_facts(const LogDescription& own, const LogDescription& other);
 
   bool is_leaving() const;
@@ -79,9 +79,7 @@ class RangeRepairer {
   std::uint64_t closing_count_ = 0;
   TimePoint cluster_change_time_;
   TimePoint round_start_;
-  Duration min_round_interval_;
-  std::uint64_t answered_round_ = 0;  // The latest one with a reply.
-  TimePoint deadline_;                // To finish the current round, or to start the next.
+  TimePoint deadline_;  // To finish the current round, or to start the next.
 };
 
 }  // namespace hst::storage

@@ -105,6 +105,8 @@ struct GroupQueryPacket {
 // Unless `state` is kPending, a committed fence has ended the ownership in `question`.
 struct GroupReplyPacket {
   static constexpr std::uint8_t kType = 0x85;
+  // As the `end_offset` of a pending answer: the sender has just had a message from the owner.
+  static constexpr StreamOffset kOwnerIsActive{1};
   StatusQuestion question;
   std::uint64_t queried_version = 0;
   std::uint8_t member_index = 0;

@@ -36,7 +36,6 @@ void Process::send_message(PeerLinkId link, ByteView message) {
   delay += cluster.options_.byte_duration * (cluster.get_untransferred_size(end) + message.size());
   end.output.emplace_back(cluster.now_ + delay, Bytes(message.begin(), message.end()));
   end.backlog_size += message.size();
-  end.sent_size += message.size();
   ++sent_message_count;
   sent_size += message.size();
   EXPECT_LE(message.size(), kMaxMessageSize);
@@ -47,11 +46,13 @@ std::size_t Process::get_backlog_size(PeerLinkId link) const {
   return cluster.get_untransferred_size(cluster.links_.at(link).get_end(*this));
 }
 
-std::uint64_t Process::get_received_size(PeerLinkId link) const {
-  if (cluster.options_.byte_duration == 0s) return 0;
-  const auto& ends = cluster.links_.at(link).ends;
-  const TestCluster::LinkEnd& sender = ends[ends[0].process == this ? 1 : 0];
-  return sender.sent_size - cluster.get_untransferred_size(sender);
+// A link that is transferring bytes carries packets in both directions.
+Duration Process::get_silence(PeerLinkId link, Duration request_age) const {
+  const auto is_transferring = [&](const TestCluster::LinkEnd& end) { return !end.output.empty(); };
+  return cluster.options_.byte_duration > 0s &&
+                 std::ranges::any_of(cluster.links_.at(link).ends, is_transferring)
+             ? 0s
+             : request_age;
 }
 
 std::uint32_t Process::get_store_version(PeerLinkId link) const {

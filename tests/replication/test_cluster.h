@@ -25,7 +25,7 @@ struct Process final : PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
-  std::uint64_t get_received_size(PeerLinkId link) const override;
+  Duration get_silence(PeerLinkId link, Duration request_age) const override;
   std::uint32_t get_store_version(PeerLinkId link) const override;
 
   bool is_running() const { return log && !is_paused; }
@@ -112,7 +112,6 @@ class TestCluster {
     Process* process = nullptr;  // Null at the target until the handshake, and after the failure is reported.
     std::deque<std::pair<TimePoint, Bytes>> output;  // With the arrival times.
     std::size_t backlog_size = 0;
-    std::uint64_t sent_size = 0;
   };
   struct Link {
     std::array<LinkEnd, 2> ends;

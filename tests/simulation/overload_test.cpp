@@ -210,18 +210,16 @@ TEST(OverloadTest, ADeferredLogonIsRefusedAboutOnce) {
   EXPECT_LT(refusals_per_logon, 1.2);
 }
 
-TEST(OverloadTest, OrdersCollapseAfterAPauseOnlyWithoutTheIngressQueue) {
+TEST(OverloadTest, OrdersRecoverAfterAPause) {
   constexpr int kOrderRate = kOrderCapacity / 2 * 65 / 100;
-  for (const bool queues_datagrams : {false, true}) {
-    OverloadedVenue venue({.queues_datagrams = queues_datagrams, .cpu_slowdown = 2});
-    venue.connect_terminals(4000);
-    venue.run_orders(kOrderRate, 500ms);
-    const std::uint64_t normal_count = venue.count_waiting_orders();
-    venue.pause_gateway(300ms);
-    // The spare 35% of the CPU serve the backlog in under 600 ms.
-    venue.run_orders(kOrderRate, 300ms + 600ms + 1s);
-    EXPECT_EQ(venue.count_waiting_orders() < 2 * normal_count, queues_datagrams);
-  }
+  OverloadedVenue venue({.cpu_slowdown = 2});
+  venue.connect_terminals(4000);
+  venue.run_orders(kOrderRate, 500ms);
+  const std::uint64_t normal_count = venue.count_waiting_orders();
+  venue.pause_gateway(300ms);
+  // The spare 35% of the CPU serve the backlog in under 600 ms.
+  venue.run_orders(kOrderRate, 300ms + 600ms + 1s);
+  EXPECT_LT(venue.count_waiting_orders(), 2 * normal_count);
 }
 
 TEST(OverloadTest, OrdersAtFourTimesTheCapacityCauseNoFailover) {
