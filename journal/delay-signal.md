@@ -36,6 +36,17 @@ hold on queries and four limits on datagram counts went with it.
 The cause was stale probes: each connection had 30 to 100 of them queued, so a round over 4,000 connections took seconds, and they all kept probing meanwhile.
 Turns of 12 datagrams fixed that test, but sent more replies, so goodput on a quarter of a core fell from about 17,000 to 13,137 orders/s. Skipping the packets without data that have been repeated since passes both, with 19,072 orders/s.
 
+**Replies to queries.** The quantum measures handling, but a query costs mostly its reply. The load simulator showed the effect where each datagram also costs 40 µs of network time, which the tests above do not model:
+
+| Rule for queries, 4 to 8 seeds | p99 failover delay | Goodput at 30% loss, `failover_timeout` 100 ms |
+|---|---|---|
+| Before this scheduler | 0.9 s | 90% |
+| Only their quantum | 5.2 s | 72% |
+| None while cleartext replies are unsent | 4.8 s | 84% |
+| None while any output is unsent | 0.51 s | 98% |
+| The same for established connections too | 0.47 s | 98% |
+| One while any output is unsent (kept, because a busy member must still answer) | 0.47 s | 98% |
+
 ## Batching by load
 
 The interval of a sixteenth of the clients' RTT is deleted. We tried replacing it by four times the mean wait of a datagram (the commit "Measure one delay, and schedule input by CPU time").

@@ -141,15 +141,19 @@ void Dispatcher::handle_queued_datagrams(bool is_socket_backlogged) {
   for (const TrafficClass traffic_class : kQueuedClasses) {
     // The answer of the owner that a query suspects may be among the unread datagrams.
     if (traffic_class == TrafficClass::kQuery && is_socket_backlogged) continue;
-    while (ingress_queue_.has_datagrams(traffic_class) && work_scheduler_.has_time(traffic_class))
-      handle_queued_batch(traffic_class);
+    while (ingress_queue_.has_datagrams(traffic_class) && work_scheduler_.has_time(traffic_class)) {
+      // A query costs mostly its reply, which would delay the orders and resumes that are waiting to be sent.
+      const bool is_limited = traffic_class == TrafficClass::kQuery && has_unsent_output_;
+      handle_queued_batch(traffic_class, is_limited ? 1 : kPrefetchBatchSize);
+      if (is_limited) break;
+    }
   }
   socket_delay_.finish_round(context_.now);
   connection_delay_.finish_round(context_.now);
   update_queue_delay();
 }
 
-void Dispatcher::handle_queued_batch(TrafficClass traffic_class) {
+void Dispatcher::handle_queued_batch(TrafficClass traffic_class, std::size_t max_count) {
   absl::InlinedVector<IngressQueue::Datagram, kPrefetchBatchSize> storage;
   absl::InlinedVector<ReceivedDatagram, kPrefetchBatchSize> batch;
   do {
@@ -159,7 +163,7 @@ void Dispatcher::handle_queued_batch(TrafficClass traffic_class) {
     if (traffic_class == TrafficClass::kEstablished &&
         !ingress_queue_.has_flow_backlog(datagram.classification.route))
       connection_delay_.add_wait(context_.now - datagram.arrival_time);
-  } while (batch.size() < kPrefetchBatchSize && !storage.back().classification.first_flight &&
+  } while (batch.size() < max_count && !storage.back().classification.first_flight &&
            ingress_queue_.has_datagrams(traffic_class));
   prefetch_batch(table_, context_.scheduler, batch);
   for (const auto& [source, payload] : batch) handle_datagram(source, payload);
@@ -263,7 +267,7 @@ std::optional<Event> Dispatcher::poll_event() {
 std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
   HST_CHECK(buffer.size() >= kMaxDatagramSize, "buffer size={} is below kMaxDatagramSize={}", buffer.size(),
             kMaxDatagramSize);
-  has_round_ended_ = true;
+  has_round_ended_ = has_unsent_output_ = true;
   store_poller_.submit_due_batch();
   dispatch_pending();
   while (!context_.cleartext_datagrams.empty() || context_.scheduler.has_ready()) {
@@ -272,6 +276,7 @@ std::optional<Transmit> Dispatcher::poll_transmit(MutableByteView buffer) {
     // A target has no destination until it has validated the client's address. Its packets count as lost.
     if (transmit && transmit->destination.port != 0) return count_transmit(transmit);
   }
+  has_unsent_output_ = false;
   return std::nullopt;
 }
 

@@ -49,7 +49,7 @@ class Dispatcher {
   void report_queued_link(const SocketAddress& source, ByteView datagram);
   bool try_handle_at_once(const IngressQueue::Classification& classification,
                           const ReceivedDatagram& datagram);
-  void handle_queued_batch(TrafficClass traffic_class);
+  void handle_queued_batch(TrafficClass traffic_class, std::size_t max_count);
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
   bool should_defer_client(const IngressQueue::Classification& classification) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
@@ -71,6 +71,7 @@ class Dispatcher {
   IngressQueue ingress_queue_;
   WorkScheduler work_scheduler_{context_.config.cpu_clock};
   bool has_round_ended_ = false;
+  bool has_unsent_output_ = false;     // Whether the driver stopped before poll_transmit() was empty.
   std::size_t immediate_count_ = 0;    // The datagrams of this round that were not queued.
   DelaySignal socket_delay_;           // For peer links, whose datagrams wait only in the socket.
   DelaySignal connection_delay_;       // For established connections.
