@@ -122,6 +122,32 @@ void add_replication_status(Output& output, const OperationResult& result) {
     output.text += fmt::format("under-replicated logs: {}\n", under_replicated_count);
 }
 
+// A node that has lost contact with a consumer overestimates its lag.
+void add_consumers(Output& output, const OperationResult& result) {
+  std::map<std::string, FeedConsumerStatus> consumers;
+  std::optional<Duration> retained_duration;
+  for (const auto& [name, reply] : result.replies) {
+    if (const Duration duration = std::get<NodeStatus>(reply).retained_duration; duration > Duration{})
+      retained_duration = std::min(retained_duration.value_or(duration), duration);
+    for (const FeedConsumerStatus& report : std::get<NodeStatus>(reply).consumers) {
+      FeedConsumerStatus& consumer = consumers.try_emplace(report.name, report).first->second;
+      consumer.is_connected |= report.is_connected;
+      consumer.lag = std::min(consumer.lag, report.lag);
+    }
+  }
+  output.json["retained_s"] = retained_duration ? Json(to_seconds(*retained_duration)) : Json();
+  if (retained_duration)
+    output.text += fmt::format("retention keeps the last {:.1f}s\n", to_seconds(*retained_duration));
+  output.json["consumers"] = Json::array();
+  for (const auto& [name, consumer] : consumers) {
+    output.add_row(
+        "consumers",
+        {{"name", name}, {"is_connected", consumer.is_connected}, {"lag_s", to_seconds(consumer.lag)}},
+        fmt::format("feed consumer {:?}: {}, lag {:.1f}s", name,
+                    consumer.is_connected ? "connected" : "disconnected", to_seconds(consumer.lag)));
+  }
+}
+
 }  // namespace
 
 NodeStatus get_node_status(const OperationResult& result, const std::string& name) {
@@ -154,6 +180,7 @@ void print_status(OutputFormat format, const Directory& placement, const Operati
                                to_cell(status.connection_count), to_cell(status.order_rate), address));
   }
   add_replication_status(output, result);
+  add_consumers(output, result);
   output.add_failures(result);
   output.print_as(format);
 }

@@ -30,15 +30,24 @@ FeedCursor load_cursor(const std::filesystem::path& path) {
   }
 }
 
+FeedOptions make_feed_options(const FeedArguments& arguments, RecordPrinter& printer) {
+  constexpr std::size_t kMaxNameSize = 64;
+  FeedOptions options{.cursor = load_cursor(arguments.cursor_file),
+                      .account = arguments.account,
+                      .skip_missing_records = arguments.skips_missing_records,
+                      .name = arguments.consumer_name};
+  if (options.name.empty()) options.name = arguments.cursor_file.filename().string().substr(0, kMaxNameSize);
+  if (arguments.prints_events)
+    options.event_callback = std::bind_front(&RecordPrinter::print_event, &printer);
+  return options;
+}
+
 class FeedPrinter {
  public:
   FeedPrinter(const FeedArguments& arguments, RecordPrinter& printer)
       : arguments_(arguments),
         feed_(
-            loop_, arguments.cluster_file,
-            {.cursor = load_cursor(arguments.cursor_file),
-             .account = arguments.account,
-             .skip_missing_records = arguments.skips_missing_records},
+            loop_, arguments.cluster_file, make_feed_options(arguments, printer),
             [&printer](const FeedRecord& record) { printer.print_record(record); },
             [this] {
               RecordPrinter::flush_output();

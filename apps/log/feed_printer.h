@@ -10,6 +10,8 @@ struct FeedArguments {
   std::filesystem::path cluster_file;
   std::string account;
   bool is_following = false;
+  bool prints_events = false;
+  std::string consumer_name;
   std::filesystem::path cursor_file;
   bool skips_missing_records = false;
   Duration timeout = std::chrono::seconds{10};

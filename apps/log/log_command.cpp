@@ -35,6 +35,8 @@ int print_node_log(const std::filesystem::path& directory, std::string_view acco
 
 RecordFormat select_format(const LogArguments& arguments) {
   if (arguments.is_raw && arguments.is_hex) throw_invalid_input("--raw and --hex exclude each other");
+  if (arguments.is_raw && arguments.prints_events)
+    throw_invalid_input("--raw and --events exclude each other");
   if (arguments.is_raw) return RecordFormat::kData;
   return arguments.is_hex ? RecordFormat::kLineWithData : RecordFormat::kLine;
 }
@@ -43,8 +45,11 @@ int print_log(const LogArguments& arguments) {
   const ClusterConfig cluster = load_cluster_file(arguments.cluster_file);
   RecordPrinter printer(cluster.settings.application, select_format(arguments));
   if (arguments.name.empty()) return print_feed(arguments, printer);
-  if (arguments.is_following || !arguments.cursor_file.empty() || arguments.skips_missing_records)
-    throw_invalid_input("--follow, --cursor-file and --skip-missing read the cluster's feed; omit --name");
+  if (arguments.is_following || !arguments.cursor_file.empty() || arguments.skips_missing_records ||
+      arguments.prints_events || !arguments.consumer_name.empty())
+    throw_invalid_input(
+        "--follow, --events, --cursor-file, --consumer and --skip-missing read the cluster's feed; omit "
+        "--name");
   return print_node_log(cluster.get_node(arguments.name).log_directory, arguments.account, printer);
 }
 
@@ -68,8 +73,11 @@ Command make_log_command() {
            {"--account", &arguments->account, "Only the records of this account"},
            {"--raw", &arguments->is_raw, "Write only the payload bytes"},
            {"--hex", &arguments->is_hex, "End each line with the payload bytes in hexadecimal"},
+           {"--events", &arguments->prints_events, "Also print each session's start and end"},
            {"--follow", &arguments->is_following, "Keep printing new records until a signal"},
            {"--cursor-file", &arguments->cursor_file, "Continue from this file's cursor, and update it"},
+           {"--consumer", &arguments->consumer_name,
+            "Name in status and metrics; by default the cursor file's"},
            {"--skip-missing", &arguments->skips_missing_records, "Skip records that no reachable node holds"},
            {"--timeout", &arguments->timeout, "Without --follow, fail after this long without progress"}},
       .run = [arguments] { return print_log(*arguments); }};

@@ -18,16 +18,34 @@ void write_output(std::string_view text) {
 
 }  // namespace
 
-void RecordPrinter::print_record(const FeedRecord& record) {
-  if (format_ == RecordFormat::kData) return write_output(to_text(record.data));
-  const Duration time = record.commit_time.time_since_epoch();
+void RecordPrinter::start_line(std::chrono::sys_time<Duration> commit_time, ConnectionId connection) {
+  const Duration time = commit_time.time_since_epoch();
   // Formatting a date costs more than the rest of the line.
   if (const std::time_t second = time / std::chrono::seconds{1}; std::exchange(second_, second) != second)
     second_text_ = fmt::format("{:%FT%T}", fmt::gmtime(second));
   line_.clear();
-  append_text(FMT_COMPILE("{}.{:06}Z connection={:016x} epoch={} begin={} end={}"), second_text_,
-              time % std::chrono::seconds{1} / std::chrono::microseconds{1}, record.connection.get_value(),
-              record.epoch.get_value(), record.begin_offset.get_value(), record.end_offset.get_value());
+  append_text(FMT_COMPILE("{}.{:06}Z connection={:016x}"), second_text_,
+              time % std::chrono::seconds{1} / std::chrono::microseconds{1}, connection.get_value());
+}
+
+void RecordPrinter::print_event(const SessionEvent& event) {
+  start_line(event.commit_time, event.connection);
+  const bool is_end = event.kind == SessionEvent::Kind::kEnd;
+  fmt::format_to(fmt::appender(line_), " event=session_{} account={:?}", is_end ? "end" : "start",
+                 event.account);
+  if (is_end)
+    append_text(FMT_COMPILE(" final_offset={} cause={}"), event.offset.get_value(), to_string(event.cause));
+  if (event.reason_code != ReasonCode::kUnspecified)
+    append_text(FMT_COMPILE(" reason={}"), to_string(event.reason_code));
+  line_.push_back('\n');
+  write_output({line_.data(), line_.size()});
+}
+
+void RecordPrinter::print_record(const FeedRecord& record) {
+  if (format_ == RecordFormat::kData) return write_output(to_text(record.data));
+  start_line(record.commit_time, record.connection);
+  append_text(FMT_COMPILE(" epoch={} begin={} end={}"), record.epoch.get_value(),
+              record.begin_offset.get_value(), record.end_offset.get_value());
   if (record.account.empty()) {
     line_.append(std::string_view{record.begin_offset == StreamOffset{} ? " logon" : " empty"});
   } else {

@@ -19,12 +19,14 @@ class RecordPrinter {
       : application_(application), format_(format) {}
 
   void print_record(const FeedRecord& record);
+  void print_event(const SessionEvent& event);
   static void flush_output();
 
  private:
   void append_text(const auto& format, const auto&... values) {
     fmt::format_to(fmt::appender(line_), format, values...);
   }
+  void start_line(std::chrono::sys_time<Duration> commit_time, ConnectionId connection);
   void append_orders(ByteView stream_bytes);
 
   ApplicationKind application_;

@@ -14,13 +14,15 @@ inline constexpr Duration kDefaultCertificateValidity = std::chrono::days{365};
 // Creates the files that do not exist yet, and never replaces one.
 void create_missing_credentials(const ClusterConfig& cluster,
                                 Duration validity = kDefaultCertificateValidity);
-// Issues new node and operator certificates from the same authority. Status secrets stay.
+// Issues new node, operator and consumer certificates from the same authority. Status secrets stay.
 void rotate_certificates(const ClusterConfig& cluster, Duration validity = kDefaultCertificateValidity);
 // Signs with a key that verifiers already hold, so signers and verifiers may be one rotation apart.
 void rotate_token_keys(const ClusterConfig& cluster);
 
 std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster, std::string_view name);
 std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster);
+// The operator's if this process can read them, and otherwise the consumer's.
+std::shared_ptr<const Credentials> load_feed_credentials(const ClusterConfig& cluster);
 // Anonymous: needs only the authority certificate.
 std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster);
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "hst/credentials.h"
+#include "hst/feed_service.h"
 #include "hst/server.h"
 
 namespace hst {
@@ -110,6 +111,8 @@ struct NodeStatus {
   ReplicationStatus replication;             // Its `log` is zero without replication.
   std::uint64_t queried_generation = 0;      // ReplicatedLog::get_newest_generation() of `queried_log`.
   std::vector<std::string> key_revocations;  // Entries of the revocation list.
+  std::vector<FeedConsumerStatus> consumers;
+  Duration retained_duration{};  // FeedService::get_retained_duration().
 };
 
 struct LocatedConnection {
@@ -157,6 +160,8 @@ struct ControlReply {
 // Whether every member of the node's log group is current. True without replication.
 bool has_complete_log_group(const NodeStatus& status);
 bool is_operator(const PeerIdentity& peer, const ServerSettings& settings = {});
+// An operator or a consumer.
+bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings);
 // Throws Error if a value is out of range.
 void check_move_policy(const MovePolicy& policy);
 

@@ -166,6 +166,10 @@ class Endpoint {
   // messages, as it does for get_queue_delay().
   void set_input_delay(ConnectionHandle handle, Duration delay);
 
+  // With a replicated store, records that a session of `account` starts, and later that it has ended,
+  // wherever that happens. Call it at most once for a connection. It needs EndpointConfig::account_reader.
+  Status start_session(ConnectionHandle handle, std::string_view account);
+
   // --- Resumable state ---
 
   // A connection can be resumed only if one of these two calls follows its last consume(), write() and

@@ -92,6 +92,9 @@ struct EndpointConfig {
   // Target: decodes the state before the vote, and returns a reason to refuse it. The same value arrives
   // as an event if the handoff commits. By default every state is accepted.
   std::function<std::optional<Reason>(ConnectionHandle, const HandoffActivated&)> state_validator;
+  // Server: the account in an application state that the validator has accepted. A connection that arrives
+  // with an account continues the session that Endpoint::start_session() has started.
+  std::function<std::string(ByteView application_state)> account_reader;
   // Whether the server with this certificate name may have a peer link. By default all may.
   std::function<bool(const std::string& name)> peer_filter;
   // Server: the address that a client is told in place of another server's `public_address`, such as one in

@@ -14,7 +14,8 @@
 namespace hst {
 
 // Delivers each record once, and those of one connection in offset order, across handoffs, resumes and node
-// failures. It connects to every node with the operator's credentials, and reconnects by itself.
+// failures. It connects to every node with the operator's or the consumer's credentials, and reconnects by
+// itself.
 class Feed {
  public:
   // `loop` must outlive the feed, and runs `callback` for each record and `batch_callback` after each run of

@@ -18,8 +18,8 @@ struct FeedNode {
 
 class FeedClient {
  public:
-  // `endpoint` has an operator's credentials, and must outlive the client. `replica_count` is the cluster's.
-  // Throws Error if `options` are invalid.
+  // `endpoint` has an operator's or a consumer's credentials, and must outlive the client. `replica_count` is
+  // the cluster's. Throws Error if `options` are invalid.
   FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
              FeedCallback callback);
   ~FeedClient();

@@ -9,6 +9,12 @@ namespace hst {
 
 class LogSource;
 
+struct FeedConsumerStatus {
+  std::string name;
+  bool is_connected = false;
+  Duration lag{};  // The consumer has read all records that are older.
+};
+
 // It checks no identity, so only the events of connections that may read every record are passed to it.
 class FeedService {
  public:
@@ -22,6 +28,10 @@ class FeedService {
   // Call it once per iteration, after the events. It is cheap without a consumer.
   void serve_consumers(TimePoint now);
   TimePoint get_next_deadline() const;
+  // The connected consumers, and the named ones that this process has served.
+  std::vector<FeedConsumerStatus> list_consumers() const;
+  // The age of the newest record that this process has removed, or zero if it has removed none.
+  Duration get_retained_duration() const;
 
  private:
   struct Sessions;

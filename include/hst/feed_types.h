@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "hst/types.h"
+#include "hst/events.h"
 
 namespace hst {
 
@@ -20,6 +20,20 @@ struct FeedRecord {
   std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;  // By a server's clock.
 };
 using FeedCallback = std::function<void(const FeedRecord&)>;
+
+// A session starts with its logon and has one end, after all its records. A handoff or a resume is neither.
+struct SessionEvent {
+  enum class Kind : std::uint8_t { kStart, kEnd };
+  Kind kind = Kind::kStart;
+  std::string_view account;  // Valid during the callback.
+  ConnectionId connection;
+  StreamOffset offset;  // The end of the logon, or the final offset.
+  // For an end, as a server sees it: kCompleted, kClosedLocally, kClosedByPeer, kTimedOut, kFenced or
+  // kOwnerLost.
+  CloseCause cause = CloseCause::kCompleted;
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;
+};
 
 // How far a consumer has read each log. The default value is the start of the feed.
 struct FeedCursor {
@@ -50,6 +64,11 @@ struct FeedOptions {
   std::string account;  // If set, only the records of this account.
   // Continues behind records that no node holds any more, instead of blocking. That loses them.
   bool skip_missing_records = false;
+  // If set, it gets the selected accounts' session events, between the records. It needs a replica_count
+  // above 1.
+  std::function<void(const SessionEvent&)> event_callback;
+  // Identifies the consumer in status and metrics, also while it is down. At most 64 bytes.
+  std::string name;
 };
 
 struct FeedStatus {

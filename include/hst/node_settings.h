@@ -39,8 +39,9 @@ struct NodeSettings {
   // no reply depends on that count; turn it on to measure what account state costs (journal/accounts.md).
   bool has_account_state = false;
 
-  bool is_log_enabled = true;     // The key is "log".
-  std::size_t replica_count = 3;  // Copies of each log, the owner's included.
+  bool is_log_enabled = true;              // The key is "log".
+  std::size_t replica_count = 3;           // Copies of each log, the owner's included.
+  std::optional<Duration> resume_timeout;  // By default twice liveness_timeout.
   Duration repair_delay = std::chrono::minutes{10};
   // Both are unlimited, because the log is the only record of the placed orders.
   Duration log_retention = Duration::max();

@@ -38,6 +38,9 @@ struct ReplicatedLogConfig {
   // How long the final offset and the resumable state of an ended ownership are kept. It must exceed the sum
   // of the clients' liveness_timeout and final_offset_timeout.
   Duration answer_retention = std::chrono::minutes{5};
+  // How long a session whose ownership has ended may continue in another one, before the log group ends it.
+  // It must be less than answer_retention by more than seal_timeout.
+  Duration resume_timeout = std::chrono::seconds{60};
   // Absence after which a holder's closed generations are copied to another node.
   Duration repair_delay = std::chrono::minutes{10};
   DeliveryLogConfig storage;

@@ -7,6 +7,7 @@
 
 #include "hst/address.h"
 #include "hst/delivery_store.h"
+#include "hst/reason.h"
 
 namespace hst {
 
@@ -64,8 +65,21 @@ struct EndRecord {
   Retention retention = Retention::kState;
 };
 
+enum class CloseCause : std::uint8_t;
+
+// What an ownership knows of its connection's session: docs/session-events.md.
+struct SessionRecord {
+  enum class Kind : std::uint8_t { kStart, kUpdate, kEnd };
+  Kind kind = Kind::kUpdate;
+  std::string_view account;  // In an update, empty if the session has ended or is another ownership's.
+  StreamOffset offset;       // The delivered bytes end here.
+  CloseCause cause{};        // In an update, that of the end if no ownership follows.
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  ByteView handoff_target;  // The encoded ownership that may follow, or empty.
+};
+
 struct OwnershipRecord {
-  using Details = std::variant<ActivationRecord, OutputRecord, StateRecord, EndRecord>;
+  using Details = std::variant<ActivationRecord, OutputRecord, StateRecord, EndRecord, SessionRecord>;
   ConnectionId connection;
   Epoch epoch;
   Details details;
@@ -107,6 +121,7 @@ struct ResumeGranted {
   std::uint32_t state_version = 0;
   Bytes checkpoint;
   std::vector<Bytes> changes;
+  bool has_session_ended = false;  // The client lacks only the last acknowledgement.
 };
 using ResumeResult = std::variant<ResumePending, ResumeMisdirected, ResumeDenied, ResumeGranted>;
 

@@ -18,6 +18,8 @@ namespace hst {
 
 // The name in the operator's certificate that `hst init` issues.
 inline constexpr std::string_view kOperatorName = "operator";
+// And that in the consumer's.
+inline constexpr std::string_view kConsumerName = "consumer";
 
 // The values of the cluster file's [node] table that a Server uses.
 struct ServerSettings {
@@ -35,6 +37,8 @@ struct ServerSettings {
   Duration convergence_delay = std::chrono::seconds{3};
   // The names in the kClient certificates that may issue control requests and read the feed.
   std::vector<std::string> operators{std::string{kOperatorName}};
+  // Those that may only read the feed.
+  std::vector<std::string> consumers{std::string{kConsumerName}};
 };
 
 struct ServerConfig {

@@ -66,6 +66,12 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
     store_.append_ownership_record(record);
   }
 
+  std::size_t take_own_record_size() override {
+    const std::size_t size = store_.take_own_record_size();
+    observations_.has_open_batch |= size > 0;
+    return size;
+  }
+
   std::optional<OwnershipNotice> poll_notice() override {
     const std::optional<OwnershipNotice> notice = store_.poll_notice();
     if (notice && notice->local_fence) {

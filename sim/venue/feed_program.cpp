@@ -6,7 +6,7 @@
 namespace hst::sim {
 
 void FeedProgram::start_consumer() {
-  FeedOptions options;
+  FeedOptions options{.event_callback = std::bind_front(&FeedProgram::verify_event, this)};
   if (client_) options.cursor = parse_feed_cursor(format_feed_cursor(client_->get_cursor()));
   client_.emplace(endpoint_, options, ReplicatedLogConfig{}.replica_count,
                   std::bind_front(&FeedProgram::verify_record, this));
@@ -29,6 +29,10 @@ void FeedProgram::verify_record(const FeedRecord& record) {
   SIM_REQUIRE(record.begin_offset == end_offset, "feed: ID {:x}: a record at {} follows offset {}",
               record.connection.get_value(), record.begin_offset.get_value(), end_offset.get_value());
   end_offset = record.end_offset;
+  const auto session = sessions_.find(record.connection);
+  SIM_REQUIRE(session == sessions_.end() ? record.account.empty() : !session->second.has_ended,
+              "feed: ID {:x}: the record at {} is outside its session", record.connection.get_value(),
+              record.begin_offset.get_value());
   if (record.account.empty()) return;
   const auto terminal = std::ranges::find(venue_.terminals, record.connection, &TerminalHistory::id);
   SIM_REQUIRE(
@@ -39,6 +43,34 @@ void FeedProgram::verify_record(const FeedRecord& record) {
       record.begin_offset.get_value());
   terminal->fed_count += record.data.size() / kOrderSize;
   venue_.coverage["venue orders in the feed"] += record.data.size() / kOrderSize;
+}
+
+void FeedProgram::verify_event(const SessionEvent& event) {
+  const std::uint64_t id = event.connection.get_value();
+  SIM_TRACE(process_.get_environment().scheduler, "feed", "ID {:x}: session event at {}: {}", id,
+            event.offset.get_value(),
+            event.kind == SessionEvent::Kind::kStart ? "start" : to_string(event.cause));
+  const auto [session, is_new] =
+      sessions_.try_emplace(event.connection, FedSession{std::string(event.account)});
+  if (event.kind == SessionEvent::Kind::kStart) {
+    SIM_REQUIRE(is_new, "feed: ID {:x}: its session starts twice", id);
+    return;
+  }
+  SIM_REQUIRE(!is_new && session->second.account == event.account,
+              "feed: ID {:x}: its session ends without a start", id);
+  SIM_REQUIRE(!std::exchange(session->second.has_ended, true), "feed: ID {:x}: its session ends twice", id);
+  SIM_REQUIRE(event.offset == end_offsets_[event.connection],
+              "feed: ID {:x}: final_offset={}, but its records end at {}", id, event.offset.get_value(),
+              end_offsets_[event.connection].get_value());
+  ++venue_.coverage[fmt::format("venue session end: {}", to_string(event.cause))];
+}
+
+std::string FeedProgram::describe_open_sessions() const {
+  std::string text;
+  for (const auto& [connection, session] : sessions_) {
+    if (!session.has_ended) text += fmt::format("; ID {:x}", connection.get_value());
+  }
+  return text;
 }
 
 }  // namespace hst::sim

@@ -7,7 +7,8 @@
 
 namespace hst::sim {
 
-// Consumes the feed, and checks that it has each terminal's orders once and in order.
+// Consumes the feed, and checks that it has each terminal's orders once and in order, between one start and
+// one end of its session.
 class FeedProgram final : public Program {
  public:
   FeedProgram(Process& process, VenueHistory& venue, EndpointConfig config)
@@ -17,6 +18,10 @@ class FeedProgram final : public Program {
   void start_consumer();
   void stop_consumer() { client_.reset(); }
 
+  // Empty if each session that has started in the feed has also ended there.
+  std::string describe_open_sessions() const;
+  bool has_session(ConnectionId connection) const { return sessions_.contains(connection); }
+
   Endpoint& get_endpoint() override { return endpoint_; }
   void handle_event(const Event& event) override;
   void run_due_work() override;
@@ -24,13 +29,20 @@ class FeedProgram final : public Program {
   std::size_t get_session_count() const override { return 0; }
 
  private:
+  struct FedSession {
+    std::string account;
+    bool has_ended = false;
+  };
+
   void verify_record(const FeedRecord& record);
+  void verify_event(const SessionEvent& event);
 
   Process& process_;
   VenueHistory& venue_;
   Endpoint endpoint_;
   std::optional<FeedClient> client_;
   std::map<ConnectionId, StreamOffset> end_offsets_;
+  std::map<ConnectionId, FedSession> sessions_;
 };
 
 }  // namespace hst::sim

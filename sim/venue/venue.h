@@ -32,6 +32,7 @@ class Venue {
   // Restarts a running consumer at its cursor.
   void start_feed();
   void stop_feed();
+  const FeedProgram& get_feed() const { return feed_->get_program<FeedProgram>(); }
   // Empty if each session of a connected terminal that passes `filter` is on its account's gateway.
   std::string describe_misplaced_sessions(const std::function<bool(const SessionHistory&)>& filter) const;
 

@@ -4,6 +4,7 @@
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
 #include "sim/venue/account_ledger.h"
+#include "sim/venue/session_ends.h"
 #include "sim/venue/venue.h"
 
 namespace hst::sim {
@@ -223,6 +224,7 @@ class VenueRun {
     simulation_.run_until_closed();
     if (is_replicated_) verify_feed();
     if (has_accounts_) verify_accounts();
+    if (is_replicated_) abandon_sessions(simulation_, venue_, history_);
     venue_.stop_feed();
     simulation_.run_to_completion();
   }

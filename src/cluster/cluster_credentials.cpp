@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -33,9 +34,13 @@ Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name)
 }
 
 PeerIdentity get_operator_identity() { return {PeerRole::kClient, std::string{kOperatorName}}; }
+PeerIdentity get_consumer_identity() { return {PeerRole::kClient, std::string{kConsumerName}}; }
 
 std::vector<PeerIdentity> list_identities(const ClusterConfig& cluster) {
   std::vector<PeerIdentity> identities{get_operator_identity()};
+  // A cluster works without it, so a machine that cannot issue it does not fail.
+  if (exists(cluster.credentials_directory / kAuthorityKeyFile))
+    identities.push_back(get_consumer_identity());
   for (const ClusterNode& node : cluster.nodes) identities.push_back({PeerRole::kServer, node.name});
   return identities;
 }
@@ -171,6 +176,21 @@ std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig
                         identity.role == PeerRole::kServer
                             ? "use a certificate without the extended key usage serverAuth"
                             : "add that name to [node] operators, and restart the nodes");
+  }
+  return credentials;
+}
+
+std::shared_ptr<const Credentials> load_feed_credentials(const ClusterConfig& cluster) {
+  const bool has_operator_file =
+      ::access(get_identity_path(cluster, get_operator_identity()).c_str(), R_OK) == 0;
+  const PeerIdentity file_identity = has_operator_file ? get_operator_identity() : get_consumer_identity();
+  auto credentials = load_credentials(cluster, file_identity);
+  if (const PeerIdentity identity = credentials->get_identity();
+      !may_read_feed(identity, cluster.settings.server)) {
+    throw_invalid_input(
+        "{}: {:?} is not an operator or a consumer; use a certificate without the extended key "
+        "usage serverAuth, add its name to [node] consumers, and restart the nodes",
+        get_identity_path(cluster, file_identity).string(), identity.name);
   }
   return credentials;
 }

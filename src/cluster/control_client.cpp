@@ -14,8 +14,9 @@ constexpr int kTimeoutStepCount = 10;
 
 }  // namespace
 
-EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster) {
-  return {.credentials = load_operator_credentials(cluster),
+EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster,
+                                             std::shared_ptr<const Credentials> credentials) {
+  return {.credentials = std::move(credentials),
           .liveness_timeout = cluster.settings.endpoint.liveness_timeout,
           // A failed request is reported and never resent, so the final offset has no use.
           .final_offset_timeout = std::chrono::milliseconds{1}};
@@ -36,7 +37,7 @@ bool is_last_reply(const ControlReply::Body& reply) {
 ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
     : loop_(loop),
       reply_timeout_(reply_timeout),
-      endpoint_(make_operator_endpoint_config(cluster), read_clock()),
+      endpoint_(make_operator_endpoint_config(cluster, load_operator_credentials(cluster)), read_clock()),
       driver_(loop, endpoint_, make_operator_socket_config(cluster),
               [this](const Event& event) { handle_event(event); }) {}
 

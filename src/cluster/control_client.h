@@ -10,7 +10,8 @@
 
 namespace hst {
 
-EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster);
+EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster,
+                                             std::shared_ptr<const Credentials> credentials);
 SocketConfig make_operator_socket_config(const ClusterConfig& cluster);
 
 // Whether no further reply to the same request follows.

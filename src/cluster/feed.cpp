@@ -22,7 +22,7 @@ class Feed::Implementation {
       : loop_(loop),
         cluster_(load_cluster_file(cluster_file)),
         batch_callback_(std::move(batch_callback)),
-        endpoint_(make_operator_endpoint_config(cluster_), read_clock()),
+        endpoint_(make_operator_endpoint_config(cluster_, load_feed_credentials(cluster_)), read_clock()),
         driver_(loop, endpoint_, make_operator_socket_config(cluster_),
                 [this](const Event& event) { handle_event(event); }),
         client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
@@ -85,9 +85,9 @@ class Feed::Implementation {
     if (loop_.get_time() - credentials_time_ < kCredentialsReloadInterval) return;
     credentials_time_ = loop_.get_time();
     try {
-      endpoint_.set_credentials(load_operator_credentials(cluster_));
+      endpoint_.set_credentials(load_feed_credentials(cluster_));
     } catch (const Error& error) {
-      log_warning("cannot reload the operator's credentials", {{"error", error.what()}});
+      log_warning("cannot reload the feed's credentials", {{"error", error.what()}});
     }
   }
 

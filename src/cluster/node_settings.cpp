@@ -57,6 +57,10 @@ ServerSettings read_server_settings(const TomlValue& table) {
     settings.operators.clear();
     for (const TomlValue& name : value->as_list()) settings.operators.push_back(name.as_string());
   }
+  if (const auto value = table.find("consumers")) {
+    settings.consumers.clear();
+    for (const TomlValue& name : value->as_list()) settings.consumers.push_back(name.as_string());
+  }
   return settings;
 }
 
@@ -103,6 +107,8 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
   if (const auto value = table.find("log")) settings.is_log_enabled = value->as_bool();
   if (const auto value = table.find("replica_count"))
     settings.replica_count = value->as_integer(1, LogGroup::kMaxReplicaCount);
+  if (const auto value = table.find("resume_timeout"))
+    settings.resume_timeout = value->as_duration(std::chrono::milliseconds{1}, std::chrono::days{1});
   if (const auto value = table.find("repair_delay"))
     settings.repair_delay = value->as_duration({}, std::chrono::days{365});
   if (const auto value = table.find("log_retention"))

@@ -1,5 +1,8 @@
 #include "connection/ownership_recorder.h"
 
+#include "wire/message_buffer.h"
+#include "wire/successor.h"
+
 namespace hst::core {
 namespace {
 
@@ -57,6 +60,54 @@ void OwnershipRecorder::record_change(std::uint32_t version, ByteView change) {
   is_state_current_ = true;
 }
 
-void OwnershipRecorder::record_end(CloseCause cause) { append_record(EndRecord{get_retention(cause)}); }
+void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
+  EndRecord::Retention retention = get_retention(cause);
+  // The previous owner's log group may ask whether the session has arrived here.
+  if (has_open_session() && ownership_.epoch > Epoch{1})
+    retention = std::max(retention, EndRecord::Retention::kEndOffset);
+  append_record(EndRecord{retention});
+  if (!has_open_session()) return;
+  if (cause == CloseCause::kHandedOff) return append_session_record({});
+  // The log group decides the other cases, once it knows that no ownership follows.
+  if (cause == CloseCause::kHandedOffUnconfirmed || cause == CloseCause::kOutcomeUnknown) return;
+  const bool may_be_resumed =
+      is_resumable_ && retention == EndRecord::Retention::kState && cause != CloseCause::kCompleted;
+  append_session_record({.kind = may_be_resumed ? SessionRecord::Kind::kUpdate : SessionRecord::Kind::kEnd,
+                         .account = account_,
+                         .cause = cause,
+                         .reason_code = reason_code});
+}
+
+void OwnershipRecorder::record_session(SessionRecord::Kind kind, std::string account) {
+  account_ = std::move(account);
+  has_ended_session_ = account_.empty();
+  append_session_record({.kind = kind, .account = account_, .cause = CloseCause::kOwnerLost});
+}
+
+void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept) {
+  if (!has_open_session()) return;
+  Successor target{epoch,
+                   accept.target_ticket.incarnation,
+                   accept.target_ticket.store_position,
+                   accept.target_group.version,
+                   {}};
+  for (const LogMember& member : accept.target_group.members) target.member_names.push_back(member.name);
+  Bytes encoded_target;
+  append_values(encoded_target, target);
+  append_session_record(
+      {.account = account_, .cause = CloseCause::kOwnerLost, .handoff_target = encoded_target});
+  has_handoff_target_ = true;
+}
+
+// The target's log group would forget the attempt after answer_retention.
+void OwnershipRecorder::record_handoff_abort() {
+  if (std::exchange(has_handoff_target_, false))
+    append_session_record({.account = account_, .cause = CloseCause::kOwnerLost});
+}
+
+void OwnershipRecorder::append_session_record(SessionRecord record) {
+  record.offset = stream_.get_receive_buffer().get_consumed_offset();
+  append_record(record, record.account.size() + record.handoff_target.size());
+}
 
 }  // namespace hst::core

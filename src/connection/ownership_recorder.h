@@ -3,6 +3,7 @@
 #include "connection/recorder.h"
 #include "hst/events.h"
 #include "stream/stream.h"
+#include "wire/peer_messages.h"
 
 namespace hst::core {
 
@@ -19,7 +20,16 @@ class OwnershipRecorder {
   void record_output(ByteView data);
   void record_checkpoint(std::uint32_t version, ByteView state);
   void record_change(std::uint32_t version, ByteView change);
-  void record_end(CloseCause cause);
+  void record_end(CloseCause cause, ReasonCode reason_code = ReasonCode::kUnspecified);
+
+  // `kind` is kStart or kUpdate. An empty `account` means that the session has ended before this ownership.
+  void record_session(SessionRecord::Kind kind, std::string account);
+  bool has_open_session() const { return !account_.empty(); }
+  bool has_ended_session() const { return has_ended_session_; }
+  // The target can become the owner from now on.
+  void record_handoff_target(Epoch epoch, const AcceptMessage& accept);
+  void record_handoff_abort();
+
   void handle_input() { is_state_current_ = false; }
   // Whether a state record follows the last input and output.
   bool is_state_current() const { return is_state_current_; }
@@ -35,14 +45,19 @@ class OwnershipRecorder {
     recorder_.append_record({ownership_.connection, ownership_.epoch, details}, payload_size);
   }
 
+  void append_session_record(SessionRecord record);
+
   Recorder& recorder_;
   const Stream& stream_;
   const ConnectionEpoch ownership_;
   const bool is_resumable_;
   bool is_state_current_ = false;
+  bool has_ended_session_ = false;
+  bool has_handoff_target_ = false;
   std::uint32_t checkpoint_version_ = 0;
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;
+  std::string account_;
 };
 
 }  // namespace hst::core

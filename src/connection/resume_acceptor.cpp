@@ -104,7 +104,7 @@ void ResumeAcceptor::accept(SendBuffer& output) {
     return refuse(*reason);
   output.write(ByteView(grant.output).subspan(point_.consumed_offset - grant.output_offset));
   if (grant.has_fin) output.finish();
-  state_ = Activation{grant.predecessor, std::move(state)};
+  state_ = Activation{grant.predecessor, std::move(state), grant.has_session_ended};
 }
 
 std::optional<ResumeAcceptor::Activation> ResumeAcceptor::take_activation() {

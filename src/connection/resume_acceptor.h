@@ -30,6 +30,7 @@ class ResumeAcceptor {
   struct Activation {
     LogPosition predecessor;
     HandoffActivated state;
+    bool has_session_ended = false;
   };
   struct AwaitingProof {};
   using State = std::variant<AwaitingProof, ResumeRequest, ResumeGranted, Activation, Refusal>;

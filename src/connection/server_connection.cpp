@@ -90,7 +90,7 @@ void ServerConnection::advance_state(ResumeAcceptor& acceptor) {
     end_connection(refusal->is_permanent ? CloseCause::kClosedLocally : CloseCause::kNeverActivated,
                    Reason(refusal->reason));
   } else if (std::optional<ResumeAcceptor::Activation> activation = acceptor.take_activation()) {
-    activate(activation->predecessor, activation->state);
+    activate(activation->predecessor, activation->state, activation->has_session_ended);
     welcome_timer_.start();
     emit_event(std::move(activation->state));
   }
@@ -110,6 +110,7 @@ void ServerConnection::advance_state(TargetHandoff& target) {
 
 void ServerConnection::advance_state(SourceHandoff& source) {
   if (source.has_aborted()) {
+    if (ownership_recorder_) ownership_recorder_->record_handoff_abort();
     state_ = Owning{};
   } else if (const auto cause = source.get_release_cause(); cause && !has_queued_ownership_event()) {
     // Until the application has seen the outcome, it may still end the connection through this source.
@@ -117,7 +118,8 @@ void ServerConnection::advance_state(SourceHandoff& source) {
   }
 }
 
-void ServerConnection::activate(const LogPosition& predecessor, const HandoffActivated& state) {
+void ServerConnection::activate(const LogPosition& predecessor, const HandoffActivated& state,
+                                bool has_session_ended) {
   state_ = Owning{};
   if (!is_recorded()) return;
   SendBuffer& output = stream_.get_send_buffer();
@@ -128,14 +130,24 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
   ownership_recorder_ =
       std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
   context_.has_served_failover_client |= is_resumable();
-  if (!is_resumable() || channel_->get_epoch() == Epoch{1}) return;
+  if (channel_->get_epoch() == Epoch{1}) return;
+  if (const auto& read_account = context_.config.account_reader) {
+    const std::string account = has_session_ended ? "" : read_account(state.application_state);
+    if (has_session_ended || !account.empty())
+      ownership_recorder_->record_session(SessionRecord::Kind::kUpdate, account);
+  }
+  if (!is_resumable()) {
+    if (ownership_recorder_->has_open_session())
+      confirmation_batch_ = context_.recorder.hold_output(get_held_output());
+    return;
+  }
   // Until the activation is committed, a resume starts from the predecessor's state.
   hold_output();
   activation_batch_ = last_batch_;
 }
 
 void ServerConnection::confirm_activation() {
-  if (unconfirmed_source_ && is_activation_committed())
+  if (unconfirmed_source_ && is_activation_committed() && context_.recorder.is_committed(confirmation_batch_))
     std::exchange(unconfirmed_source_, {})->send_vote(Vote::kCommitted);
 }
 
@@ -177,7 +189,7 @@ bool ServerConnection::is_close_cause_final() const {
 }
 
 void ServerConnection::report_closed(Closed closed) {
-  if (ownership_recorder_) ownership_recorder_->record_end(closed.cause);
+  if (ownership_recorder_) ownership_recorder_->record_end(closed.cause, closed.reason_code);
   if (may_receive_end_request_ && std::get<Ended>(state_).successor) close_state_->extend_lingering();
   if (get_access() == Access::kFrozen) closed.sent_offset = stream_.get_send_buffer().get_written_offset();
   if (!std::get<Ended>(state_).is_announced) return handle_polled_event({handle_, std::move(closed)});
@@ -335,8 +347,12 @@ void ServerConnection::record_output(ByteView data) {
 void ServerConnection::hold_output() {
   // A cutover waits for the source's last batch and the target's first.
   if (last_batch_ == BatchNumber{} || get_access() != Access::kFull) context_.recorder.expedite_batch();
-  last_batch_ = context_.recorder.hold_output({handle_, stream_.get_receive_buffer().get_consumed_offset(),
-                                               stream_.get_send_buffer().get_end_offset()});
+  last_batch_ = context_.recorder.hold_output(get_held_output());
+}
+
+Recorder::HeldOutput ServerConnection::get_held_output() const {
+  return {handle_, stream_.get_receive_buffer().get_consumed_offset(),
+          stream_.get_send_buffer().get_end_offset()};
 }
 
 void ServerConnection::release_output(const Recorder::HeldOutput& output) {
@@ -354,6 +370,14 @@ std::optional<LastBatch> ServerConnection::find_last_batch() const {
   if (!position) return std::nullopt;
   return LastBatch{{context_.get_incarnation(/*is_recorded=*/true), *position},
                    context_.recorder.is_committed(last_batch_)};
+}
+
+Status ServerConnection::start_session(std::string_view account) {
+  if (const Status status = check_owner(); status != Status::kOk || !ownership_recorder_) return status;
+  if (account.empty() || !context_.config.account_reader) return Status::kInvalidArgument;
+  if (ownership_recorder_->has_open_session()) return Status::kInvalidState;
+  ownership_recorder_->record_session(SessionRecord::Kind::kStart, std::string(account));
+  return Status::kOk;
 }
 
 Status ServerConnection::record_checkpoint(ByteView application_state) {
@@ -390,7 +414,9 @@ void ServerConnection::handle_log_fence(const DeliveryAnswer& answer) {
 // --- Handoff ---
 
 Status ServerConnection::check_handoff_start() const {
-  if (close_state_) return Status::kClosed;
+  // The target of an ended session would end it again.
+  if (close_state_ || (ownership_recorder_ && ownership_recorder_->has_ended_session()))
+    return Status::kClosed;
   const bool is_exempt = context_.config.delivery_store != nullptr && !is_recorded();
   return std::holds_alternative<Owning>(state_) && !is_exempt ? Status::kOk : Status::kInvalidState;
 }
@@ -480,6 +506,9 @@ void ServerConnection::handle_forwarded_chunk(const ChunkMessage& chunk) {
 }
 
 void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
+  const auto* accept = std::get_if<AcceptMessage>(&body);
+  if (accept != nullptr && ownership_recorder_ && find_machine<Leaving>() != nullptr)
+    ownership_recorder_->record_handoff_target(last_epoch_, *accept);
   apply_input<Leaving>([&](SourceHandoff& source) { source.handle_target_message(body); });
 }
 

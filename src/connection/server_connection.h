@@ -49,6 +49,7 @@ class ServerConnection final : public Connection {
   // The log group has fenced the epoch. The records beyond `answer` will never commit.
   void handle_log_fence(const DeliveryAnswer& answer);
   // See Endpoint.
+  Status start_session(std::string_view account);
   Status record_checkpoint(ByteView application_state);
   Status record_change(ByteView change);
   bool is_checkpoint_due() const {
@@ -116,10 +117,12 @@ class ServerConnection final : public Connection {
   void advance_state(ResumeAcceptor& acceptor);
   void advance_state(TargetHandoff& target);
   void advance_state(SourceHandoff& source);
-  void activate(const LogPosition& predecessor, const HandoffActivated& state);
+  void activate(const LogPosition& predecessor, const HandoffActivated& state,
+                bool has_session_ended = false);
   // The source may forget the connection once it has this confirmation.
   void confirm_activation();
   void hold_output();
+  Recorder::HeldOutput get_held_output() const;
   bool should_request_early_vote() const;
   // `is_deferred` is set if the application made the request while the connection was frozen.
   Status apply_end_request(const EndRequestMessage& request, bool is_deferred);
@@ -141,6 +144,7 @@ class ServerConnection final : public Connection {
   Duration probe_timestamp_{};  // To be echoed.
   RepeatTimer welcome_timer_;
   BatchNumber last_batch_;
+  BatchNumber confirmation_batch_;        // It has the activation, which the source must not forget before.
   Epoch last_epoch_;                      // This epoch, or that of the latest attempt to leave it.
   bool may_receive_end_request_ = false;  // From the previous owner.
 };

@@ -155,6 +155,10 @@ ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) c
   return buffer.is_blocked() ? ReceiveBudgetState::kBlocked : ReceiveBudgetState::kUnaffected;
 }
 
+Status Endpoint::start_session(ConnectionHandle handle, std::string_view account) {
+  return implementation_->call_server(handle, &ServerConnection::start_session, account);
+}
+
 Status Endpoint::record_checkpoint(ConnectionHandle handle, ByteView application_state) {
   return implementation_->call_server(handle, &ServerConnection::record_checkpoint, application_state);
 }

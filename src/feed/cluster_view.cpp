@@ -109,14 +109,15 @@ void ClusterView::record_reply(const std::string& name, TimePoint now) {
 
 void ClusterView::advance_time(TimePoint now) {
   advance_clock(now);
-  if (now - round_start_ >= kRoundInterval) start_round(get_next_round());
 }
+
+bool ClusterView::is_round_due() const { return now_ - round_start_ >= kRoundInterval; }
 
 void ClusterView::start_round(std::uint64_t round) {
   if (round <= round_) return;
   round_ = round;
   round_start_ = now_;
-  for (auto& [name, node] : nodes_) node.channel.write_message(InventoryRequest{round_});
+  for (auto& [name, node] : nodes_) node.channel.write_message(InventoryRequest{round_, progress_});
 }
 
 bool ClusterView::is_round_complete(std::uint64_t round, bool ignores_unreachable_nodes) const {
@@ -141,6 +142,14 @@ std::vector<std::string> ClusterView::list_unreachable_nodes() const {
   std::vector<std::string> names;
   for (const auto& [name, node] : nodes_) {
     if (is_unreachable(node)) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> ClusterView::list_older_nodes() const {
+  std::vector<std::string> names;
+  for (const auto& [name, node] : nodes_) {
+    if (node.answered_round > 0 && !node.history_start_time) names.push_back(name);
   }
   return names;
 }

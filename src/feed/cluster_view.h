@@ -50,6 +50,9 @@ class ClusterView {
   void handle_inventory(const std::string& name, const Inventory& inventory);
   void record_reply(const std::string& name, TimePoint now);
   void advance_time(TimePoint now);
+  bool is_round_due() const;
+  // Later rounds tell it to the nodes.
+  void set_progress(std::optional<InventoryRequest::Extension> progress) { progress_ = progress; }
 
   // A round asks every node for its inventory, which then covers all that was committed before the round.
   std::uint64_t get_next_round() const { return round_ + 1; }
@@ -65,6 +68,8 @@ class ClusterView {
   // Whether every node has sent an inventory or is unreachable.
   bool has_initial_inventories() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
   std::vector<std::string> list_unreachable_nodes() const;
+  // The connected nodes that do not serve session events.
+  std::vector<std::string> list_older_nodes() const;
   // Whether the reachable nodes know of every committed entry of `log`.
   bool covers_log(Incarnation log) const;
   // The unreachable nodes that may hold a log of which no reachable node knows.
@@ -97,6 +102,7 @@ class ClusterView {
   std::map<Incarnation, LogView> logs_;
   std::map<Incarnation, std::string> writer_names_;
   bool has_expired_entries_ = false;
+  std::optional<InventoryRequest::Extension> progress_;
   std::uint64_t round_ = 1;
   TimePoint now_;
   TimePoint running_time_;  // It omits the time for which the consumer was blocked.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/catalog.h"
+#include "storage/records.h"
 
 namespace hst::feed {
 
@@ -14,7 +15,14 @@ struct Subscription {
   std::uint32_t share_index = 0;
   std::uint32_t share_count = 1;
   std::string account;
+  struct Extension {
+    bool includes_events = false;
+    std::string consumer_name;
+    HST_WIRE_FIELDS(includes_events, consumer_name)
+  };
+  std::optional<Extension> extension;
 
+  bool includes_events() const { return extension && extension->includes_events; }
   // Requires share_index < share_count.
   bool includes_account(std::string_view name) const {
     if (!account.empty() && name != account) return false;
@@ -27,6 +35,12 @@ struct Subscription {
 struct InventoryRequest {
   static constexpr std::uint8_t kType = 2;
   std::uint64_t round = 0;
+  // Absent while the consumer does not know how far behind it is.
+  struct Extension {
+    std::optional<SystemTime> unread_time;  // The commit time of its oldest unread entry, if it has one.
+    HST_WIRE_FIELDS(unread_time)
+  };
+  std::optional<Extension> extension;
   HST_WIRE_FIELDS(round)
 };
 
@@ -74,6 +88,18 @@ struct SelectedRecord {
   HST_WIRE_FIELDS(record_index, connection, epoch, begin_offset, end_offset, payload)
 };
 
+struct SelectedEvent {
+  std::uint64_t entry_index = 0;
+  std::uint64_t record_index = 0;  // It follows those of the entry's SelectedRecords.
+  bool is_end = false;
+  ConnectionId connection;
+  std::string account;
+  StreamOffset offset;
+  CloseCause cause{};
+  ReasonCode reason_code{};
+  HST_WIRE_FIELDS(entry_index, record_index, is_end, connection, account, offset, cause, reason_code)
+};
+
 // An entry's activations, and its delivery records that the subscription includes or that have no account.
 struct SelectedEntry {
   std::uint64_t index = 0;
@@ -81,8 +107,9 @@ struct SelectedEntry {
   SystemTime time;
   std::vector<Dependency> dependencies;
   std::vector<SelectedRecord> records;
+  std::vector<SelectedEvent> events;  // The reply's extension carries them.
 
-  bool is_empty() const { return dependencies.empty() && records.empty(); }
+  bool is_empty() const { return dependencies.empty() && records.empty() && events.empty(); }
   HST_WIRE_FIELDS(index, position, time, dependencies, records)
 };
 
@@ -93,9 +120,10 @@ struct ReadReply {
   std::uint64_t begin_index = 0;
   std::vector<SelectedEntry> entries;
   struct Extension {
-    bool ends_with_lossy_seal =
-        false;  // The last entry is a seal before which committed entries may be lost.
-    HST_WIRE_FIELDS(ends_with_lossy_seal)
+    // The last entry is a seal before which committed entries may be lost.
+    bool ends_with_lossy_seal = false;
+    std::vector<SelectedEvent> events;
+    HST_WIRE_FIELDS(ends_with_lossy_seal, events)
   };
   std::optional<Extension> extension;
   HST_WIRE_FIELDS(log, begin_index, entries)

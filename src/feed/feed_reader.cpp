@@ -8,12 +8,23 @@
 #include "hst/log_payload.h"
 
 namespace hst::feed {
+namespace {
+
+Subscription make_subscription(const FeedOptions& options) {
+  std::string name = options.name;
+  if (!name.empty() && options.share_count > 1) name += fmt::format("/{}", options.share_index);
+  return {options.share_index, options.share_count, options.account,
+          Subscription::Extension{options.event_callback != nullptr, std::move(name)}};
+}
+
+}  // namespace
 
 FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback)
-    : subscription_{options.share_index, options.share_count, options.account},
+    : subscription_(make_subscription(options)),
       skips_missing_records_(options.skip_missing_records),
       has_initial_cursor_(!options.cursor.positions.empty()),
       callback_(std::move(callback)),
+      event_callback_(options.event_callback),
       cluster_(subscription_, replica_count),
       cursor_(options.cursor) {
   if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {
@@ -23,6 +34,12 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
             "feed: share_index={} must be less than share_count={}, and the account's {} bytes at most 255",
             options.share_index, options.share_count, options.account.size()));
   }
+  if (options.name.size() > core::kMaxNameSize)
+    throw Error(ErrorKind::kInvalidArgument,
+                fmt::format("feed: the name's {} bytes exceed {}", options.name.size(), core::kMaxNameSize));
+  if (event_callback_ && replica_count == 1)
+    throw Error(ErrorKind::kInvalidArgument,
+                "feed: a cluster with replica_count=1 records no session events");
   for (const auto& [id, position] : options.cursor.positions) {
     if (!position.is_complete) activate_log(id);
   }
@@ -56,6 +73,10 @@ bool FeedReader::advance_time(TimePoint now) {
     streams_.reset();
   for (auto& [id, log] : logs_) request_entries(id, log, now);
   if (!status_.is_caught_up) update_catch_up();
+  if (cluster_.is_round_due()) {
+    cluster_.set_progress(measure_progress());
+    cluster_.start_round(cluster_.get_next_round());
+  }
   return has_progressed;
 }
 
@@ -86,7 +107,8 @@ void FeedReader::handle_inventory(const std::string& node_name, const Inventory&
 
 void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply) {
   const auto log = logs_.find(reply.log);
-  if (log == logs_.end()) return;
+  // An older node omits the events, so the request times out and goes to the next holder.
+  if (log == logs_.end() || (event_callback_ && !reply.extension)) return;
   LogFetcher& scanner = log->second.scanner;
   if (streams_ && log->second.fetcher.is_full() && scanner.is_expected(reply) &&
       reply.begin_index >= log->second.fetcher.get_end_index()) {
@@ -120,7 +142,10 @@ bool FeedReader::deliver_ready_entries() {
       if (get_continuity(log) != Continuity::kContiguous || may_follow_unlinked_entry(*entry)) break;
       deliver_entry(id, log);
     }
-    if (!log.fetcher.get_first_entry()) skip_missing_range(id, log);
+    if (log.fetcher.get_first_entry()) continue;
+    skip_missing_range(id, log);
+    if (log.backlog_time && log.fetcher.get_end_index() >= cluster_.get_log(id).get_committed_index())
+      log.backlog_time.reset();
   }
   std::erase_if(logs_, [&](const auto& entry) {
     if (!has_reached_end(entry.first)) return false;
@@ -153,7 +178,15 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
     callback_({payload.account, payload.stream_bytes, record.connection, record.epoch, record.begin_offset,
                record.end_offset, id, entry.time});
   }
+  for (const SelectedEvent& event : entry.events) {
+    if (event.record_index < position.record_index || !event_callback_) continue;
+    position.record_index = event.record_index + 1;
+    event_callback_({event.is_end ? SessionEvent::Kind::kEnd : SessionEvent::Kind::kStart, event.account,
+                     event.connection, event.offset, event.is_end ? event.cause : CloseCause::kCompleted,
+                     event.reason_code, entry.time});
+  }
   status_.has_skipped_records |= entry.is_lossy_seal;
+  log.backlog_time = entry.time;
   position = {entry.index + 1, 0, std::max(position.committed_position, entry.position)};
   log.fetcher.pop_entry();
   ++status_.entry_count;
@@ -287,6 +320,22 @@ bool FeedReader::may_skip(bool is_expired) const {
   return skips_missing_records_ || (is_expired && !has_initial_cursor_ && !status_.is_caught_up);
 }
 
+std::optional<InventoryRequest::Extension> FeedReader::measure_progress() {
+  if (!cluster_.has_initial_inventories()) return std::nullopt;
+  InventoryRequest::Extension progress;
+  for (const auto& [id, log] : logs_) {
+    const FetchedEntry* entry = log.fetcher.get_first_entry();
+    const LogView& view = cluster_.get_log(id);
+    const std::uint64_t index = log.fetcher.get_end_index();
+    if (const std::optional<SystemTime> time = entry ? entry->time : log.backlog_time) {
+      progress.unread_time = std::min(progress.unread_time.value_or(*time), *time);
+    } else if (view.holders.empty() ? !is_abandoned(id) : view.find_gap_end(index) > index) {
+      return std::nullopt;
+    }
+  }
+  return progress;
+}
+
 void FeedReader::update_catch_up() {
   if (!cluster_.has_initial_inventories()) return;
   bool is_complete = true;
@@ -322,6 +371,9 @@ FeedStatus FeedReader::get_status() const {
     status.blockers.push_back(
         fmt::format("records may exist only on the unreachable nodes {}", fmt::join(names, ", ")));
   }
+  if (const std::vector<std::string> names = cluster_.list_older_nodes(); event_callback_ && !names.empty())
+    status.blockers.push_back(
+        fmt::format("the nodes {} need an upgrade to serve session events", fmt::join(names, ", ")));
   for (const auto& [id, log] : logs_) {
     if (const auto blocker = describe_blocker(id, log))
       status.blockers.push_back(fmt::format("log {:016x}: {}", id.get_value(), *blocker));

@@ -40,6 +40,7 @@ class FeedReader {
     std::uint64_t generation = 0;               // The newest when `catch_up_index` was set.
     std::uint64_t catch_up_index = UINT64_MAX;  // The entries saved before the start are before it.
     std::uint64_t backlog_end_index = 0;        // The committed index when the log was first seen.
+    std::optional<SystemTime> backlog_time;  // Of the last delivered entry, while others are known to follow.
   };
   using Continuity = StreamTracker::Continuity;
 
@@ -70,6 +71,7 @@ class FeedReader {
   bool may_skip(bool is_expired) const;
   bool has_fetched_round(std::uint64_t round);
 
+  std::optional<InventoryRequest::Extension> measure_progress();
   void update_catch_up();
   std::optional<std::string> describe_blocker(Incarnation id, const ActiveLog& log) const;
 
@@ -77,6 +79,7 @@ class FeedReader {
   const bool skips_missing_records_;
   const bool has_initial_cursor_;
   const FeedCallback callback_;
+  const std::function<void(const SessionEvent&)> event_callback_;
   ClusterView cluster_;
   FeedCursor cursor_;
   std::map<Incarnation, ActiveLog> logs_;

@@ -14,7 +14,8 @@ bool consume_preface(Endpoint& endpoint, ConnectionHandle handle) {
 
 }  // namespace
 
-struct FeedService::Sessions : std::map<ConnectionHandle, feed::FeedSession> {};
+// The sessions are destroyed before the table, which they use.
+struct FeedService::Sessions : feed::ConsumerTable, std::map<ConnectionHandle, feed::FeedSession> {};
 
 FeedService::FeedService(Endpoint& endpoint, LogSource& source)
     : endpoint_(endpoint), source_(source), sessions_(std::make_unique<Sessions>()) {}
@@ -25,7 +26,7 @@ bool FeedService::handle_event(const Event& event) {
   auto session = sessions_->find(event.handle);
   if (session == sessions_->end()) {
     if (!is_readable || !consume_preface(endpoint_, event.handle)) return false;
-    session = sessions_->try_emplace(event.handle, source_).first;
+    session = sessions_->try_emplace(event.handle, source_, *sessions_).first;
   }
   if (is_readable) session->second.get_channel().receive_bytes(endpoint_, event.handle);
   if (std::holds_alternative<Closed>(event.details)) sessions_->erase(session);
@@ -46,6 +47,15 @@ void FeedService::serve_consumers(TimePoint now) {
       has_sent_all = has_sent_all && channel.get_output().empty();
     }
   }
+}
+
+std::vector<FeedConsumerStatus> FeedService::list_consumers() const {
+  return sessions_->list_consumers(source_.get_time());
+}
+
+Duration FeedService::get_retained_duration() const {
+  const SystemTime time = source_.get_removed_commit_time();
+  return time == SystemTime{} ? Duration{} : feed::get_reported_age(time, source_.get_time());
 }
 
 TimePoint FeedService::get_next_deadline() const {

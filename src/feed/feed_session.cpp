@@ -14,6 +14,8 @@ constexpr Duration kInventoryInterval = std::chrono::milliseconds{50};
 constexpr std::size_t kMaxOutputSize = 1 << 20;
 constexpr std::size_t kMaxRunningReadCount = 4;
 constexpr std::size_t kMaxRequestSize = 1024;
+// A name and a share.
+constexpr std::size_t kMaxConsumerNameSize = core::kMaxNameSize + 32;
 
 bool is_lossy_seal(const storage::Entry& entry) {
   if (entry.kind != replication::kCommandEntryKind) return false;
@@ -23,6 +25,10 @@ bool is_lossy_seal(const storage::Entry& entry) {
 }
 
 }  // namespace
+
+FeedSession::~FeedSession() {
+  if (consumer_name_) consumers_.remove_connection(*consumer_name_);
+}
 
 bool FeedSession::serve_requests(TimePoint now) {
   if (!read_requests(now)) return false;
@@ -38,20 +44,29 @@ bool FeedSession::has_output_capacity() const { return channel_.get_output().siz
 
 bool FeedSession::read_requests(TimePoint now) {
   while (std::optional<Request> request = channel_.read_message<Request>()) {
-    std::visit(Overloaded{[&](const Subscription& subscription) { subscription_ = subscription; },
-                          [&](const InventoryRequest& inventory) {
-                            round_ = inventory.round;
-                            inventory_deadline_ = now;
-                          },
-                          [&](const ReadRequest& read) {
-                            if (!reported_logs_.contains(read.log)) return;
-                            if (Read& current = reads_[read.log]; current.index != read.index)
-                              current = {read.index};
-                          }},
-               *request);
+    std::visit([&](const auto& body) { handle_request(body, now); }, *request);
   }
   return channel_.is_valid() && channel_.get_input_size() <= kMaxRequestSize &&
          subscription_.share_index < subscription_.share_count;
+}
+
+void FeedSession::handle_request(const Subscription& subscription, TimePoint) {
+  subscription_ = subscription;
+  if (!subscription.extension || consumer_name_) return;
+  consumer_name_ = subscription.extension->consumer_name.substr(0, kMaxConsumerNameSize);
+  consumers_.add_connection(*consumer_name_, source_.get_time());
+}
+
+void FeedSession::handle_request(const InventoryRequest& request, TimePoint now) {
+  round_ = request.round;
+  inventory_deadline_ = now;
+  if (consumer_name_ && request.extension)
+    consumers_.set_read_time(*consumer_name_, request.extension->unread_time.value_or(source_.get_time()));
+}
+
+void FeedSession::handle_request(const ReadRequest& request, TimePoint) {
+  if (!reported_logs_.contains(request.log)) return;
+  if (Read& current = reads_[request.log]; current.index != request.index) current = {request.index};
 }
 
 void FeedSession::send_inventory() {
@@ -101,14 +116,15 @@ bool FeedSession::finish_read(Incarnation log) {
   Read& read = reads_.at(log);
   if (!storage::is_read_finished(*read.entries)) return false;
   ReadReply reply{log, read.index};
+  ReadReply::Extension& extension = reply.extension.emplace();
   for (const storage::Entry& entry : read.entries->get()) {
     SelectedEntry selected = select_records(read.index++, entry);
     if (selected.is_empty() && !reply.entries.empty() && reply.entries.back().is_empty())
       reply.entries.pop_back();
+    extension.events.insert(extension.events.end(), selected.events.begin(), selected.events.end());
     reply.entries.push_back(std::move(selected));
-    if (!is_lossy_seal(entry)) continue;
-    reply.extension = {.ends_with_lossy_seal = true};
-    break;
+    extension.ends_with_lossy_seal = is_lossy_seal(entry);
+    if (extension.ends_with_lossy_seal) break;
   }
   channel_.write_message(reply);
   reads_.erase(log);
@@ -130,6 +146,14 @@ SelectedEntry FeedSession::select_records(std::uint64_t index, const storage::En
       const LogPosition& predecessor = activation->predecessor;
       if (predecessor.incarnation != Incarnation{})
         selected.dependencies.push_back({predecessor.incarnation, predecessor.position});
+    } else if (const auto* session =
+                   std::get_if<SessionRecord>(&std::get<OwnershipRecord>(*record).details)) {
+      if (session->kind == SessionRecord::Kind::kUpdate || !subscription_.includes_events() ||
+          !subscription_.includes_account(session->account))
+        continue;
+      selected.events.push_back({index, record_index, session->kind == SessionRecord::Kind::kEnd,
+                                 std::get<OwnershipRecord>(*record).connection, std::string(session->account),
+                                 session->offset, session->cause, session->reason_code});
     }
   }
   return selected;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "feed/consumer_table.h"
 #include "feed/feed_protocol.h"
 #include "feed/frame_channel.h"
 #include "storage/log_source.h"
@@ -11,7 +12,10 @@ namespace hst::feed {
 // A node's side of one consumer's connection.
 class FeedSession {
  public:
-  explicit FeedSession(LogSource& source) : source_(source) {}
+  FeedSession(LogSource& source, ConsumerTable& consumers) : source_(source), consumers_(consumers) {}
+  ~FeedSession();
+  FeedSession(const FeedSession&) = delete;
+  FeedSession& operator=(const FeedSession&) = delete;
 
   // Its input starts after the preface.
   FrameChannel& get_channel() { return channel_; }
@@ -27,6 +31,9 @@ class FeedSession {
 
   bool has_output_capacity() const;
   bool read_requests(TimePoint now);
+  void handle_request(const Subscription& subscription, TimePoint now);
+  void handle_request(const InventoryRequest& request, TimePoint now);
+  void handle_request(const ReadRequest& request, TimePoint now);
   void send_inventory();
   void serve_reads();
   // Sends the reply if the entries have been read.
@@ -34,6 +41,8 @@ class FeedSession {
   SelectedEntry select_records(std::uint64_t index, const storage::Entry& entry) const;
 
   LogSource& source_;
+  ConsumerTable& consumers_;
+  std::optional<std::string> consumer_name_;  // Set while the table counts this connection.
   FrameChannel channel_;
   Subscription subscription_;
   std::uint64_t round_ = 0;

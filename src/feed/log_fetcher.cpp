@@ -11,6 +11,10 @@ constexpr std::size_t kMaxBufferedSize = 1 << 20;
 // reply.
 constexpr Duration kReadTimeout = std::chrono::milliseconds{100};
 
+std::size_t get_buffered_size(const SelectedEntry& entry) {
+  return core::get_max_encoded_size(entry) + core::get_max_encoded_size(entry.events);
+}
+
 }  // namespace
 
 void LogFetcher::request_entries(ClusterView& cluster, TimePoint now) {
@@ -33,8 +37,12 @@ void LogFetcher::request_entries(ClusterView& cluster, TimePoint now) {
 void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round) {
   node_name_ = node_name;
   skip_to(reply.entries.back().index + 1);
+  std::span<SelectedEvent> events;
+  if (reply.extension) events = reply.extension->events;
   for (SelectedEntry& entry : reply.entries) {
-    buffered_size_ += core::get_max_encoded_size(entry);
+    for (; !events.empty() && events.front().entry_index == entry.index; events = events.subspan(1))
+      entry.events.push_back(std::move(events.front()));
+    buffered_size_ += get_buffered_size(entry);
     entries_.push_back({std::move(entry), next_round});
   }
   entries_.back().is_lossy_seal = reply.extension && reply.extension->ends_with_lossy_seal;
@@ -50,7 +58,7 @@ void LogFetcher::skip_to(std::uint64_t index) {
 }
 
 void LogFetcher::pop_entry() {
-  buffered_size_ -= core::get_max_encoded_size(entries_.front());
+  buffered_size_ -= get_buffered_size(entries_.front());
   entries_.pop_front();
 }
 

@@ -28,6 +28,8 @@ SharedBytes remove_void_records(const SharedBytes& batch, const Leader& leader, 
 std::uint64_t BatchQueue::submit_batch() {
   // The copy has no spare capacity, and the open batch keeps its own unless a burst has inflated it.
   constexpr std::size_t kMaxRetainedCapacity = std::size_t{4} << 20;
+  open_batch_.insert(open_batch_.end(), open_session_records_.begin(), open_session_records_.end());
+  open_session_records_ = Bytes{};
   batches_.push_back(share_bytes(open_batch_));
   open_batch_.clear();
   if (open_batch_.capacity() > kMaxRetainedCapacity) open_batch_.shrink_to_fit();

@@ -13,7 +13,11 @@ namespace hst::replication {
 // replace its entry. EndpointConfig::max_uncommitted_bytes bounds the queue.
 class BatchQueue {
  public:
-  void append_record(const auto& record) { storage::encode_record(record, open_batch_); }
+  void append_record(const DeliveryRecord& record) { storage::encode_record(record, open_batch_); }
+  void append_record(const OwnershipRecord& record) {
+    const bool is_session_record = std::holds_alternative<SessionRecord>(record.details);
+    storage::encode_record(record, is_session_record ? open_session_records_ : open_batch_);
+  }
   // If a fence voids the open batch's records of one of the two, the other is fenced too.
   void bind_rows(const OwnershipKey& first, const OwnershipKey& second) {
     bindings_.push_back({committed_position_ + batches_.size() + 1, first, second});
@@ -38,6 +42,8 @@ class BatchQueue {
   void fence_bound_rows(std::uint64_t position, Leader& leader, const OwnershipTable& table) const;
 
   Bytes open_batch_;
+  // They come last, because an older node ignores the rest of a batch from the first unknown record on.
+  Bytes open_session_records_;
   std::deque<Binding> bindings_;
   // They keep their void records, because the fence that voids them may never commit.
   std::deque<SharedBytes> batches_;

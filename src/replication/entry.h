@@ -8,6 +8,7 @@
 #include "replication/generation.h"
 #include "storage/entry.h"
 #include "wire/peer_messages.h"
+#include "wire/successor.h"
 
 namespace hst::replication {
 
@@ -40,15 +41,7 @@ struct FenceCommand {
   HST_WIRE_FIELDS(ownership)
 };
 
-// The ownership that continues a fenced one, with what is needed to fence it in turn.
-struct Successor {
-  Epoch epoch;
-  Incarnation log;
-  std::uint64_t first_position = 0;  // Its records follow this position of `log`.
-  std::uint64_t group_version = 0;
-  std::vector<std::string> member_names;
-  HST_WIRE_FIELDS(epoch, log, first_position, group_version, member_names)
-};
+using core::Successor;
 
 // Takes the members from `group`, which may be null, if that is newer.
 void update_group(Successor& successor, const LogGroup* group);

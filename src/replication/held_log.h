@@ -28,9 +28,11 @@ class HeldLog {
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
   bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
-  // Whether it has been sealed for answer_retention, and all its accounts have left.
+  // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
+  // ended.
   bool has_expired() const {
-    return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty();
+    return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty() &&
+           !table_.has_interrupted_sessions() && context_.schedule.get_time() >= min_expiry_time_;
   }
   bool is_seal_under_replicated() const {
     return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
@@ -39,6 +41,8 @@ class HeldLog {
   // Whether it is sealed, clients may still need it, and its members can replace one of themselves.
   bool is_movable() const;
 
+  void postpone_expiry(TimePoint time) { min_expiry_time_ = time; }
+  std::vector<OwnershipKey> take_interrupted_sessions() { return table_.take_interrupted_sessions(); }
   // The storage has the replica from an earlier process.
   void mark_recovered();
   // Replaces the replica by one of a later generation.
@@ -105,6 +109,7 @@ class HeldLog {
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
+  TimePoint min_expiry_time_ = TimePoint::min();
   InquiryTimer inquiry_timer_;
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;   // Since the last tick.

@@ -70,6 +70,13 @@ struct SuccessorReply {
   HST_WIRE_FIELDS(query, is_replaceable)
 };
 
+// A SuccessorQuery that leaves an activated successor running. It needs store version 2.
+struct SessionQuery {
+  static constexpr std::uint8_t kType = 40;
+  SuccessorQuery query;
+  HST_WIRE_FIELDS(query)
+};
+
 // --- Within a log group ---
 
 // The sender's generation.
@@ -221,7 +228,7 @@ struct SealReply {
 
 using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
                              Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
-                             Proposal, Redirect, SealQuery, SealReply, AccountMessage>;
+                             Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

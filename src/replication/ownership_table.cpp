@@ -28,6 +28,10 @@ struct SnapshotHeader {
   HST_WIRE_FIELDS(position, horizon)
 };
 
+// The sessions are the state of a last, ended row with this key, which an older member accepts and lets
+// expire.
+constexpr OwnershipKey kSessionsKey{};
+
 }  // namespace
 
 std::optional<OwnershipTable> OwnershipTable::decode_snapshot(ByteView snapshot) {
@@ -37,8 +41,13 @@ std::optional<OwnershipTable> OwnershipTable::decode_snapshot(ByteView snapshot)
   OwnershipTable table;
   table.position_ = header.position;
   table.horizon_ = header.horizon;
+  ByteView sessions;
   for (RowImage image; !reader.get_remainder().empty();) {
     reader.read(image);
+    if (image.key == kSessionsKey && image.state) {
+      sessions = image.state->checkpoint;
+      continue;
+    }
     OwnershipRow row{image.is_activated,
                      image.is_fenced,
                      image.end_offset,
@@ -52,6 +61,7 @@ std::optional<OwnershipTable> OwnershipTable::decode_snapshot(ByteView snapshot)
     if (!table.rows_.emplace(image.key, std::move(row)).second) return std::nullopt;
   }
   if (!reader.is_valid()) return std::nullopt;
+  table.decode_sessions(sessions);
   return table;
 }
 
@@ -65,7 +75,39 @@ Bytes OwnershipTable::encode_snapshot() const {
     if (row.successor) image.successor = *row.successor;
     core::append_values(snapshot, image);
   }
+  if (const Bytes sessions = encode_sessions(); !sessions.empty()) {
+    core::append_values(snapshot, RowImage{.key = kSessionsKey,
+                                           .end_index = 1,
+                                           .state = ResumableState::Image{.checkpoint = sessions}});
+  }
   return snapshot;
+}
+
+Bytes OwnershipTable::encode_sessions() const {
+  Bytes output;
+  for (const auto& [key, row] : rows_) {
+    if (!row.session) continue;
+    if (output.empty()) core::append_values(output, position_);
+    core::append_values(output, key, *row.session);
+  }
+  return output;
+}
+
+void OwnershipTable::decode_sessions(ByteView input) {
+  core::Reader reader(input);
+  std::uint64_t position = 0;
+  reader.read(position);
+  // An older member copies them into later snapshots unchanged.
+  while (position == position_ && !reader.get_remainder().empty()) {
+    OwnershipKey key;
+    auto session = std::make_unique<SessionRow>();
+    reader.read(key);
+    reader.read(*session);
+    const auto row = rows_.find(key);
+    if (!reader.is_valid() || row == rows_.end()) continue;
+    row->second.session = std::move(session);
+    if (row->second.has_ended()) interrupted_sessions_.push_back(key);
+  }
 }
 
 void OwnershipTable::apply_records(std::uint64_t index, std::uint64_t position, ByteView records) {
@@ -99,6 +141,7 @@ void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {
 
 void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& record) {
   const OwnershipKey key{record.connection, record.epoch};
+  if (const auto* session = std::get_if<SessionRecord>(&record.details)) return apply_session(key, *session);
   OwnershipRow& row = rows_[key];
   std::visit(Overloaded{
                  [&](const ActivationRecord& activation) {
@@ -119,6 +162,7 @@ void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& re
                    if (is_first) index_account(key, row);
                  },
                  [&](const EndRecord& end) { apply_end(index, key, row, end); },
+                 [](const SessionRecord&) {},
              },
              record.details);
 }
@@ -132,7 +176,25 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
     return;
   }
   if (record.retention != EndRecord::Retention::kState) row.state.reset();
+  if (row.has_open_session()) interrupted_sessions_.push_back(key);
   mark_ended(index, row);
+}
+
+// It follows the other records of its batch, so an EndRecord may have removed the row.
+void OwnershipTable::apply_session(const OwnershipKey& key, const SessionRecord& record) {
+  const auto entry = rows_.find(key);
+  if (entry == rows_.end()) return;
+  OwnershipRow& row = entry->second;
+  if (record.kind == SessionRecord::Kind::kEnd || record.account.empty()) {
+    // Only a resume needs to know that the session has ended.
+    row.session = row.state ? std::make_unique<SessionRow>() : nullptr;
+    return;
+  }
+  row.session =
+      std::make_unique<SessionRow>(SessionRow{std::string(record.account),
+                                              record.cause,
+                                              {record.handoff_target.begin(), record.handoff_target.end()}});
+  if (row.has_ended()) interrupted_sessions_.push_back(key);
 }
 
 void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& row) {
@@ -151,6 +213,7 @@ void OwnershipTable::mark_ended(std::uint64_t index, OwnershipRow& row) {
 void OwnershipTable::apply_fence(std::uint64_t index, const FenceCommand& command) {
   OwnershipRow& row = rows_[command.ownership];
   if (!std::exchange(row.is_fenced, true)) ++fenced_row_count_;
+  if (row.has_open_session()) interrupted_sessions_.push_back(command.ownership);
   mark_ended(index, row);
 }
 
@@ -174,6 +237,9 @@ void OwnershipTable::apply_retire(std::uint64_t index, const RetireCommand& comm
 void OwnershipTable::apply_seal(std::uint64_t index, const SealCommand& command) {
   sealed_end_index_ = index + 1;
   may_lack_entries_ = command.may_lack_entries;
+  for (const auto& [key, row] : rows_) {
+    if (row.has_open_session()) interrupted_sessions_.push_back(key);
+  }
 }
 
 void OwnershipTable::apply_expire(const ExpireCommand& command) {

@@ -17,6 +17,14 @@ inline OwnershipKey to_key(const storage::Record& record) {
   return std::visit([](const auto& value) { return OwnershipKey{value.connection, value.epoch}; }, record);
 }
 
+// The last SessionRecord of an ownership.
+struct SessionRow {
+  std::string account;  // Empty once the session has ended.
+  CloseCause cause{};
+  Bytes handoff_target;
+  HST_WIRE_FIELDS(account, cause, handoff_target)
+};
+
 struct OwnershipRow {
   bool is_activated = false;
   bool is_fenced = false;
@@ -25,7 +33,9 @@ struct OwnershipRow {
   std::uint64_t end_position = 0;         // Of the entry that ended it.
   std::unique_ptr<ResumableState> state;  // Null if it cannot be resumed.
   std::unique_ptr<Successor> successor;
+  std::unique_ptr<SessionRow> session;
 
+  bool has_open_session() const { return session && !session->account.empty(); }
   bool has_ended() const { return end_index != 0; }
 };
 
@@ -63,6 +73,9 @@ class OwnershipTable {
   // kPending unless is_fenced(key).
   DeliveryAnswer get_answer(const OwnershipKey& key, DeliveryStore::ObservedPositions positions) const;
   std::vector<OwnershipKey> list_fenced_keys() const;
+  // Includes each ownership that has ended or was fenced with an open session since the last call.
+  std::vector<OwnershipKey> take_interrupted_sessions() { return std::exchange(interrupted_sessions_, {}); }
+  bool has_interrupted_sessions() const { return !interrupted_sessions_.empty(); }
 
   // The account and the epoch of each account row that has a state. Such a row never expires.
   const AccountRows& get_account_rows() const { return account_rows_; }
@@ -83,9 +96,13 @@ class OwnershipTable {
   void apply_record(std::uint64_t index, const OwnershipRecord& record);
   void apply_end(std::uint64_t index, const OwnershipKey& key, OwnershipRow& row, const EndRecord& record);
   void index_account(const OwnershipKey& key, const OwnershipRow& row);
+  void apply_session(const OwnershipKey& key, const SessionRecord& record);
+  Bytes encode_sessions() const;
+  void decode_sessions(ByteView input);
   void mark_ended(std::uint64_t index, OwnershipRow& row);
 
   std::unordered_map<OwnershipKey, OwnershipRow, KeyHash> rows_;
+  std::vector<OwnershipKey> interrupted_sessions_;  // Not part of the replicated state.
   AccountRows account_rows_;
   std::uint64_t position_ = 0;
   std::uint64_t horizon_ = 0;  // No expired ownership has a record after this position.

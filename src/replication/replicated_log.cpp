@@ -12,6 +12,7 @@
 #include "replication/departure.h"
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
+#include "replication/session_closer.h"
 
 namespace hst {
 
@@ -78,6 +79,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         publish_health();
         serve_rewrite_requests();
       }
+      if (is_tick) sessions.run_tick();
       owner.run_update(is_tick);
       accounts.run_update(is_tick);
       registry.run_update(is_tick);
@@ -95,6 +97,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
   AccountService accounts{context, registry, owner};
+  SessionCloser sessions{context, registry, owner};
   RepairAdapter repair_adapter{context, selector};
   std::optional<storage::RangeRepairer> repairer;
   LogGroup initial_group;
@@ -137,7 +140,11 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
             [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
             [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
-            [&](const SuccessorReply& reply) { resumes.handle_reply(reply); },
+            [&](const SuccessorReply& reply) {
+              resumes.handle_reply(reply);
+              sessions.handle_reply(reply);
+            },
+            [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
             [&](const RepairMessage& repair) {
               repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());

@@ -1,5 +1,7 @@
 #include "replication/resume_coordinator.h"
 
+#include "replication/session_closer.h"
+
 namespace hst::replication {
 
 ResumeResult ResumeCoordinator::request_resume(const ResumeRequest& request) {
@@ -51,8 +53,12 @@ ResumeResult ResumeCoordinator::claim_ownership(const ResumeRequest& request, At
   if (const Successor* recorded = row.successor.get()) {
     if (recorded->epoch == request.epoch && recorded->log == context_.incarnation) {
       const std::uint64_t position = row.has_ended() ? row.end_position : log.get_table().get_position();
-      return row.state->make_grant({log.get_id(), position}, row.end_offset);
+      ResumeGranted grant = row.state->make_grant({log.get_id(), position}, row.end_offset);
+      grant.has_session_ended = row.session && !row.has_open_session();
+      return grant;
     }
+    if (recorded->epoch >= SessionCloser::kFirstEpoch)
+      return ResumeDenied{"the session has ended, because it was not resumed within resume_timeout"};
     // A delayed first attempt must not fence the second one.
     if (recorded->epoch >= request.epoch) return ResumeDenied{"a later resume has superseded this one"};
     const std::optional<bool> is_replaceable = fence_successor(request.predecessor, *recorded, attempt);

@@ -58,9 +58,11 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
                                log_info("replication",
                                         {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
                              }};
+  config.resume_timeout = settings.resume_timeout.value_or(2 * settings.endpoint.liveness_timeout);
   // Twice the time for which a client with the cluster's settings asks, in case it was paused.
-  config.answer_retention = std::max(config.answer_retention, 2 * (settings.endpoint.liveness_timeout +
-                                                                   settings.endpoint.final_offset_timeout));
+  const Duration query_duration = std::max(settings.endpoint.final_offset_timeout, config.resume_timeout);
+  config.answer_retention =
+      std::max(config.answer_retention, 2 * (settings.endpoint.liveness_timeout + query_duration));
   return Log{std::in_place_type<ReplicatedLog>, file_system, std::move(config)};
 }
 

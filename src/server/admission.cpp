@@ -94,6 +94,7 @@ void Admission::apply_result(SessionHost& host, Result& result) {
   // The record has no payload, because the request contains a credential.
   if (context_.endpoint.consume(host.handle, result.request_size) != Status::kOk) return;
 
+  context_.endpoint.start_session(host.handle, host.state.account);
   ++context_.metrics.verified_logon_count;
   context_.timers.cancel_timer(host.timer);
   host.phase = SessionPhase::kActive;

@@ -61,9 +61,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generati
                                                 disk_failure, membership_count, orphaned_logs,
                                                 under_replicated_logs, election_count, member_change_count,
                                                 failure_domain_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FeedConsumerStatus, name, is_connected, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
                                                 busiest_accounts, replication, queried_generation,
-                                                key_revocations)
+                                                key_revocations, consumers, retained_duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address, rtt, loss_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PastAttempt, connection, source, target, outcome, reason,
                                                 wait_duration, prepare_duration, freeze_duration, age)
@@ -175,6 +176,12 @@ bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
   return peer.role == PeerRole::kClient &&
          std::ranges::any_of(settings.operators,
                              [&](const std::string& name) { return peer.has_name(name); });
+}
+
+bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings) {
+  const auto has_name = [&](const std::string& name) { return peer.has_name(name); };
+  return is_operator(peer, settings) ||
+         (peer.role == PeerRole::kClient && std::ranges::any_of(settings.consumers, has_name));
 }
 
 std::string encode_control_request(const ControlRequest& request) {

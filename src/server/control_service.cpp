@@ -132,7 +132,29 @@ NodeState ControlService::get_node_state() const {
   return can_exit ? NodeState::kDrained : NodeState::kDraining;
 }
 
+void ControlService::collect_metrics(MetricWriter& writer) const {
+  if (!feed_) return;
+  if (const Duration duration = feed_->get_retained_duration(); duration > Duration{})
+    writer.write_value("hst_log_retained_seconds", "Age of the newest record that retention has removed.",
+                       to_seconds(duration));
+  const std::vector<FeedConsumerStatus> consumers = feed_->list_consumers();
+  for (const FeedConsumerStatus& consumer : consumers) {
+    writer.write_value("hst_feed_consumer_lag_seconds",
+                       "Age of the oldest record that a consumer may not have read.",
+                       to_seconds(consumer.lag), {{"consumer", consumer.name}});
+  }
+  for (const FeedConsumerStatus& consumer : consumers) {
+    writer.write_value("hst_feed_consumer_connected", "1 while a consumer is connected to the node.",
+                       consumer.is_connected ? 1 : 0, {{"consumer", consumer.name}});
+  }
+}
+
 void ControlService::handle_line(ConnectionHandle handle, std::string_view line) {
+  if (const PeerIdentity& client = operators_.at(handle); !is_operator(client, context_.settings)) {
+    log_warning("control request rejected", {{"reason", "not an operator"}, {"client", client.name}});
+    context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "this certificate may only read the feed"});
+    return;
+  }
   ControlRequest request;
   try {
     request = decode_control_request(line);
@@ -236,6 +258,10 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
   if (context_.replicated_log != nullptr) {
     status.replication = context_.replicated_log->get_status();
     status.queried_generation = context_.replicated_log->get_newest_generation(request.queried_log);
+  }
+  if (feed_) {
+    status.consumers = feed_->list_consumers();
+    status.retained_duration = feed_->get_retained_duration();
   }
   if (request.lists_key_revocations) {
     for (const std::string& entry : context_.directory.get_state().revocations) {

@@ -31,7 +31,7 @@ class ControlService {
     return {ReasonCode::kUnauthorized, "the client's certificate is revoked"};
   }
 
-  // `client` must be an operator.
+  // Requires may_read_feed(client).
   void add_connection(ConnectionHandle handle, const PeerIdentity& client);
   void close_revoked_connections();
   // Ignores the events of other handles.
@@ -41,6 +41,7 @@ class ControlService {
   TimePoint get_next_deadline() const { return feed_ ? feed_->get_next_deadline() : kNever; }
   void close_connections(const Reason& reason);
   NodeState get_node_state() const;
+  void collect_metrics(MetricWriter& writer) const;
 
  private:
   struct Requester {

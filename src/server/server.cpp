@@ -61,13 +61,14 @@ class Server::Implementation {
     result.state_validator = [this](ConnectionHandle handle, const HandoffActivated& activated) {
       return router.validate_state(handle, activated);
     };
+    result.account_reader = server::decode_session_account;
     result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
     result.public_address_selector = std::bind_front(&Directory::select_public_address, &directory);
     result.peer_key_filter = [this](const std::string& fingerprint) {
       return !directory.is_key_revoked(fingerprint);
     };
     result.recording_filter = [this](const PeerIdentity& peer) {
-      return !is_operator(peer, config.settings);
+      return !may_read_feed(peer, config.settings);
     };
     return result;
   }
@@ -270,6 +271,7 @@ void Server::collect_metrics(MetricWriter& writer) const {
   server::collect_transport_metrics(writer, implementation_->endpoint.get_statistics());
   if (const ReplicatedLog* log = implementation_->config.replicated_log)
     server::collect_replication_metrics(writer, log->get_status());
+  implementation_->control.collect_metrics(writer);
   implementation_->application.collect_metrics(writer);
 }
 

@@ -97,6 +97,12 @@ DecodedState decode_session_state(const HandoffActivated& activated, TimePoint n
   return decoded;
 }
 
+std::string decode_session_account(ByteView state) {
+  if (state.empty()) return {};
+  StateReader reader(state.subspan(sizeof(kFormatVersion)));
+  return reader.read_field<std::string>();
+}
+
 void ChangeEncoder::add_timer(std::uint64_t key, Duration delay) {
   StateWriter(change_).write_fields(Item::kTimer, key, delay);
 }

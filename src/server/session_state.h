@@ -36,6 +36,9 @@ Bytes encode_session_state(const SessionState& state, ByteView application_state
 // Applies the Server's own changes to the checkpoint. Throws Error if either is malformed.
 DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now);
 
+// Requires a state that decode_session_state() accepts, or an empty one.
+std::string decode_session_account(ByteView state);
+
 // Collects how a resumable session differs from what its log holds.
 class ChangeEncoder {
  public:

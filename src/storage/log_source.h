@@ -44,6 +44,8 @@ class LogSource {
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
+  SystemTime get_time() const { return file_system_.get_time(); }
+  SystemTime get_removed_commit_time() const { return retention_.get_removed_commit_time(); }
   // Whether that history began with this process.
   bool is_history_new() const { return get_history_start_time() >= start_time_; }
   std::vector<storage::LogDescription> list_logs() const;

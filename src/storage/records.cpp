@@ -8,6 +8,8 @@ constexpr EndRecord::Retention get_last_enumerator(EndRecord::Retention) {
   return EndRecord::Retention::kState;
 }
 
+constexpr SessionRecord::Kind get_last_enumerator(SessionRecord::Kind) { return SessionRecord::Kind::kEnd; }
+
 namespace storage {
 namespace {
 
@@ -27,6 +29,9 @@ auto tie_fields(Details& details) {
     return std::tie(details.saved_offset, details.offset, details.data, details.has_fin);
   } else if constexpr (std::is_same_v<Type, StateRecord>) {
     return std::tie(details.is_checkpoint, details.version, details.data);
+  } else if constexpr (std::is_same_v<Type, SessionRecord>) {
+    return std::tie(details.kind, details.account, details.offset, details.cause, details.reason_code,
+                    details.handoff_target);
   } else {
     static_assert(std::is_same_v<Type, EndRecord>);
     return std::tie(details.retention);

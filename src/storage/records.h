@@ -4,7 +4,14 @@
 #include <optional>
 #include <variant>
 
+#include "hst/events.h"
 #include "hst/replicated_store.h"
+
+namespace hst {
+
+constexpr CloseCause get_last_enumerator(CloseCause) { return CloseCause::kNeverActivated; }
+
+}  // namespace hst
 
 namespace hst::storage {
 

@@ -44,6 +44,7 @@ Retention::Result Retention::expire_segments() {
     file_system_.expire_file(get_segment_name(segment.number));
     file_system_.sync_directory();
     finished_size_ -= segment.size;
+    removed_commit_time_ = segment.last_write_time;
     result.expired_segments.push_back(segment);
   }
   return result;

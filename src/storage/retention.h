@@ -22,6 +22,8 @@ class Retention {
   std::uint64_t get_retained_size() const { return finished_size_ + active_size_ + index_size_; }
   bool has_excess_segments() const { return finished_size_ > 0 && get_retained_size() > max_size_; }
   SystemTime get_expiry_time() const { return expiry_time_; }
+  // Of the last commit in the segments that this process has removed, or zero.
+  SystemTime get_removed_commit_time() const { return removed_commit_time_; }
 
   struct Result {
     std::vector<SegmentSummary> expired_segments;
@@ -40,6 +42,7 @@ class Retention {
   const Duration max_age_;
   std::optional<ExpiryMark> mark_;       // The worker's own.
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
+  std::atomic<SystemTime> removed_commit_time_;
   Mailbox<SegmentSummary> new_segments_;
   std::deque<SegmentSummary> segments_;  // The worker's own. Oldest first.
   std::atomic<std::uint64_t> finished_size_ = 0;

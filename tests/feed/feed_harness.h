@@ -14,6 +14,7 @@ struct FeedHarness {
   struct Node : GroupHarness {
     using GroupHarness::GroupHarness;
     bool is_paused = false;
+    feed::ConsumerTable consumers;
     std::optional<feed::FeedSession> session;
   };
   struct Stream {
@@ -118,7 +119,7 @@ struct FeedHarness {
     };
     feed::FrameChannel& channel = reader->get_channel(node.name);
     if (!node.session) {
-      node.session.emplace(node.get_source());
+      node.session.emplace(node.get_source(), node.consumers);
       channel.consume_output(sizeof(feed::kPreface));
     }
     transfer_output(channel, node.session->get_channel());

@@ -285,7 +285,7 @@ TEST(FeedSessionTest, RejectsInvalidRequests) {
   for (const auto& [name, write_request] : test_cases) {
     feed::FrameChannel channel;
     write_request(channel);
-    feed::FeedSession session(harness.nodes.at("a").get_source());
+    feed::FeedSession session(harness.nodes.at("a").get_source(), harness.nodes.at("a").consumers);
     session.get_channel().append_input(channel.get_output());
     EXPECT_FALSE(session.serve_requests({})) << name;
   }

@@ -1,0 +1,152 @@
+#include "replication/session_closer.h"
+
+#include <fmt/core.h>
+
+namespace hst::replication {
+namespace {
+
+// The queries of one tick then fill a link with less than 100 KiB.
+constexpr std::size_t kMaxSessionQueryCount = 1024;
+constexpr std::uint32_t kSessionQueryVersion = 2;
+
+// A client resumes only after it has fenced the target of a handoff, so a recorded successor supersedes that.
+std::optional<Successor> find_possible_successor(const OwnershipRow& row) {
+  if (row.successor) return *row.successor;
+  if (row.session->handoff_target.empty()) return std::nullopt;
+  Successor target;
+  core::Reader(row.session->handoff_target).read(target);
+  return target;
+}
+
+}  // namespace
+
+void SessionCloser::run_tick() {
+  for (auto& [id, log] : registry_.get_logs()) {
+    // The owner of an open log is responsible for it. The seal lists its sessions again.
+    const bool is_responsible = id == context_.incarnation || log.get_table().is_sealed();
+    for (const OwnershipKey& key : log.take_interrupted_sessions()) {
+      if (is_responsible) tasks_.try_emplace({key.connection, key.epoch, id});
+    }
+  }
+  query_count_ = 0;
+  for (auto task = tasks_.begin(); task != tasks_.end();)
+    task = advance_task(task->first, task->second) ? std::next(task) : tasks_.erase(task);
+  for (const SuccessorReply& reply : std::exchange(local_replies_, {})) handle_reply(reply);
+}
+
+bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
+  HeldLog* log = registry_.find_log(ownership.incarnation);
+  const OwnershipRow* row = log ? log->get_table().find_row(to_key(ownership)) : nullptr;
+  if (!row || !row->has_open_session()) return false;
+  const TimePoint now = context_.schedule.get_time();
+  const std::optional<Successor> successor = find_possible_successor(*row);
+  if (task.due_time == kNever ||
+      (successor && (!task.successor || task.successor->epoch != successor->epoch))) {
+    task.due_time = now + (successor || row->state ? context_.config.resume_timeout : 0s);
+    task.successor = successor;
+    task.is_successor_void = false;
+  }
+  if (successor && is_activated(ownership.connection, *successor)) return false;
+  if (now >= task.due_time + context_.config.answer_retention) {
+    context_.report_event(ownership.incarnation,
+                          fmt::format("cannot establish whether the session of connection {:016x} has ended",
+                                      ownership.connection.get_value()));
+    return false;
+  }
+  log->postpone_expiry(now + 2 * Schedule::kTickInterval);
+
+  if (successor && successor->log == context_.incarnation && successor->epoch == task.claimed_epoch) {
+    const OwnershipKey key{ownership.connection, std::exchange(task.claimed_epoch, {})};
+    const LogPosition predecessor{ownership.incarnation,
+                                  row->has_ended() ? row->end_position : log->get_table().get_position()};
+    owner_.append_own_record({key.connection, key.epoch, ActivationRecord{row->end_offset, predecessor}}, 0);
+    append_end(key, *row);
+  } else if (now >= task.due_time && successor && !task.is_successor_void) {
+    send_queries(ownership, task);
+  } else if (now >= task.due_time && owner_.can_commit()) {
+    end_session(*log, to_key(ownership), *row, task);
+  }
+  return true;
+}
+
+void SessionCloser::end_session(HeldLog& log, const OwnershipKey& key, const OwnershipRow& row, Task& task) {
+  if (!log.get_table().is_fenced(key)) {
+    // The owner needs no resume. A fence that precedes these records voids them.
+    if (log.get_id() == context_.incarnation && !std::exchange(task.has_appended_end, true))
+      append_end(key, row);
+    return;
+  }
+  if (!log.get_group().get_local_slot() || log.get_consensus().may_lack_entries()) return;
+  const Epoch replaced_epoch = row.successor ? row.successor->epoch : Epoch{};
+  task.claimed_epoch = std::max(kFirstEpoch, Epoch{replaced_epoch.get_value() + 1});
+  Successor successor{task.claimed_epoch, context_.incarnation, owner_.get_committed_position(), 0, {}};
+  update_group(successor, registry_.find_group(context_.incarnation));
+  log.propose_command(ResumeCommand{key, replaced_epoch, std::move(successor)});
+}
+
+void SessionCloser::append_end(const OwnershipKey& key, const OwnershipRow& row) {
+  const SessionRecord end{SessionRecord::Kind::kEnd, row.session->account, row.end_offset,
+                          row.session->cause};
+  owner_.append_own_record({key.connection, key.epoch, EndRecord{EndRecord::Retention::kEndOffset}}, 0);
+  owner_.append_own_record({key.connection, key.epoch, end}, end.account.size());
+}
+
+void SessionCloser::send_queries(const OwnershipId& ownership, Task& task) {
+  const TimePoint now = context_.schedule.get_time();
+  if (now < task.query_time || query_count_++ >= kMaxSessionQueryCount) return;
+  task.query_time = now + PeerTable::kHeartbeatInterval;
+  const SessionQuery query{{ownership.incarnation, to_key(ownership), *task.successor}};
+  for (const std::string& name : task.successor->member_names) {
+    Peer& peer = context_.peers.get_peer(name);
+    if (name == context_.config.node_name) {
+      local_replies_.push_back(make_reply(query.query));
+    } else if (context_.peers.is_connected(peer) && peer.get_store_version() >= kSessionQueryVersion) {
+      context_.peers.send_message(peer, query);
+    } else {
+      context_.peers.probe_peer(peer);
+    }
+  }
+}
+
+bool SessionCloser::is_activated(ConnectionId connection, const Successor& successor) const {
+  const HeldLog* log = registry_.find_log(successor.log);
+  const OwnershipRow* row = log ? log->get_table().find_row({connection, successor.epoch}) : nullptr;
+  return row && row->is_activated;
+}
+
+// Only the successor's owner fences it, because a member's table may lack the activation of a running
+// session. The log of a dead owner gets a seal.
+SuccessorReply SessionCloser::make_reply(const SuccessorQuery& query) {
+  const Successor& successor = query.successor;
+  SuccessorReply reply{query, false};
+  update_group(reply.query.successor, registry_.find_group(successor.log));
+  if (is_activated(query.predecessor.connection, successor)) return reply;
+  const DeliveryState state =
+      registry_
+          .answer_query({query.predecessor.connection, successor.epoch, successor.log},
+                        {successor.first_position, successor.first_position},
+                        successor.log == context_.incarnation ? QueryKind::kFence : QueryKind::kProbe, 0s)
+          .state;
+  reply.is_replaceable = state == DeliveryState::kNothing;
+  if (state == DeliveryState::kPending) reply.is_replaceable.reset();
+  return reply;
+}
+
+void SessionCloser::handle_query(Peer& sender, const SuccessorQuery& query) {
+  context_.peers.send_message(sender, make_reply(query));
+}
+
+void SessionCloser::handle_reply(const SuccessorReply& reply) {
+  const SuccessorQuery& query = reply.query;
+  const auto entry =
+      tasks_.find({query.predecessor.connection, query.predecessor.epoch, query.predecessor_log});
+  if (entry == tasks_.end()) return;
+  Task& task = entry->second;
+  if (!task.successor || task.successor->epoch != query.successor.epoch) return;
+  if (query.successor.group_version > task.successor->group_version) task.successor = query.successor;
+  if (!reply.is_replaceable || task.is_successor_void) return;
+  task.is_successor_void = *reply.is_replaceable;
+  if (!task.is_successor_void) tasks_.erase(entry);
+}
+
+}  // namespace hst::replication

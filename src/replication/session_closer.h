@@ -1,0 +1,50 @@
+// Commits the end of each session that no owner can end (docs/session-events.md, "How an end is committed").
+#pragma once
+
+#include <map>
+
+#include "replication/log_owner.h"
+
+namespace hst::replication {
+
+// It resumes the ownership without a client, and ends it at once. At most one successor of an ownership is
+// ever activated, so the session ends once, and no resume follows.
+class SessionCloser {
+ public:
+  // Of those resumes. It exceeds the epochs that a client can obtain.
+  static constexpr Epoch kFirstEpoch{std::uint64_t{1} << 63};
+
+  SessionCloser(Context& context, LogRegistry& registry, LogOwner& owner)
+      : context_(context), registry_(registry), owner_(owner) {}
+
+  void run_tick();
+  void handle_query(Peer& sender, const SuccessorQuery& query);
+  void handle_reply(const SuccessorReply& reply);
+
+ private:
+  struct Task {
+    TimePoint due_time = kNever;  // Until then the session may continue.
+    TimePoint query_time = TimePoint::min();
+    std::optional<Successor> successor;  // The ownership that may have continued it.
+    bool is_successor_void = false;
+    bool has_appended_end = false;  // To the ownership itself.
+    Epoch claimed_epoch;            // Zero unless this task has proposed a resume and not activated it.
+  };
+
+  // Returns false once the task is finished.
+  bool advance_task(const OwnershipId& ownership, Task& task);
+  void end_session(HeldLog& log, const OwnershipKey& key, const OwnershipRow& row, Task& task);
+  void append_end(const OwnershipKey& key, const OwnershipRow& row);
+  void send_queries(const OwnershipId& ownership, Task& task);
+  SuccessorReply make_reply(const SuccessorQuery& query);
+  bool is_activated(ConnectionId connection, const Successor& successor) const;
+
+  Context& context_;
+  LogRegistry& registry_;
+  LogOwner& owner_;
+  std::map<OwnershipId, Task> tasks_;
+  std::vector<SuccessorReply> local_replies_;
+  std::size_t query_count_ = 0;  // In this tick.
+};
+
+}  // namespace hst::replication
