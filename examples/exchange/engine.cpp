@@ -1,4 +1,5 @@
-// The matching engine. It takes orders from the cluster's feed, and serves the fills to the gateways.
+// The matching engine. It takes orders and disconnects from the cluster's feed, and serves the fills to the
+// gateways.
 #include <fmt/core.h>
 #include <hst/feed.h>
 #include <hst/toml_value.h>
@@ -62,8 +63,11 @@ class Engine {
   Engine(hst::EventLoop& loop, const std::filesystem::path& cluster_file,
          const std::filesystem::path& journal_file)
       : publisher_(loop, load_engine_address(cluster_file)),
-        journal_(journal_file, std::bind_front(&Engine::match_order, this)),
-        feed_(loop, cluster_file, {.cursor = journal_.get_recovered_cursor()},
+        journal_(journal_file, std::bind_front(&Engine::apply_input, this)),
+        feed_(loop, cluster_file,
+              {.cursor = journal_.get_recovered_cursor(),
+               .event_callback = std::bind_front(&Engine::handle_event, this),
+               .name = "engine"},
               std::bind_front(&Engine::handle_record, this), std::bind_front(&Engine::commit_batch, this)) {}
 
   // The feed waits instead of skipping records, so the operator must learn what it waits for.
@@ -80,26 +84,36 @@ class Engine {
     for (std::string_view lines = hst::to_text(record.data); !lines.empty();) {
       const std::optional<Order> order = parse_order(take_field(lines, '\n'));
       if (!order) throw std::runtime_error("the feed has a record that exchange_gateway did not write");
-      batch_.push_back({std::string{record.account}, record.connection, *order});
+      batch_.emplace_back(AcceptedOrder{std::string{record.account}, record.connection, *order});
     }
+  }
+
+  // The end follows the session's last order, also if its gateway has died. A logoff leaves the orders open.
+  void handle_event(const hst::SessionEvent& event) {
+    if (event.kind == hst::SessionEvent::Kind::kEnd && event.cause != hst::CloseCause::kCompleted &&
+        event.cause != hst::CloseCause::kClosedByPeer)
+      batch_.emplace_back(Disconnect{std::string{event.account}, event.connection});
   }
 
   // No fill leaves before its order's position in the sequence is durable, so a restart repeats the same
   // trades.
   void commit_batch() {
     if (batch_.empty()) return;
-    journal_.commit_orders(batch_, feed_.get_cursor());
-    for (const AcceptedOrder& order : std::exchange(batch_, {})) match_order(order);
+    journal_.commit_inputs(batch_, feed_.get_cursor());
+    for (const EngineInput& input : std::exchange(batch_, {})) apply_input(input);
   }
 
-  void match_order(const AcceptedOrder& order) {
-    for (const Execution& execution : book_.match_order(order)) publisher_.publish_fill(execution);
+  void apply_input(const EngineInput& input) {
+    const auto* order = std::get_if<AcceptedOrder>(&input);
+    for (const Execution& execution :
+         order ? book_.match_order(*order) : book_.cancel_orders(std::get<Disconnect>(input).connection))
+      publisher_.publish_fill(execution);
   }
 
   OrderBook book_;
   FillPublisher publisher_;
   Journal journal_;
-  std::vector<AcceptedOrder> batch_;
+  std::vector<EngineInput> batch_;
   std::vector<std::string> blockers_;
   hst::Feed feed_;
 };

@@ -15,20 +15,21 @@ namespace exchange {
 // reading it again could produce other trades. The file has lines of tab-separated fields:
 //
 //   order ACCOUNT CONNECTION_ID ORDER
-//   cursor FEED_CURSOR                  Commits the preceding orders.
+//   disconnect ACCOUNT CONNECTION_ID
+//   cursor FEED_CURSOR                  Commits the preceding lines.
 class Journal {
  public:
-  // Creates or locks the file, passes each committed order to `replay_order`, and removes an uncommitted
+  // Creates or locks the file, passes each committed input to `replay_input`, and removes an uncommitted
   // tail.
-  Journal(const std::filesystem::path& path, const std::function<void(const AcceptedOrder&)>& replay_order);
+  Journal(const std::filesystem::path& path, const std::function<void(const EngineInput&)>& replay_input);
 
   const hst::FeedCursor& get_recovered_cursor() const { return recovered_cursor_; }
-  // Returns when `orders` and `cursor` are durable. After a crash, the journal has both or neither.
-  void commit_orders(const std::vector<AcceptedOrder>& orders, const hst::FeedCursor& cursor);
+  // Returns when `inputs` and `cursor` are durable. After a crash, the journal has both or neither.
+  void commit_inputs(const std::vector<EngineInput>& inputs, const hst::FeedCursor& cursor);
 
  private:
   // Returns the size of the committed part.
-  off_t replay_file(const std::function<void(const AcceptedOrder&)>& replay_order);
+  off_t replay_file(const std::function<void(const EngineInput&)>& replay_input);
 
   const std::string path_;
   Descriptor file_;

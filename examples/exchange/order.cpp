@@ -42,6 +42,7 @@ std::string format_order(const Order& order) {
 }
 
 std::string format_fill(const Fill& fill) {
+  if (fill.trade_id == 0) return fmt::format("cancelled {} {}\n", fill.order_id, fill.quantity);
   return fmt::format("fill {} {} {} {}\n", fill.order_id, fill.quantity, fill.price, fill.trade_id);
 }
 

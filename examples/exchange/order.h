@@ -1,10 +1,12 @@
-// The exchange lists one instrument, and takes limit orders that stay open until they are filled.
+// The exchange lists one instrument, and takes limit orders that stay open until they are filled or
+// their connection fails.
 #pragma once
 
 #include <hst/types.h>
 
 #include <optional>
 #include <string>
+#include <variant>
 
 namespace exchange {
 
@@ -26,7 +28,15 @@ struct AcceptedOrder {
   Order order;
 };
 
-// One side of a trade.
+// The session has ended without the trader's logoff.
+struct Disconnect {
+  std::string account;
+  hst::ConnectionId connection;
+};
+
+using EngineInput = std::variant<AcceptedOrder, Disconnect>;
+
+// One side of a trade, or with a `trade_id` of 0 the cancellation of an order's rest.
 struct Fill {
   std::uint64_t order_id = 0;
   std::uint32_t quantity = 0;

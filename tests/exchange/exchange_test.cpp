@@ -220,6 +220,23 @@ TEST_P(CreditLimitTest, CreditStaysUsedAfterALogoffAndADrain) {
   EXPECT_EQ(start_terminal("second", "alice").read_output(), "rejected 0 0\n");
 }
 
+TEST_P(CreditLimitTest, OrdersAreCancelledAfterTheirGatewayAndTerminalHaveDied) {
+  cluster.replace_setting("1_000_000_000", "10");
+  cluster.replace_setting("[node]", "[node]\nresume_timeout = \"2s\"");
+  start_engine();
+  cluster.start_cluster(loss);
+  cluster.wait_for_replication();
+  EXPECT_EQ(start_terminal("first", "alice").read_output(), "accepted 0 0\n");
+  const std::string owner = cluster.find_owner("alice");
+  cluster.kill_process("first");
+  cluster.destroy_node(owner);
+  cluster.start_nodes({config.get_node(owner)});
+  cluster.start_process("second", {"connect", "--cluster", config.path, "--account", "alice"});
+  EXPECT_EQ(cluster.get_process("second").wait_for_result().output, "cancelled 0 1\n");
+  EXPECT_EQ(start_terminal("third", "alice").read_output(), "accepted 0 0\n");
+  EXPECT_EQ(count_occurrences(read_file(journal_path), "disconnect\talice"), 1U);
+}
+
 TEST_F(ExchangeTest, OfflineTraderGetsItsFillAndItsCreditAtTheNextLogon) {
   cluster.replace_setting("1_000_000_000", "10");
   cluster.start_cluster(0);

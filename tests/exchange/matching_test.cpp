@@ -44,11 +44,28 @@ TEST(OrderBookTest, MatchesByPriceAndThenByArrival) {
   }
 }
 
+TEST(OrderBookTest, CancelsTheRestOfOneConnectionsOrders) {
+  OrderBook book;
+  book.match_order({"desk 7", hst::ConnectionId{0xcd}, {Side::kBuy, 1, 1, 98}});
+  for (const char* line : {"buy 2 5 100", "sell 3 2 101", "sell 4 1 100", "buy 5 1 99"})
+    book.match_order(make_order(line));
+  std::string fills;
+  for (const Execution& execution : book.cancel_orders(hst::ConnectionId{0xab}))
+    fills += format_fill(execution.fill);
+  for (const Execution& execution : book.match_order(make_order("sell 6 9 1")))
+    fills += format_fill(execution.fill);
+  EXPECT_EQ(fills, "cancelled 2 4\ncancelled 5 1\ncancelled 3 2\nfill 1 1 98 2\nfill 6 1 98 2\n");
+}
+
 class JournalTest : public testing::Test {
  protected:
   Journal open_journal() {
     replayed_orders.clear();
-    return {path, [this](const AcceptedOrder& accepted) { replayed_orders += format_order(accepted.order); }};
+    return {path, [this](const EngineInput& input) {
+              const auto* accepted = std::get_if<AcceptedOrder>(&input);
+              replayed_orders += accepted ? format_order(accepted->order)
+                                          : std::get<Disconnect>(input).account + " disconnects\n";
+            }};
   }
 
   static hst::FeedCursor make_cursor(std::uint64_t entry_index) {
@@ -63,17 +80,25 @@ class JournalTest : public testing::Test {
 };
 
 TEST_F(JournalTest, DiscardsBatchThatEndsAtAnyByte) {
-  open_journal().commit_orders({make_order("buy 1 1 1")}, make_cursor(1));
+  open_journal().commit_inputs({make_order("buy 1 1 1")}, make_cursor(1));
   const std::size_t first_batch_size = file_size(path);
-  open_journal().commit_orders({make_order("buy 2 1 1"), make_order("buy 3 1 1")}, make_cursor(2));
+  open_journal().commit_inputs({make_order("buy 2 1 1"), make_order("buy 3 1 1")}, make_cursor(2));
   const std::string content = hst::read_file(path);
   for (std::size_t size = first_batch_size; size < content.size(); ++size) {
     directory.write_file("journal", content.substr(0, size));
     ASSERT_EQ(open_journal().get_recovered_cursor(), make_cursor(1)) << size;
-    open_journal().commit_orders({make_order("buy 4 1 1")}, make_cursor(3));
+    open_journal().commit_inputs({make_order("buy 4 1 1")}, make_cursor(3));
     ASSERT_EQ(open_journal().get_recovered_cursor(), make_cursor(3)) << size;
     ASSERT_EQ(replayed_orders, "buy 1 1 1\nbuy 4 1 1\n") << size;
   }
+}
+
+TEST_F(JournalTest, ReplaysDisconnectsBetweenOrders) {
+  open_journal().commit_inputs(
+      {make_order("buy 1 1 1"), Disconnect{"desk 7", hst::ConnectionId{0xab}}, make_order("buy 2 1 1")},
+      make_cursor(1));
+  open_journal();
+  EXPECT_EQ(replayed_orders, "buy 1 1 1\ndesk 7 disconnects\nbuy 2 1 1\n");
 }
 
 TEST_F(JournalTest, RefusesSecondEngineAndOtherContent) {
