@@ -73,7 +73,7 @@ class FeedPrinter {
  private:
   bool is_finished() const {
     return !arguments_.is_following &&
-           (feed_.get_status().is_caught_up || read_clock() - progress_time_ >= arguments_.timeout);
+           (feed_.is_caught_up() || read_clock() - progress_time_ >= arguments_.timeout);
   }
 
   // The output is durable before the cursor that follows it. The sync fails harmlessly on a pipe.

@@ -30,7 +30,9 @@ class Feed {
   // Follows every record passed to the callback so far, the running call's included. To process each record
   // exactly once, store it atomically with their effects.
   const FeedCursor& get_cursor() const;
+  // It visits every node and log.
   FeedStatus get_status() const;
+  bool is_caught_up() const;
 
  private:
   class Implementation;

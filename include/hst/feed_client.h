@@ -35,7 +35,9 @@ class FeedClient {
   TimePoint get_next_deadline() const;
 
   const FeedCursor& get_cursor() const;
+  // It visits every node and log.
   FeedStatus get_status() const;
+  bool is_caught_up() const;
 
  private:
   class Implementation;

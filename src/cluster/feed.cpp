@@ -111,6 +111,7 @@ Feed::Feed(EventLoop& loop, const std::filesystem::path& cluster_file, const Fee
 Feed::~Feed() = default;
 
 const FeedCursor& Feed::get_cursor() const { return implementation_->get_client().get_cursor(); }
+bool Feed::is_caught_up() const { return implementation_->get_client().is_caught_up(); }
 FeedStatus Feed::get_status() const { return implementation_->get_status(); }
 
 }  // namespace hst

@@ -54,7 +54,10 @@ void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
   std::set<std::string> members;
   for (const FeedNode& node : nodes) members.insert(node.name);
   for (const auto& [name, node] : nodes_) {
-    if (!members.contains(name)) forget_inventory(name);
+    if (members.contains(name)) continue;
+    forget_inventory(name);
+    unanswered_names_.erase(name);
+    used_channels_.erase(name);
   }
   std::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
   advance_clock(now);
@@ -70,7 +73,7 @@ void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
 
 void ClusterView::open_channel(const std::string& name) {
   forget_inventory(name);
-  FrameChannel& channel = nodes_.at(name).channel = {};
+  FrameChannel& channel = get_channel(name) = {};
   channel.write_byte(kPreface);
   channel.write_message(subscription_);
   channel.write_message(InventoryRequest{round_});
@@ -79,6 +82,7 @@ void ClusterView::open_channel(const std::string& name) {
 void ClusterView::handle_inventory(const std::string& name, const Inventory& inventory) {
   Node& node = nodes_.at(name);
   node.answered_round = inventory.round;
+  if (node.answered_round > 0) unanswered_names_.erase(name);
   writer_names_[inventory.live_log] = name;
   const std::optional<Inventory::Extension>& extension = inventory.extension;
   node.history_start_time = extension ? std::optional(extension->history_start_time) : std::nullopt;
@@ -117,7 +121,7 @@ void ClusterView::start_round(std::uint64_t round) {
   if (round <= round_) return;
   round_ = round;
   round_start_ = now_;
-  for (auto& [name, node] : nodes_) node.channel.write_message(InventoryRequest{round_, progress_});
+  for (auto& [name, node] : nodes_) get_channel(name).write_message(InventoryRequest{round_, progress_});
 }
 
 bool ClusterView::is_round_complete(std::uint64_t round, bool ignores_unreachable_nodes) const {
@@ -125,6 +129,11 @@ bool ClusterView::is_round_complete(std::uint64_t round, bool ignores_unreachabl
     return entry.second.answered_round >= round ||
            (ignores_unreachable_nodes && is_unreachable(entry.second));
   });
+}
+
+bool ClusterView::has_initial_inventories() const {
+  return std::ranges::all_of(unanswered_names_,
+                             [&](const std::string& name) { return is_unreachable(nodes_.at(name)); });
 }
 
 const LogView& ClusterView::get_log(Incarnation log) const {
@@ -231,6 +240,7 @@ bool ClusterView::is_unreachable(const Node& node) const {
 void ClusterView::forget_inventory(const std::string& name) {
   Node& node = nodes_.at(name);
   node.answered_round = 0;
+  unanswered_names_.insert(name);
   for (const Incarnation log : std::exchange(node.logs, {})) forget_log(name, log);
   std::erase_if(writer_names_, [&](const auto& entry) { return entry.second == name; });
 }

@@ -46,7 +46,10 @@ class ClusterView {
   void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now);
   // Starts a new connection's stream, and forgets what the node has reported.
   void open_channel(const std::string& name);
-  FrameChannel& get_channel(const std::string& name) { return nodes_.at(name).channel; }
+  FrameChannel& get_channel(const std::string& name) {
+    return nodes_.at(*used_channels_.insert(name).first).channel;
+  }
+  std::set<std::string> take_used_channels() { return std::exchange(used_channels_, {}); }
   void handle_inventory(const std::string& name, const Inventory& inventory);
   void record_reply(const std::string& name, TimePoint now);
   void advance_time(TimePoint now);
@@ -66,7 +69,7 @@ class ClusterView {
   bool has_expired_entries() const { return has_expired_entries_; }
 
   // Whether every node has sent an inventory or is unreachable.
-  bool has_initial_inventories() const { return is_round_complete(1, /*ignores_unreachable_nodes=*/true); }
+  bool has_initial_inventories() const;
   std::vector<std::string> list_unreachable_nodes() const;
   // The connected nodes that do not serve session events.
   std::vector<std::string> list_older_nodes() const;
@@ -99,6 +102,8 @@ class ClusterView {
   const std::size_t replica_count_;
   GroupTopology topology_;
   std::map<std::string, Node> nodes_;
+  std::set<std::string> unanswered_names_;  // Of the nodes whose `answered_round` is zero.
+  std::set<std::string> used_channels_;
   std::map<Incarnation, LogView> logs_;
   std::map<Incarnation, std::string> writer_names_;
   bool has_expired_entries_ = false;

@@ -30,7 +30,7 @@ class FeedClient::Implementation {
     std::erase_if(nodes_, [&](const auto& entry) { return !addresses.contains(entry.first); });
     for (const auto& [name, address] : addresses) nodes_[name].address = address;
     reader_.set_nodes(members, now);
-    deadline_ = now;
+    deadline_ = poll_time_ = now;
   }
 
   void handle_event(const Event& event, TimePoint now) {
@@ -39,24 +39,19 @@ class FeedClient::Implementation {
     const std::string name = entry->second;
     deadline_ = now;
     if (std::holds_alternative<Closed>(event.details)) return disconnect_node(name, now + kReconnectDelay);
-    if (!std::holds_alternative<Readable>(event.details)) return;
+    if (!std::holds_alternative<Readable>(event.details)) return send_requests(name);
     reader_.get_channel(name).receive_bytes(endpoint_, event.handle);
     if (!reader_.read_replies(name, now)) disconnect_node(name, now + kReconnectDelay);
   }
 
   bool advance_time(TimePoint now) {
-    deadline_ = now + feed::FeedReader::kPollInterval;
+    const bool is_poll = now >= poll_time_;
+    if (is_poll) poll_time_ = now + feed::FeedReader::kPollInterval;
+    deadline_ = poll_time_;
     const bool has_progressed = reader_.advance_time(now);
-    for (const std::string& name : reader_.list_unreachable_nodes()) {
-      if (now - nodes_.at(name).connect_time >= kAttemptTimeout) disconnect_node(name, now);
-    }
-    for (auto& [name, node] : nodes_) {
-      if (!node.handle && now >= node.connect_time) {
-        node = {node.address, endpoint_.connect(node.address, name), now};
-        node_names_.emplace(*node.handle, name);
-      }
-      if (node.handle) reader_.get_channel(name).send_bytes(endpoint_, *node.handle);
-    }
+    if (is_poll) connect_nodes(now);
+    for (const std::string& name : reader_.take_used_channels()) send_requests(name);
+    (void)reader_.take_used_channels();  // Sending has used them again.
     return has_progressed;
   }
 
@@ -69,6 +64,22 @@ class FeedClient::Implementation {
     std::optional<ConnectionHandle> handle;
     TimePoint connect_time;  // Of the current connection, or of the next.
   };
+
+  void connect_nodes(TimePoint now) {
+    for (const std::string& name : reader_.list_unreachable_nodes()) {
+      if (now - nodes_.at(name).connect_time >= kAttemptTimeout) disconnect_node(name, now);
+    }
+    for (auto& [name, node] : nodes_) {
+      if (node.handle || now < node.connect_time) continue;
+      node = {node.address, endpoint_.connect(node.address, name), now};
+      node_names_.emplace(*node.handle, name);
+      send_requests(name);
+    }
+  }
+
+  void send_requests(const std::string& name) {
+    if (const auto handle = nodes_.at(name).handle) reader_.get_channel(name).send_bytes(endpoint_, *handle);
+  }
 
   void disconnect_node(const std::string& name, TimePoint connect_time) {
     Node& node = nodes_.at(name);
@@ -84,6 +95,7 @@ class FeedClient::Implementation {
   std::map<std::string, Node> nodes_;
   std::map<ConnectionHandle, std::string> node_names_;
   TimePoint deadline_ = kNever;
+  TimePoint poll_time_ = TimePoint::min();
 };
 
 FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
@@ -106,6 +118,7 @@ void FeedClient::handle_event(const Event& event, TimePoint now) {
 bool FeedClient::advance_time(TimePoint now) { return implementation_->advance_time(now); }
 TimePoint FeedClient::get_next_deadline() const { return implementation_->get_next_deadline(); }
 const FeedCursor& FeedClient::get_cursor() const { return implementation_->get_reader().get_cursor(); }
+bool FeedClient::is_caught_up() const { return implementation_->get_reader().is_caught_up(); }
 FeedStatus FeedClient::get_status() const { return implementation_->get_reader().get_status(); }
 
 }  // namespace hst

@@ -66,13 +66,21 @@ bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
 
 bool FeedReader::advance_time(TimePoint now) {
   cluster_.advance_time(now);
+  const bool has_inventories = cluster_.has_initial_inventories();
+  const bool is_poll =
+      std::exchange(had_initial_inventories_, has_inventories) != has_inventories || now >= poll_time_;
+  if (is_poll) {
+    poll_time_ = now + kPollInterval;
+    for (auto& [id, log] : logs_) due_logs_.emplace_hint(due_logs_.end(), id, &log);
+  }
   bool has_progressed = false;
   while (deliver_ready_entries() || resolve_unknown_predecessor()) has_progressed = true;
-  if (streams_ && status_.is_caught_up &&
+  if (is_poll && streams_ && status_.is_caught_up &&
       std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; }))
     streams_.reset();
-  for (auto& [id, log] : logs_) request_entries(id, log, now);
-  if (!status_.is_caught_up) update_catch_up();
+  for (const auto& [id, log] : due_logs_) request_entries(id, *log, now);
+  std::erase_if(due_logs_, [](const auto& entry) { return !entry.second->fetcher.get_first_entry(); });
+  if (!status_.is_caught_up && (std::exchange(is_catch_up_check_due_, false) || is_poll)) update_catch_up();
   if (cluster_.is_round_due()) {
     cluster_.set_progress(measure_progress());
     cluster_.start_round(cluster_.get_next_round());
@@ -91,8 +99,10 @@ void FeedReader::request_entries(Incarnation id, ActiveLog& log, TimePoint now) 
 }
 
 FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
-  if (const auto entry = logs_.find(id); entry != logs_.end()) return entry->second;
-  return logs_.emplace(id, ActiveLog{{id, cursor_.positions[id].entry_index}, {id, 0}}).first->second;
+  auto entry = logs_.find(id);
+  if (entry == logs_.end())
+    entry = logs_.emplace(id, ActiveLog{{id, cursor_.positions[id].entry_index}, {id, 0}}).first;
+  return *(due_logs_[id] = &entry->second);
 }
 
 void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
@@ -109,6 +119,7 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
   const auto log = logs_.find(reply.log);
   // An older node omits the events, so the request times out and goes to the next holder.
   if (log == logs_.end() || (event_callback_ && !reply.extension)) return;
+  due_logs_[reply.log] = &log->second;
   LogFetcher& scanner = log->second.scanner;
   if (streams_ && log->second.fetcher.is_full() && scanner.is_expected(reply) &&
       reply.begin_index >= log->second.fetcher.get_end_index()) {
@@ -130,30 +141,80 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
 
 bool FeedReader::deliver_ready_entries() {
   const std::uint64_t previous_entry_count = status_.entry_count;
-  for (auto& [id, log] : logs_) {
-    if (log.backlog_end_index == 0 && cluster_.has_initial_inventories())
-      log.backlog_end_index = cluster_.get_log(id).get_committed_index();
-    while (const FetchedEntry* entry = log.fetcher.get_first_entry()) {
-      if (entry->is_lossy_seal && !skips_missing_records_) break;
-      if (const Dependency* dependency = find_unmet_dependency(*entry)) {
-        if (skip_unknown_log(dependency->log, *entry)) continue;
-        break;
-      }
-      if (get_continuity(log) != Continuity::kContiguous || may_follow_unlinked_entry(*entry)) break;
-      deliver_entry(id, log);
-    }
-    if (log.fetcher.get_first_entry()) continue;
-    skip_missing_range(id, log);
-    if (log.backlog_time && log.fetcher.get_end_index() >= cluster_.get_log(id).get_committed_index())
-      log.backlog_time.reset();
+  const bool has_inventories = cluster_.has_initial_inventories();
+  for (const auto& [id, log] : due_logs_) {
+    if (log->backlog_end_index == 0 && has_inventories)
+      log->backlog_end_index = cluster_.get_log(id).get_committed_index();
   }
-  std::erase_if(logs_, [&](const auto& entry) {
-    if (!has_reached_end(entry.first)) return false;
-    cursor_.positions.at(entry.first) = {.is_complete = true};
+  // A skipped range can hold the link between two ownerships of a stream. Only their times order them then.
+  if (status_.is_caught_up || !may_skip(cluster_.has_expired_entries() || !has_inventories)) {
+    for (const auto& [id, log] : due_logs_) {
+      while (try_deliver_entry(id, *log)) {
+      }
+    }
+  } else if (has_inventories) {
+    deliver_in_time_order();
+  }
+  std::erase_if(due_logs_, [&](const auto& entry) {
+    const auto& [id, log] = entry;
+    if (log->fetcher.get_first_entry()) return false;
+    skip_missing_range(id, *log);
+    if (log->fetcher.get_end_index() >= cluster_.get_log(id).get_committed_index()) log->backlog_time.reset();
+    if (!has_reached_end(id)) return false;
+    cursor_.positions.at(id) = {.is_complete = true};
+    logs_.erase(id);
     ++status_.entry_count;
-    return true;
+    return is_catch_up_check_due_ = true;
   });
   return status_.entry_count != previous_entry_count;
+}
+
+bool FeedReader::try_deliver_entry(Incarnation id, ActiveLog& log) {
+  const FetchedEntry* entry = log.fetcher.get_first_entry();
+  if (!entry || (entry->is_lossy_seal && !skips_missing_records_)) return false;
+  while (const Dependency* dependency = find_unmet_dependency(*entry)) {
+    if (!skip_unknown_log(dependency->log, *entry)) return false;
+  }
+  if (get_continuity(log) != Continuity::kContiguous) return false;
+  deliver_entry(id, log);
+  return true;
+}
+
+// Merges the logs. An entry that waits for others lets later ones pass.
+void FeedReader::deliver_in_time_order() {
+  if (std::ranges::any_of(logs_,
+                          [&](const auto& entry) { return is_backlog_pending(entry.first, entry.second); }))
+    return;
+  std::map<std::pair<SystemTime, Incarnation>, ActiveLog*> heads;
+  const auto add_head = [&](Incarnation id, ActiveLog* log) {
+    if (const FetchedEntry* entry = log->fetcher.get_first_entry())
+      heads.emplace(std::pair{entry->time, id}, log);
+  };
+  for (const auto& [id, log] : due_logs_) add_head(id, log);
+  for (auto head = heads.begin(); head != heads.end();) {
+    const Incarnation id = head->first.second;
+    ActiveLog* const log = head->second;
+    if (try_deliver_entry(id, *log)) {
+      if (is_backlog_pending(id, *log)) return;
+      heads.erase(head);
+      add_head(id, log);
+      head = heads.begin();
+    } else if (const FetchedEntry& entry = *log->fetcher.get_first_entry();
+               find_unmet_dependency(entry) && !awaits_other_entries(entry)) {
+      return;
+    } else {
+      ++head;
+    }
+  }
+}
+
+// Whether the log's next entry, which is not buffered yet, may be older than the buffered ones of other logs.
+bool FeedReader::is_backlog_pending(Incarnation id, const ActiveLog& log) const {
+  const std::uint64_t index = log.fetcher.get_end_index();
+  if (!log.is_replicated || log.fetcher.get_first_entry() || index >= log.backlog_end_index) return false;
+  const LogView& view = cluster_.get_log(id);
+  return index < view.get_committed_index() &&
+         (index < view.get_expired_index() || view.find_gap_end(index) == index);
 }
 
 bool FeedReader::has_reached_end(Incarnation id) const {
@@ -164,6 +225,7 @@ bool FeedReader::has_reached_end(Incarnation id) const {
 void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   const FetchedEntry& entry = *log.fetcher.get_first_entry();
   FeedCursor::Position& position = cursor_.positions.at(id);
+  const std::uint64_t previous_index = position.entry_index;
   for (const SelectedRecord& record : entry.records) {
     if (record.record_index < position.record_index) continue;  // The callback has thrown before.
     position.record_index = record.record_index + 1;
@@ -188,6 +250,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   status_.has_skipped_records |= entry.is_lossy_seal;
   log.backlog_time = entry.time;
   position = {entry.index + 1, 0, std::max(position.committed_position, entry.position)};
+  is_catch_up_check_due_ |= position.entry_index >= log.catch_up_index && previous_index < log.catch_up_index;
   log.fetcher.pop_entry();
   ++status_.entry_count;
 }
@@ -233,9 +296,9 @@ bool FeedReader::resolve_unknown_predecessor() {
   if (!streams_) return false;
   std::optional<std::pair<SystemTime, Incarnation>> oldest;
   const Continuity limit = may_skip(cluster_.has_expired_entries()) ? Continuity::kGap : Continuity::kUnknown;
-  for (const auto& [id, log] : logs_) {
-    const FetchedEntry* entry = log.fetcher.get_first_entry();
-    if (!entry || log.is_replicated || get_continuity(log) > limit) continue;
+  for (const auto& [id, log] : due_logs_) {
+    const FetchedEntry* entry = log->fetcher.get_first_entry();
+    if (!entry || log->is_replicated || get_continuity(*log) > limit) continue;
     if (!oldest || entry->time < oldest->first) oldest = {entry->time, id};
   }
   if (!oldest) return false;
@@ -278,23 +341,6 @@ const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) c
 bool FeedReader::awaits_other_entries(const FetchedEntry& entry) const {
   const Dependency* dependency = find_unmet_dependency(entry);
   return dependency != nullptr && logs_.contains(dependency->log) && !has_reached_end(dependency->log);
-}
-
-// A skipped range can hold the link between two ownerships of a stream. Only their times order them then.
-bool FeedReader::may_follow_unlinked_entry(const FetchedEntry& entry) const {
-  if (status_.is_caught_up) return false;
-  if (!cluster_.has_initial_inventories()) return may_skip(/*is_expired=*/true);
-  if (!may_skip(cluster_.has_expired_entries())) return false;
-  return std::ranges::any_of(logs_, [&](const auto& other) {
-    const auto& [id, log] = other;
-    if (!log.is_replicated) return false;
-    if (const FetchedEntry* first_entry = log.fetcher.get_first_entry())
-      return first_entry->time < entry.time && !awaits_other_entries(*first_entry);
-    const LogView& view = cluster_.get_log(id);
-    const std::uint64_t index = log.fetcher.get_end_index();
-    return index < view.get_committed_index() &&
-           (index < view.get_expired_index() || view.find_gap_end(index) == index);
-  });
 }
 
 // Of the first entry of `log`: the worst of its records.

@@ -27,6 +27,9 @@ class FeedReader {
 
   const FeedCursor& get_cursor() const { return cursor_; }
   FeedStatus get_status() const;
+  bool is_caught_up() const { return status_.is_caught_up; }
+  // The nodes whose channels have been used since the last call.
+  std::set<std::string> take_used_channels() { return cluster_.take_used_channels(); }
   std::vector<std::string> list_unreachable_nodes() const { return cluster_.list_unreachable_nodes(); }
 
  private:
@@ -53,6 +56,9 @@ class FeedReader {
   bool skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry);
   bool resolve_unknown_predecessor();
   void request_entries(Incarnation id, ActiveLog& log, TimePoint now);
+  bool try_deliver_entry(Incarnation id, ActiveLog& log);
+  void deliver_in_time_order();
+  bool is_backlog_pending(Incarnation id, const ActiveLog& log) const;
   bool has_reached_end(Incarnation id) const;
   void deliver_entry(Incarnation id, ActiveLog& log);
   void skip_missing_range(Incarnation id, ActiveLog& log);
@@ -66,7 +72,6 @@ class FeedReader {
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
   bool awaits_other_entries(const FetchedEntry& entry) const;
   Continuity get_continuity(const ActiveLog& log) const;
-  bool may_follow_unlinked_entry(const FetchedEntry& entry) const;
   bool is_selected(const SelectedRecord& record) const;
   bool may_skip(bool is_expired) const;
   bool has_fetched_round(std::uint64_t round);
@@ -83,6 +88,11 @@ class FeedReader {
   ClusterView cluster_;
   FeedCursor cursor_;
   std::map<Incarnation, ActiveLog> logs_;
+  // Those that have buffered entries or new input. The others need attention only once per poll interval.
+  std::map<Incarnation, ActiveLog*> due_logs_;
+  TimePoint poll_time_ = TimePoint::min();
+  bool had_initial_inventories_ = false;
+  bool is_catch_up_check_due_ = false;
   std::optional<StreamTracker> streams_;  // While an active log is not replicated, or may_skip() holds.
   std::uint64_t resolution_round_ = 0;
   FeedStatus status_;  // Without its lists.
