@@ -111,9 +111,7 @@ void ClusterView::record_reply(const std::string& name, TimePoint now) {
   node.detector.record_answer(running_time_, missed_count * kRoundInterval + (now - round_start_));
 }
 
-void ClusterView::advance_time(TimePoint now) {
-  advance_clock(now);
-}
+void ClusterView::advance_time(TimePoint now) { advance_clock(now); }
 
 bool ClusterView::is_round_due() const { return now_ - round_start_ >= kRoundInterval; }
 
