@@ -22,8 +22,10 @@ SAMPLE_DURATION_S = 3
 
 
 @contextlib.contextmanager
-def run_until_exit(command: list[str], output: int = subprocess.PIPE) -> Iterator[subprocess.Popen[bytes]]:
-    with subprocess.Popen(command, stdout=output, stderr=subprocess.DEVNULL) as process:
+def run_until_exit(
+    command: list[str], output: int = subprocess.PIPE, errors: int | None = subprocess.DEVNULL
+) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(command, stdout=output, stderr=errors) as process:
         try:
             yield process
         finally:
@@ -41,10 +43,12 @@ def read_cpu_time(process_id: int) -> float:
 
 
 def measure_follower(command: list[str]) -> str:
-    with run_until_exit([*command, "--follow"], subprocess.DEVNULL) as follower:
+    with run_until_exit([*command, "--follow"], subprocess.DEVNULL, errors=None) as follower:
         time.sleep(WARMUP_DURATION_S)
         start_cpu_time = read_cpu_time(follower.pid)
         time.sleep(SAMPLE_DURATION_S)
+        if follower.poll() is not None:
+            raise RuntimeError(f"{command} exited with status {follower.returncode}")
         return f"cores={(read_cpu_time(follower.pid) - start_cpu_time) / SAMPLE_DURATION_S:.3f}"
 
 
