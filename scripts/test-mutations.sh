@@ -57,7 +57,7 @@ require_success() {
 
 build_simulator
 require_success run_scripted_cases
-for suite in transport calls replication machines server; do require_success run_seeds; done
+for suite in transport calls replication machines server accounts; do require_success run_seeds; done
 
 suite=transport
 check_mutation "acknowledging before the application does" connection/connection.cpp \
@@ -155,5 +155,15 @@ check_mutation "leaving an account on another gateway" server/event_router.cpp \
   'reconciler.check_placement(host);' ''
 check_mutation "feeding a record before those of the previous owner" feed/feed_session.cpp \
   'predecessor.incarnation != Incarnation{}' 'false'
+
+suite=accounts
+check_mutation "voiding only one half of a turn" replication/batch_queue.cpp \
+  'fence_bound_rows(position + 1, leader, table);' ''
+check_mutation "granting an account without its changes" replication/account_state.cpp \
+  'result.changes.emplace_back(change.begin() + 1, change.end());' ''
+check_mutation "replacing an activated successor of an account" replication/account_holder.cpp \
+  'has_account_state(successor.epoch)) return false;' 'has_account_state(successor.epoch)) return true;'
+check_mutation "creating an account that the registry lists" replication/account_owner.cpp \
+  '!partition->registered_accounts->insert(account).second' 'false'
 
 ((missed_count == 0))

@@ -98,7 +98,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   const Epoch known_epoch = recorded ? recorded->epoch : epoch;
   if (claim.successor.epoch <= known_epoch)
     return make_claim_reply(claim, ClaimResult::kStaleEpoch, known_epoch);
-  if (!log.get_group().get_local_slot())
+  if (!log.get_group().get_local_slot() || log.may_lack_entries())
     return make_claim_reply(claim, ClaimResult::kRedirected, epoch, reference.member_names);
 
   if (!table.is_fenced(key)) {

@@ -108,7 +108,9 @@ void AccountService::adopt_orphaned_rows() {
   for (const auto& [id, log] : context_.registry.get_logs()) {
     const OwnershipTable& table = log.get_table();
     const std::optional<std::size_t> slot = log.get_group().get_local_slot();
-    if (table.get_account_rows().empty() || !slot || !(table.is_sealed() || log.is_orphaned())) continue;
+    if (table.get_account_rows().empty() || !slot || log.may_lack_entries() ||
+        !(table.is_sealed() || log.is_orphaned()))
+      continue;
     const std::size_t turn = *slot + (get_node_state() == LogNodeState::kServing ? 0 : kMaxMemberCount);
     const TimePoint start_time = orphaned_logs[id] =
         orphaned_logs_.try_emplace(id, context_.get_time() + turn * Schedule::kTickInterval).first->second;
@@ -125,8 +127,8 @@ void AccountService::adopt_orphaned_rows() {
 std::size_t AccountService::count_dependent_rows() const {
   std::size_t count = owner_.get_count();
   for (const auto& [id, log] : context_.registry.get_logs()) {
-    const bool is_awaited = id == context_.log_context.incarnation ||
-                            (log.get_table().is_sealed() && !log.get_consensus().may_lack_entries());
+    const bool is_awaited =
+        id == context_.log_context.incarnation || (log.get_table().is_sealed() && !log.may_lack_entries());
     if (is_awaited) count += log.get_table().get_account_rows().size();
   }
   return count;

@@ -57,6 +57,8 @@ class HeldLog {
                               QueryKind query, Duration failover_timeout);
   // `command` concerns one row. An OwnershipNotice follows if it commits; otherwise call it again.
   void propose_command(const Command& command);
+  // Whether a fault beyond P6 may have removed committed entries, so that no row can get a successor.
+  bool may_lack_entries() const { return table_.may_lack_entries() || consensus_->may_lack_entries(); }
   bool has_proposal(const OwnershipKey& key) const { return proposals_.has_proposal(key); }
   // Makes this node learn of every entry that is committed by now.
   void request_current_table();

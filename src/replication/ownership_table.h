@@ -60,6 +60,7 @@ class OwnershipTable {
   // The position of the last batch.
   std::uint64_t get_position() const { return position_; }
   bool is_sealed() const { return sealed_end_index_.has_value(); }
+  bool may_lack_entries() const { return may_lack_entries_; }
   // The index after the SealCommand.
   std::optional<std::uint64_t> get_sealed_end_index() const { return sealed_end_index_; }
   bool has_rows() const { return !rows_.empty(); }

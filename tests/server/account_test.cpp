@@ -242,6 +242,35 @@ TEST_F(AccountTest, SealedLogsKeepTheirAccountsUntilTheyAreAdopted) {
   expect_next_total(2);
 }
 
+TEST_F(AccountTest, AccountOutlivesAMoveToATargetThatNeverActivatesIt) {
+  expect_next_total(1);
+  directory_.overrides[account_] = "gateway-1";
+  publish_directory();
+  run_until([&] { return list_owners().empty(); });
+  stop_node(get_gateway(1));
+  erase_disk(get_gateway(1));
+  run_for(10s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-0"));
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, TwoEmptyDisksBlockTheAccountInsteadOfResettingIt) {
+  expect_next_total(1);
+  const std::vector<LogMemberStatus> members = get_gateway(0).log->get_status().members;
+  for (TestNode& node : nodes_) {
+    if (node.member.name != members[0].name && node.member.name != members[1].name) continue;
+    stop_node(node);
+    erase_disk(node);
+    now_ += 1us;
+    start_node(node);
+  }
+  run_for(5s);
+  TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});
+  terminal.write_text("order\n");
+  run_for(20s);
+  EXPECT_THAT(terminal.output, testing::AnyOf("", "2\n"));
+}
+
 TEST_F(AccountTest, ExceptionDiscardsTheTurnsChanges) {
   TestTerminal& failing = log_on(account_);
   TestTerminal& other = log_on(account_);
@@ -289,6 +318,46 @@ TEST_F(AccountTest, ChangeOutsideAHandlerIsSavedWithoutASession) {
   run_for(100ms);
   stop_node(get_gateway(0));
   expect_next_total(41);
+}
+
+class AccountDeploymentTest : public AccountTest {
+ protected:
+  // The nodes start again on empty disks, so the cluster has no registry.
+  AccountDeploymentTest() {
+    for (TestNode& node : nodes_) {
+      stop_node(node);
+      erase_disk(node);
+      now_ += 1us;
+    }
+  }
+};
+
+TEST_F(AccountDeploymentTest, FirstLogonWaitsUntilEveryNodeHasAnswered) {
+  for (TestNode* node : {&get_admission(), &get_gateway(0), &get_gateway(1)}) start_node(*node);
+  run_for(5s);
+  TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});
+  run_for(5s);
+  EXPECT_FALSE(terminal.is_logged_on);
+  start_node(get_gateway(2));
+  place_order(terminal, 1);
+}
+
+TEST_F(AccountDeploymentTest, NodesWithoutAccountsCreateTheRegistryAndKeepAdoptedState) {
+  start_node(get_gateway(0));
+  const auto make_credit_application = std::exchange(make_application_, [](ApplicationProbe& probe) {
+    probe.protocol.name = "credit";
+    return std::make_unique<LineApplication>(probe);
+  });
+  for (TestNode* node : {&get_admission(), &get_gateway(1), &get_gateway(2)}) start_node(*node);
+  run_for(2s);
+  expect_next_total(1);
+  stop_node(get_gateway(0));
+  erase_disk(get_gateway(0));
+  run_for(7min);
+  make_application_ = make_credit_application;
+  start_node(get_gateway(0));
+  run_for(2s);
+  expect_next_total(2);
 }
 
 TEST_F(AccountTest, ApplicationWithAccountsNeedsAReplicatedLog) {
