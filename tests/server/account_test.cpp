@@ -264,11 +264,17 @@ TEST_F(AccountTest, TwoEmptyDisksBlockTheAccountInsteadOfResettingIt) {
     now_ += 1us;
     start_node(node);
   }
+  // The log of a node that had both as its members is sealed, and its process starts again.
+  for (TestNode& node : nodes_) {
+    stop_node(node);
+    start_node(node);
+  }
   run_for(5s);
   TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});
   terminal.write_text("order\n");
   run_for(20s);
-  EXPECT_THAT(terminal.output, testing::AnyOf("", "2\n"));
+  EXPECT_EQ(terminal.output, "");
+  EXPECT_THAT(list_owners(), testing::IsEmpty());
 }
 
 TEST_F(AccountTest, ExceptionDiscardsTheTurnsChanges) {
