@@ -1,5 +1,6 @@
 #include "sim/load/gateway_program.h"
 
+#include "hst/state_codec.h"
 #include "sim/load/order_messages.h"
 #include "sim/simulator/host.h"
 #include "sim/simulator/violation.h"
@@ -10,6 +11,12 @@ namespace {
 // That of the `orders` application.
 constexpr std::size_t kSessionStateSize = 64;
 constexpr std::uint16_t kReportSize = 140;
+
+struct OrderCounter final : Account {
+  Bytes save_state() const override { return encode_state(order_count); }
+
+  std::uint64_t order_count = 0;
+};
 
 class OrderSession final : public Session {
  public:
@@ -25,6 +32,7 @@ class OrderSession final : public Session {
     const std::optional<MessageHeader> order = parse_message(input);
     if (!order) return 0;
     process_.spend_cpu_time(process_.get_host().get_config().cpu_costs.order);
+    if (has_account_state()) ++get_account_state<OrderCounter>().order_count;
     // The reply has the session's count, so the terminal detects a lost or repeated order.
     write_message({.sequence = next_sequence_++, .size = order->reply_size});
     return order->size;
@@ -36,8 +44,8 @@ class OrderSession final : public Session {
   }
 
   Bytes save_state() const override {
-    Bytes state(kSessionStateSize);
-    std::memcpy(state.data(), &next_sequence_, sizeof next_sequence_);
+    Bytes state = encode_state(next_sequence_, std::uint64_t{terminal_.index});
+    state.resize(kSessionStateSize);
     return state;
   }
 
@@ -75,14 +83,33 @@ ServerConfig GatewayProgram::make_config(const DirectoryState& directory, Endpoi
 }
 
 std::unique_ptr<Session> GatewayProgram::create_session(const Logon& logon) {
-  return std::make_unique<OrderSession>(process_, history_.terminals.at(std::stoull(logon.account)), 0);
+  return std::make_unique<OrderSession>(
+      process_, history_.terminals.at(std::stoull(std::string(to_text(logon.attributes)))), 0);
 }
 
 std::unique_ptr<Session> GatewayProgram::restore_session(const SavedSession& saved) {
-  std::uint32_t next_sequence = 0;
-  std::memcpy(&next_sequence, saved.state.data(), sizeof next_sequence);
-  return std::make_unique<OrderSession>(
-      process_, history_.terminals.at(std::stoull(std::string(saved.account))), next_sequence);
+  StateReader reader(saved.state);
+  const auto next_sequence = reader.read_field<std::uint32_t>();
+  return std::make_unique<OrderSession>(process_, history_.terminals.at(reader.read_field<std::uint64_t>()),
+                                        next_sequence);
+}
+
+std::unique_ptr<Account> GatewayProgram::create_account(const std::string& /*name*/) {
+  return std::make_unique<OrderCounter>();
+}
+
+std::unique_ptr<Account> GatewayProgram::restore_account(const SavedAccount& saved) {
+  auto account = std::make_unique<OrderCounter>();
+  decode_state(saved.state, account->order_count);
+  return account;
+}
+
+void GatewayProgram::authenticate_logon(const AuthenticationRequest& request, Callback callback) {
+  const std::size_t terminal_count = history_.terminals_per_account;
+  const std::string index = request.token.substr(0, request.token.find('-'));
+  callback(
+      Authenticated{terminal_count <= 1 ? request.token : std::to_string(std::stoull(index) / terminal_count),
+                    Bytes(index.begin(), index.end())});
 }
 
 void GatewayProgram::handle_move_report(const MoveReport& report) {

@@ -6,7 +6,7 @@
 
 namespace hst::sim {
 
-// A Server whose sessions answer each order. A logon's token is its account.
+// A Server whose sessions answer each order. A logon's token starts with its terminal's index.
 class GatewayProgram final : public Program, private hst::Application, private Authenticator {
  public:
   GatewayProgram(Process& process, LoadHistory& history, const DirectoryState& directory,
@@ -23,13 +23,15 @@ class GatewayProgram final : public Program, private hst::Application, private A
  private:
   ServerConfig make_config(const DirectoryState& directory, EndpointConfig endpoint);
 
-  ApplicationProtocol get_protocol() const override { return {"load"}; }
+  ApplicationProtocol get_protocol() const override {
+    return {.name = "load", .has_accounts = history_.terminals_per_account > 0};
+  }
   std::unique_ptr<Session> create_session(const Logon& logon) override;
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
+  std::unique_ptr<Account> create_account(const std::string& name) override;
+  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override;
   void handle_move_report(const MoveReport& report) override;
-  void authenticate_logon(const AuthenticationRequest& request, Callback callback) override {
-    callback(Authenticated{request.token, {}});
-  }
+  void authenticate_logon(const AuthenticationRequest& request, Callback callback) override;
 
   Process& process_;
   LoadHistory& history_;

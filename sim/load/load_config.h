@@ -31,6 +31,7 @@ struct LoadConfig {
                                      {"retail", 0.95, 0.1, 0, 0.05, 10ms, 60ms}};
   Duration failover_timeout = 500ms;  // Zero is none.
   std::size_t replica_count = 3;
+  std::size_t terminals_per_account = 0;  // If set, each order changes its account's state.
 
   double cpu_factor = 1;    // Multiplies every CPU cost.
   double cpu_spread = 0.2;  // Each node's own factor is uniform in [1 - cpu_spread, 1 + cpu_spread].

@@ -45,6 +45,7 @@ struct MoveRecord {
 };
 
 struct LoadHistory {
+  std::size_t terminals_per_account = 0;  // As in LoadConfig.
   std::deque<TerminalRecord> terminals;
   std::vector<MoveRecord> moves;
   TimePoint order_end_time = kNever;

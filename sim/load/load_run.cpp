@@ -34,6 +34,7 @@ class LoadRun {
  public:
   LoadRun(const LoadConfig& config, std::uint64_t seed, bool classifies_packets)
       : config_(config), random_(seed), simulation_(seed) {
+    history_.terminals_per_account = config.terminals_per_account;
     if (!classifies_packets) return;
     classifier_.emplace(admission_count_ + config.gateway_count);
     simulation_.get_network().set_filter([this](const Datagram& datagram) {

@@ -60,6 +60,8 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
       ->check(CLI::PositiveNumber);
   add_duration_option(app, "--failover-timeout", config.failover_timeout, "Seconds; 0 is none");
   app.add_option("--copies", config.replica_count)->check(CLI::Range(1, 5));
+  app.add_option("--account-state", config.terminals_per_account,
+                 "Terminals for each account; 0 is no state");
   app.add_option("--cpu-factor", config.cpu_factor, "Multiplies every CPU cost")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--cpu-spread", config.cpu_spread, "Relative difference between machines")->check(share);
