@@ -100,6 +100,9 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
                               Duration failover_timeout) override {
     return store_.answer_query(ownership, positions, query, failover_timeout);
   }
+  bool is_owner_active(Incarnation log, Duration failover_timeout) const override {
+    return store_.is_owner_active(log, failover_timeout);
+  }
   ResumeResult request_resume(const ResumeRequest& request) override {
     return store_.request_resume(request);
   }

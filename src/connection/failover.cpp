@@ -7,8 +7,8 @@
 namespace hst::core {
 namespace {
 
-// The members then notice the owner's failure without a client, by the default member_timeout.
-constexpr Duration kMaxQueryPause = 2s;
+// It bounds how much later the clients of a slow owner notice its failure.
+constexpr Duration kMaxQueryPause = 1s;
 
 }  // namespace
 
@@ -60,18 +60,19 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   const TimePoint fence_time = silence_start_time + timeout;
   const auto get_next_time = [&] {
     if (last_query_time_ < probe_time) return probe_time;
-    const Duration interval = is_owner_active_
-                                  ? std::min(last_query_time_ - silence_start_time, kMaxQueryPause)
-                                  : get_repeat_interval(timeout, last_query_time_ - probe_time);
+    Duration interval = get_repeat_interval(timeout, last_query_time_ - probe_time);
+    // The reply that will probably confirm it again takes up to half of the timeout.
+    if (was_owner_active_) interval = std::max(interval, timeout / 2);
+    if (is_owner_active_) interval = std::min(last_query_time_ - silence_start_time, kMaxQueryPause);
     return last_query_time_ < fence_time ? std::min(last_query_time_ + interval, fence_time)
                                          : last_query_time_ + interval;
   };
-  if (last_query_time_ < probe_time) is_owner_active_ = false;
+  if (last_query_time_ < probe_time) is_owner_active_ = was_owner_active_ = false;
   if (context_.now >= get_next_time()) {
     last_query_time_ = context_.now;
     const bool is_fence_due = context_.now >= fence_time;
-    is_fencing_ = is_fence_due && !std::exchange(is_owner_active_, false);
-    is_owner_active_ = false;
+    was_owner_active_ = std::exchange(is_owner_active_, false);
+    is_fencing_ = is_fence_due && !was_owner_active_;
     owner->query_group(context_, is_fence_due ? QueryKind::kFenceIfSilent : QueryKind::kProbe, timeout);
   }
   query_deadline_ = get_next_time();

@@ -104,7 +104,8 @@ class Failover {
   TimePoint batch_time_ = kImmediately;
   bool is_batch_open_ = false;
   bool is_fencing_ = false;
-  bool is_owner_active_ = false;  // According to a reply to the last query.
+  bool is_owner_active_ = false;   // According to a reply since the last query.
+  bool was_owner_active_ = false;  // The same for the query before.
 };
 
 }  // namespace core

@@ -174,22 +174,57 @@ TEST(FailoverTest, LateResumeFollowsTheLogToItsNewMembers) {
   }
 }
 
-TEST(FailoverTest, RepeatedFalseSuspicionsCostOneHandshake) {
-  Testbed testbed(make_replicated_config());
-  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
-  testbed.run_for(1s);
-  const auto count_member_records = [&] {
-    return testbed.target.get_endpoint().get_statistics().record_count +
-           testbed.third_server.get_endpoint().get_statistics().record_count;
-  };
-  const std::uint64_t initial_count = count_member_records();
-  for (int count = 0; count < 4; ++count) {
-    testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 300ms);
-    testbed.run_for(2s);
+// The members of an owner that still commits orders vouch for it at once.
+TEST(FailoverTest, RepeatedFalseSuspicionsCostAtMostOneHandshake) {
+  for (const bool is_owner_idle : {false, true}) {
+    Testbed testbed(make_replicated_config());
+    const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 10ms));
+    testbed.run_for(1s);
+    const auto count_member_records = [&] {
+      return testbed.target.get_endpoint().get_statistics().record_count +
+             testbed.third_server.get_endpoint().get_statistics().record_count;
+    };
+    const std::uint64_t initial_count = count_member_records();
+    for (int count = 0; count < 4; ++count) {
+      testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 300ms);
+      if (is_owner_idle)
+        testbed.get_network().cut_link(testbed.client.get_index(), testbed.source.get_index(), 300ms);
+      testbed.run_for(2s);
+    }
+    EXPECT_EQ(count_member_records(), initial_count + (is_owner_idle ? 1 : 0));
+    testbed.expect_exact_streams(history);
+    EXPECT_EQ(history.get_resume_count(), 0U);
   }
-  EXPECT_EQ(count_member_records(), initial_count + 1);
+}
+
+TEST(FailoverTest, ClientBacksOffWhileTheMembersHearItsOwner) {
+  Testbed testbed(make_replicated_config());
+  Host& other_client = testbed.add_client({}, {.delay = kRtt / 2});
+  testbed.open_connection(other_client, testbed.source, make_order_workload(2000, 2ms));
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(400, 10ms));
+  testbed.run_for(500ms);
+  testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 2s);
+  testbed.start_capture();
+  testbed.run_for(2s);
+  const auto member_datagram_count =
+      std::ranges::count_if(testbed.captured_datagrams, [&](const Datagram& datagram) {
+        return datagram.sender == testbed.client.get_index() &&
+               datagram.receiver != testbed.source.get_index();
+      });
+  // Both members get a query after 50, 75, 100, 200, 400, 800 and 1,600 ms, and neither gets a handshake.
+  EXPECT_LE(member_datagram_count, 2 * 7);
   testbed.expect_exact_streams(history);
   EXPECT_EQ(history.get_resume_count(), 0U);
+}
+
+TEST(FailoverTest, OwnerThatSendsButReceivesNothingIsFenced) {
+  Testbed testbed(make_replicated_config());
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 2ms));
+  testbed.run_for(1s);
+  history.allow_failure();
+  testbed.get_network().cut_link(kAnyHost, testbed.source.get_index(), 15s);
+  EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), to_seconds(kFailoverTimeout + 4 * kRtt + 5ms));
+  EXPECT_EQ(history.get_resume_count(), 1U);
 }
 
 TEST(FailoverTest, LossBetweenServersAddsLessThanOneRtt) {
