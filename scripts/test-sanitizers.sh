@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-asan_tests=(client core crypto feed io replication machines server storage simulation)
+asan_tests=(client core crypto feed io replication server storage simulation)
 tsan_tests=(crypto io storage)
 if [[ $* == --all ]]; then
   asan_tests+=(c_api cli cluster common connect control directory history node proxy report runner scenario terminals venue)
@@ -40,7 +40,7 @@ UBSAN_OPTIONS+=:print_stacktrace=1
 
 run_tests asan "${asan_tests[@]}"
 cmake --build build/asan --target hst_sim
-for suite in transport calls replication server; do
+for suite in transport calls replication machines server accounts; do
   build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
 done
 run_tests tsan "${tsan_tests[@]}"
