@@ -18,7 +18,7 @@ run_fuzzer() {
   local fuzzer=build/fuzz/${1%.cpp} run_count launcher=()
   case $fuzzer in # Each count takes up to about 5 s.
     *log_fuzzer) run_count=3000 ;;
-    *repair_fuzzer) run_count=20000 ;;
+    *fec_fuzzer) run_count=20000 ;;
     *) run_count=100000 ;;
   esac
   # Compared pointers guide the mutations, so only fixed addresses give the same inputs in each run.

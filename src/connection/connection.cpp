@@ -267,7 +267,7 @@ void Connection::receive_packet(const Packet& packet) {
   }
   if (is_kept && packet.header.segment) {
     handle_kept_segment(*packet.header.segment, packet.data.size());
-    for (const OffsetRange& range : stream_.apply_repair_symbols(packet))
+    for (const OffsetRange& range : stream_.apply_fec_symbols(packet))
       handle_kept_segment({range.begin}, range.get_size());
   }
   notify_application();

@@ -83,8 +83,7 @@ TimePoint LossRecovery::get_loss_deadline() const {
   // A packet is lost once a later one has arrived and reordering no longer explains its absence.
   if (packets_.empty() || packets_[first_index_].number >= sacked_end_) return kNever;
   const Duration rtt = std::max(rtt_.get_smoothed(), rtt_.get_latest());
-  return packets_[first_index_].time + rtt +
-         std::max(rtt / (is_repair_expected_ ? 3 : 8), kMinReorderingWindow);
+  return packets_[first_index_].time + rtt + std::max(rtt / (is_fec_expected_ ? 3 : 8), kMinReorderingWindow);
 }
 
 PathEstimate LossRecovery::estimate_path(Duration rtt) const {

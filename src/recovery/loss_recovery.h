@@ -34,8 +34,8 @@ class LossRecovery {
   }
   // `loss_rate` is as in PathEstimate.
   void raise_loss_rate(std::uint16_t loss_rate) { loss_rate_ = std::max(loss_rate_, loss_rate); }
-  // While repair symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
-  void set_repair_expected(bool is_expected) { is_repair_expected_ = is_expected; }
+  // While FEC symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
+  void set_fec_expected(bool is_expected) { is_fec_expected_ = is_expected; }
   bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
 
   // When detect_losses will next find a loss.
@@ -80,7 +80,7 @@ class LossRecovery {
   LossHistory loss_history_;
   [[no_unique_address]] OverflowDetector overflow_detector_;  // The next members use its padding.
   std::uint16_t loss_rate_;                                   // A moving average, in units of 1/65536.
-  bool is_repair_expected_ = false;
+  bool is_fec_expected_ = false;
 };
 
 }  // namespace hst::core

@@ -41,12 +41,12 @@ bool ReceiveBuffer::store(StreamOffset offset, ByteView data, bool has_fin) {
 
 void ReceiveBuffer::keep_history() {
   if (decoder_) return;
-  decoder_ = std::make_unique<RepairDecoder>(get_consumed_offset());
+  decoder_ = std::make_unique<FecDecoder>(get_consumed_offset());
   for (const OffsetRange& range : get_held_ranges()) decoder_->add_bytes(range.begin, get_view(range));
 }
 
-OffsetRangeSet ReceiveBuffer::apply_repair_symbols(PacketNumber packet_number, OffsetRange window,
-                                                   ByteView symbols) {
+OffsetRangeSet ReceiveBuffer::apply_fec_symbols(PacketNumber packet_number, OffsetRange window,
+                                                ByteView symbols) {
   keep_history();
   decoder_->add_symbols(packet_number, window, symbols);
   OffsetRangeSet inserted;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/repair_decoder.h"
+#include "recovery/fec_decoder.h"
 #include "stream/offset_buffer.h"
 #include "wire/peer_messages.h"
 
@@ -16,11 +16,11 @@ class ReceiveBuffer {
 
   // Returns whether the bytes are held now or were consumed before. If not, their packet must not be SACKed.
   [[nodiscard]] bool insert(StreamOffset offset, ByteView data, bool has_fin);
-  // Repair symbols need a history of the received bytes.
+  // FEC symbols need a history of the received bytes.
   void keep_history();
   void discard_history() { decoder_.reset(); }
   // Returns the ranges that it has recovered and inserted.
-  OffsetRangeSet apply_repair_symbols(PacketNumber packet_number, OffsetRange window, ByteView symbols);
+  OffsetRangeSet apply_fec_symbols(PacketNumber packet_number, OffsetRange window, ByteView symbols);
   ByteView peek() const { return buffer_.get_view(get_unread_range()); }
   void consume(std::size_t size) { buffer_.release(get_consumed_offset() + size); }
   void acknowledge(StreamOffset offset) { acknowledged_offset_ = std::max(acknowledged_offset_, offset); }
@@ -72,7 +72,7 @@ class ReceiveBuffer {
   StreamOffset advertised_limit_;
   StreamOffset fin_offset_ = kNoFin;
   OffsetRangeSet out_of_order_;
-  std::unique_ptr<RepairDecoder> decoder_;
+  std::unique_ptr<FecDecoder> decoder_;
 };
 
 }  // namespace hst::core

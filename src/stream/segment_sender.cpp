@@ -22,7 +22,7 @@ constexpr Duration kLossyProbeMargin = 1ms;
 constexpr Duration kMinSendRateRtt = 30ms;
 
 constexpr Duration kMaxCopyInterval = 4ms;
-// With fewer packets in a round trip, the repair symbols of later packets would come too late.
+// With fewer packets in a round trip, the FEC symbols of later packets would come too late.
 constexpr std::size_t kMinCodedPacketCount = 4;
 // One loss in a full history is not a lossy path.
 constexpr double kMinCodedLossRate = 0.0003;
@@ -51,12 +51,11 @@ SegmentSender::SegmentSender(const RecoveryProfile& profile, const PathEstimate&
                              SendBuffer& buffer)
     : recovery_(estimate),
       profile_(&profile),
-      can_send_repair_symbols_(peer_capabilities.contains(Capability::kRepairSymbols)),
+      can_send_fec_symbols_(peer_capabilities.contains(Capability::kFec)),
       mtu_(datagram_size_limit) {
   OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
   // The older half of a round trip's bytes has reached the peer, and symbols repair its losses.
-  const bool is_coded =
-      needs_repair_symbols() && resent.get_size() > kMinCodedPacketCount * kBaseDatagramSize;
+  const bool is_coded = needs_fec_symbols() && resent.get_size() > kMinCodedPacketCount * kBaseDatagramSize;
   const std::size_t resent_size = std::min(resent.get_size() / (is_coded ? 2 : 1), kMaxBlindResendSize);
   if (resent.get_size() > resent_size) {
     unreported_ranges_ = std::make_unique<OffsetRangeSet>(buffer.get_unreceived_ranges());
@@ -169,8 +168,8 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
   const OffsetRangeSet& overdue = is_probe_due_ ? buffer.get_unreceived_ranges() : buffer.get_lost_ranges();
   OffsetRange range = overdue.empty() ? buffer.get_unsent_range() : overdue.front();
-  const bool is_coded = should_send_repair_symbols(buffer);
-  recovery_.set_repair_expected(is_coded);
+  const bool is_coded = should_send_fec_symbols(buffer);
+  recovery_.set_fec_expected(is_coded);
   if (!is_coded || buffer.get_unreceived_ranges().empty()) encoder_ = {};
   if (range.is_empty() && copies_.is_empty() && now < encoder_.get_due_time()) return;
   Segment& segment = packet.header.segment.emplace();
@@ -181,7 +180,7 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
       sendable_end - range.begin <= max_size ? sendable_end : std::min(range.end, range.begin + max_size);
   if (is_coded && range.begin == buffer.get_sent_offset() &&
       (!range.is_empty() || now >= encoder_.get_due_time())) {
-    write_repair_symbols(now, packet, range, buffer);
+    write_fec_symbols(now, packet, range, buffer);
   } else if (is_path_lossy() || !copies_.is_empty()) {
     range = add_copies(now, range, max_size);
   }
@@ -194,17 +193,16 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   segment = {range.begin, range.end > buffer.get_written_offset(), allows_late_ack};
   packet.data = buffer.get_view(range);
   is_ack_late_ = allows_late_ack && (is_ack_late_ || recovery_.get_bytes_in_flight() == 0);
-  update_repair_window_limit(range, buffer);
+  update_fec_window_limit(range, buffer);
   buffer.mark_sent(range);
   recovery_.handle_sent(now, packet.header.number, range, mtu_.classify_size(packet.get_size()),
                         classify_traffic(*profile_, buffer));
 }
 
-void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
-                                         const SendBuffer& buffer) {
+void SegmentSender::write_fec_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
+                                      const SendBuffer& buffer) {
   if (const OffsetRangeSet& unreceived = buffer.get_unreceived_ranges(); !unreceived.empty()) {
-    const std::size_t size =
-        std::min<std::size_t>(range.begin - unreceived.front().begin, repair_window_limit_);
+    const std::size_t size = std::min<std::size_t>(range.begin - unreceived.front().begin, fec_window_limit_);
     const OffsetRange window{StreamOffset{range.begin.get_value() - size}, range.begin};
     copies_.remove_from(window.begin);
     encoder_.write_frame(
@@ -213,19 +211,19 @@ void SegmentSender::write_repair_symbols(TimePoint now, OutgoingPacket& packet, 
   }
   if (range.is_empty()) return;
   encoder_.handle_new_data(now, std::min(range.get_size(), kBaseDatagramSize), get_coded_loss_rate(),
-                           get_repair_interval(buffer));
+                           get_fec_interval(buffer));
 }
 
 // A retransmission means that the repair has failed. If the window has more gaps than the decoder can solve,
 // that would never end, so the window starts again from its latest half.
-void SegmentSender::update_repair_window_limit(OffsetRange range, const SendBuffer& buffer) {
+void SegmentSender::update_fec_window_limit(OffsetRange range, const SendBuffer& buffer) {
   const StreamOffset sent_offset = buffer.get_sent_offset();
   const bool was_covered =
-      repair_window_limit_ == kMaxRepairWindow || sent_offset - range.begin <= repair_window_limit_;
+      fec_window_limit_ == kMaxFecWindow || sent_offset - range.begin <= fec_window_limit_;
   if (was_covered && !unreported_ranges_ && !buffer.get_lost_ranges().empty())
-    repair_window_limit_ = kMaxRepairWindow / 2;
-  repair_window_limit_ =
-      std::min(repair_window_limit_ + (std::max(range.end, sent_offset) - sent_offset), kMaxRepairWindow);
+    fec_window_limit_ = kMaxFecWindow / 2;
+  fec_window_limit_ =
+      std::min(fec_window_limit_ + (std::max(range.end, sent_offset) - sent_offset), kMaxFecWindow);
 }
 
 double SegmentSender::get_coded_loss_rate() const {
@@ -237,7 +235,7 @@ double SegmentSender::get_coded_loss_rate() const {
 }
 
 // The time in which the stream fills a datagram, so that the overhead is the same at any rate.
-Duration SegmentSender::get_repair_interval(const SendBuffer& buffer) const {
+Duration SegmentSender::get_fec_interval(const SendBuffer& buffer) const {
   const Duration rtt = recovery_.get_rtt().get_smoothed();
   // In an epoch's first round trip, the previous epoch's packets are in flight too.
   const std::size_t unsaved_size =
@@ -272,11 +270,11 @@ bool SegmentSender::should_send_copies() const {
          peer_queue_delay_ == 0s && !recovery_.is_redundancy_suspended();
 }
 
-bool SegmentSender::needs_repair_symbols() const {
-  return can_send_repair_symbols_ && recovery_.get_long_term_loss_rate() >= kMinCodedLossRate;
+bool SegmentSender::needs_fec_symbols() const {
+  return can_send_fec_symbols_ && recovery_.get_long_term_loss_rate() >= kMinCodedLossRate;
 }
 
-bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
+bool SegmentSender::should_send_fec_symbols(const SendBuffer& buffer) const {
   // Symbols would only lengthen a backlog, and they do not cover FIN.
   if (buffer.get_unsent_range().get_size() >= kBulkSize || buffer.is_finished()) return false;
   // Symbols wait for later packets, and at this rate they are nearly as large as copies.
@@ -284,7 +282,7 @@ bool SegmentSender::should_send_repair_symbols(const SendBuffer& buffer) const {
   const RttEstimator& rtt = recovery_.get_rtt();
   // A shorter queue at the peer costs less than the retransmissions would.
   if (peer_queue_delay_ > rtt.get_minimum() / 2) return false;
-  return needs_repair_symbols() && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
+  return needs_fec_symbols() && recovery_.get_sent_packet_count() >= kMinCodedPacketCount &&
          !recovery_.is_redundancy_suspended() &&
          std::min(rtt.get_smoothed(), rtt.get_latest()) <= rtt.get_queue_threshold();
 }

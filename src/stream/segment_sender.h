@@ -1,10 +1,10 @@
 #pragma once
 
+#include "recovery/fec_encoder.h"
 #include "recovery/loss_recovery.h"
 #include "recovery/mtu_search.h"
 #include "recovery/recovery_profile.h"
 #include "recovery/redundant_copies.h"
-#include "recovery/repair_encoder.h"
 #include "stream/send_buffer.h"
 
 namespace hst::core {
@@ -56,15 +56,14 @@ class SegmentSender {
   bool is_path_lossy() const;
   bool should_send_copies() const;
   // Whether the path loses enough packets, and the peer can decode symbols.
-  bool needs_repair_symbols() const;
-  bool should_send_repair_symbols(const SendBuffer& buffer) const;
+  bool needs_fec_symbols() const;
+  bool should_send_fec_symbols(const SendBuffer& buffer) const;
   // `range` holds the new bytes that `packet` will carry, if any.
-  void write_repair_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
-                            const SendBuffer& buffer);
+  void write_fec_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range, const SendBuffer& buffer);
   // Call it before `range` is marked as sent.
-  void update_repair_window_limit(OffsetRange range, const SendBuffer& buffer);
+  void update_fec_window_limit(OffsetRange range, const SendBuffer& buffer);
   double get_coded_loss_rate() const;
-  Duration get_repair_interval(const SendBuffer& buffer) const;
+  Duration get_fec_interval(const SendBuffer& buffer) const;
   // Returns what to send in place of `required`, which is empty if the packet is only a copy.
   OffsetRange add_copies(TimePoint now, OffsetRange required, std::size_t max_size);
   void write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer);
@@ -83,9 +82,9 @@ class SegmentSender {
   bool is_probe_due_ = false;
   bool is_ack_late_ = false;        // Every packet in flight allows a late acknowledgement.
   bool is_reply_repeated_ = false;  // By the next segment.
-  bool can_send_repair_symbols_;
-  std::uint16_t repair_window_limit_ = kMaxRepairWindow;
-  RepairEncoder encoder_;
+  bool can_send_fec_symbols_;
+  std::uint16_t fec_window_limit_ = kMaxFecWindow;
+  FecEncoder encoder_;
   MtuSearch mtu_;
 };
 

@@ -99,7 +99,7 @@ RepeatSchedule Stream::get_one_way_repeat_schedule(int round_trip_count, Duratio
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {
   sender_.handle_incoming_packet(is_in_order);
-  // Neither an idle connection nor a bulk transfer gets repair symbols.
+  // Neither an idle connection nor a bulk transfer gets FEC symbols.
   if (packet.data.size() >= kBaseDatagramSize ||
       (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
     receive_buffer_.discard_history();
@@ -125,11 +125,11 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   return receive_buffer_.insert(segment->offset, packet.data, segment->has_fin);
 }
 
-OffsetRangeSet Stream::apply_repair_symbols(const Packet& packet) {
-  const auto* frame = packet.find_frame<RepairFrame>();
+OffsetRangeSet Stream::apply_fec_symbols(const Packet& packet) {
+  const auto* frame = packet.find_frame<FecFrame>();
   const StreamOffset end = packet.header.segment->offset;
-  if (frame == nullptr || frame->window_size > std::min(end.get_value(), kMaxRepairWindow)) return {};
-  return receive_buffer_.apply_repair_symbols(
+  if (frame == nullptr || frame->window_size > std::min(end.get_value(), kMaxFecWindow)) return {};
+  return receive_buffer_.apply_fec_symbols(
       packet.header.number, {StreamOffset{end.get_value() - frame->window_size}, end}, frame->symbols);
 }
 
@@ -140,7 +140,7 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   if (offset + packet.data.size() > contiguous_offset) unacknowledged_size_ += packet.data.size();
   // A lost copy or acknowledgement needs no retransmission, and a gap under repair rarely does.
   const bool is_data_missing =
-      !is_in_order && offset > contiguous_offset && packet.find_frame<RepairFrame>() == nullptr;
+      !is_in_order && offset > contiguous_offset && packet.find_frame<FecFrame>() == nullptr;
   Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
   delay = std::max(is_data_missing ? 0s : delay, sender_.get_measured_queue_delay() / 2);
   if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;

@@ -55,8 +55,8 @@ class Stream {
   // Its acknowledgement waits `reply_delay` longer than usual.
   [[nodiscard]] bool handle_packet(TimePoint now, const Packet& packet, bool is_in_order,
                                    Duration reply_delay);
-  // Call it for a packet whose segment was kept. Returns the ranges that its repair symbols have recovered.
-  OffsetRangeSet apply_repair_symbols(const Packet& packet);
+  // Call it for a packet whose segment was kept. Returns the ranges that its FEC symbols have recovered.
+  OffsetRangeSet apply_fec_symbols(const Packet& packet);
   // No further reply is expected for the segment that arrived at `arrival_time`.
   void end_reply_delay(TimePoint arrival_time);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.

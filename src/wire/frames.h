@@ -206,8 +206,8 @@ struct QueueDelayFrame {
   HST_WIRE_FIELDS(delay)
 };
 
-// Repair symbols over the `window_size` stream bytes that precede the packet's segment.
-struct RepairFrame {
+// FEC symbols over the `window_size` stream bytes that precede the packet's segment.
+struct FecFrame {
   static constexpr std::uint8_t kType = 24;
   std::uint16_t window_size = 0;
   ByteView symbols;
@@ -218,7 +218,7 @@ using Frame =
     std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
                  MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
                  CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
-                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, RepairFrame>;
+                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, FecFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

@@ -11,7 +11,7 @@ enum class Capability : std::uint32_t {
   kLogGroups = 1 << 1,      // LogGroupFrame and StallFrame.
   kPeerMessages2 = 1 << 2,  // The current layout of the peer messages. A peer link requires it.
   kQueueDelay = 1 << 3,     // QueueDelayFrame.
-  kRepairSymbols = 1 << 4,  // RepairFrame.
+  kFec = 1 << 4,            // FecFrame.
   kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
 };
 

@@ -75,7 +75,7 @@ TEST_F(IdleConnectionTest, LossLeavesNoAllocation) {
   EXPECT_LT(mallinfo2().uordblks, initial_size + 24 * kConnectionCount);
 }
 
-TEST_F(IdleConnectionTest, NearbyClientGetsNoRepairHistoryAfterLoss) {
+TEST_F(IdleConnectionTest, NearbyClientGetsNoFecHistoryAfterLoss) {
   constexpr std::size_t kConnectionCount = 400;
   if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer has replaced malloc";
   open_connections(kConnectionCount);

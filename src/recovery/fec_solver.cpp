@@ -1,4 +1,4 @@
-#include "recovery/repair_solver.h"
+#include "recovery/fec_solver.h"
 
 #include <bitset>
 #include <vector>
@@ -21,9 +21,9 @@ struct Unknown {
   }
 };
 
-std::vector<Unknown> list_unknowns(const OffsetRangeSet& gaps, std::span<const RepairSymbol> symbols) {
+std::vector<Unknown> list_unknowns(const OffsetRangeSet& gaps, std::span<const FecSymbol> symbols) {
   std::vector<StreamOffset> window_bounds{StreamOffset{UINT64_MAX}};
-  for (const RepairSymbol& symbol : symbols)
+  for (const FecSymbol& symbol : symbols)
     window_bounds.insert(window_bounds.end(), {symbol.range.begin, symbol.range.end});
   std::ranges::sort(window_bounds);
   std::vector<Unknown> unknowns;
@@ -40,12 +40,12 @@ std::vector<Unknown> list_unknowns(const OffsetRangeSet& gaps, std::span<const R
 // One row for each symbol: its sum, and then its coefficient for each unknown.
 class LinearSystem {
  public:
-  LinearSystem(std::span<const Unknown> unknowns, std::span<const RepairSymbol> symbols)
+  LinearSystem(std::span<const Unknown> unknowns, std::span<const FecSymbol> symbols)
       : row_size_((2 + (unknowns.size() - 1) / kSymbolSize) * kSymbolSize),
         row_count_(symbols.size()),
         cells_(row_count_ * row_size_) {
     for (std::size_t row_index = 0; row_index < row_count_; ++row_index) {
-      const RepairSymbol& symbol = symbols[row_index];
+      const FecSymbol& symbol = symbols[row_index];
       std::copy_n(symbol.sum.begin(), kSymbolSize, get_row(row_index).begin());
       for (std::size_t index = 0; index < unknowns.size(); ++index) {
         const OffsetRange& range = unknowns[index].range;
@@ -100,7 +100,7 @@ class LinearSystem {
 
 }  // namespace
 
-OffsetRangeSet solve_gaps(const OffsetRangeSet& gaps, std::span<const RepairSymbol> symbols,
+OffsetRangeSet solve_gaps(const OffsetRangeSet& gaps, std::span<const FecSymbol> symbols,
                           MutableByteView bytes) {
   const std::vector<Unknown> unknowns = list_unknowns(gaps, symbols);
   if (unknowns.size() - std::ranges::count_if(unknowns, &Unknown::is_whole_block) > kMaxPartialBlockCount)

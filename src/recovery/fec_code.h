@@ -1,4 +1,4 @@
-// A sliding-window random linear code over stream offsets (protocol.md, "Repair symbols").
+// A sliding-window random linear code over stream offsets (protocol.md, "FEC symbols").
 #pragma once
 
 #include "base/range_set.h"
@@ -9,13 +9,13 @@ namespace hst::core {
 // The stream is cut into blocks of this size at multiples of it. It is the width of the widest SIMD register.
 inline constexpr std::size_t kSymbolSize = 64;
 // 50 ms of a stream of 2,000 orders/s. The work for each symbol is proportional to it.
-inline constexpr std::size_t kMaxRepairWindow = 16 << 10;
+inline constexpr std::size_t kMaxFecWindow = 16 << 10;
 // An unaligned window touches one block more than it fills.
-inline constexpr std::size_t kMaxBlockCount = kMaxRepairWindow / kSymbolSize + 1;
+inline constexpr std::size_t kMaxBlockCount = kMaxFecWindow / kSymbolSize + 1;
 
-using RepairBlock = std::array<std::uint8_t, kSymbolSize>;
+using FecBlock = std::array<std::uint8_t, kSymbolSize>;
 
-// A view of at most kMaxRepairWindow stream bytes as whole blocks. The first and last are padded with zeros.
+// A view of at most kMaxFecWindow stream bytes as whole blocks. The first and last are padded with zeros.
 class SourceBlocks {
  public:
   SourceBlocks(StreamOffset offset, ByteView bytes);
@@ -28,14 +28,14 @@ class SourceBlocks {
  private:
   std::uint64_t first_index_;
   std::size_t block_count_ = 0;
-  RepairBlock first_block_{};
-  RepairBlock last_block_{};
+  FecBlock first_block_{};
+  FecBlock last_block_{};
   std::array<const std::uint8_t*, kMaxBlockCount> blocks_;
 };
 
 // The sum over GF(256) of the blocks in `range`, each times a coefficient. Other bytes count as zero.
-struct RepairSymbol {
-  RepairSymbol(PacketNumber packet_number, std::size_t index, OffsetRange covered_range);
+struct FecSymbol {
+  FecSymbol(PacketNumber packet_number, std::size_t index, OffsetRange covered_range);
 
   // Never zero.
   std::uint8_t get_coefficient(std::uint64_t block_index) const;
@@ -44,7 +44,7 @@ struct RepairSymbol {
 
   std::size_t rotation;  // Of the coefficient sequence that all symbols share.
   OffsetRange range;
-  RepairBlock sum{};
+  FecBlock sum{};
 };
 
 // Fills `sums` with the symbols of one packet over the stream bytes `window` at `offset`.

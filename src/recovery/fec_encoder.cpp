@@ -1,4 +1,4 @@
-#include "recovery/repair_encoder.h"
+#include "recovery/fec_encoder.h"
 
 #include <cmath>
 
@@ -12,8 +12,8 @@ constexpr std::size_t kMaxAttachedSize = 12 * kSymbolSize;
 // The share of the packets before a pause that may need a retransmission.
 constexpr double kTailLossRate = 0.01;
 
-// Repair bytes per data byte. Those that arrive replace the mean loss plus two standard deviations.
-double get_repair_ratio(double loss_rate) {
+// Symbol bytes per data byte. Those that arrive replace the mean loss plus two standard deviations.
+double get_fec_ratio(double loss_rate) {
   return (loss_rate + 2 * std::sqrt(loss_rate * (1 - loss_rate))) / (1 - loss_rate);
 }
 
@@ -24,28 +24,27 @@ std::size_t get_tail_packet_count(double loss_rate) {
 
 }  // namespace
 
-void RepairEncoder::handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval) {
-  const auto repair_size = static_cast<std::size_t>(get_repair_ratio(loss_rate) * static_cast<double>(size));
-  due_size_ = std::min(due_size_ + repair_size, kMaxRepairWindow);
+void FecEncoder::handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval) {
+  const auto fec_size = static_cast<std::size_t>(get_fec_ratio(loss_rate) * static_cast<double>(size));
+  due_size_ = std::min(due_size_ + fec_size, kMaxFecWindow);
   peak_size_ = std::max<std::size_t>({size, kSymbolSize, peak_size_ - peak_size_ / 8U});
   reserve_size_ = std::max<std::size_t>(reserve_size_, get_tail_packet_count(loss_rate) * peak_size_);
   interval_us_ = std::clamp<Duration::rep>(interval / 1us, 1, UINT16_MAX);
   write_time_ = now;
 }
 
-TimePoint RepairEncoder::get_due_time() const {
+TimePoint FecEncoder::get_due_time() const {
   if (due_size_ >= kMaxAttachedSize) return kImmediately;
   return reserve_size_ > 0 ? write_time_ + get_interval() : kNever;
 }
 
-void RepairEncoder::write_frame(TimePoint now, OutgoingPacket& packet, StreamOffset end, ByteView window,
-                                std::size_t max_size) {
+void FecEncoder::write_frame(TimePoint now, OutgoingPacket& packet, StreamOffset end, ByteView window,
+                             std::size_t max_size) {
   if (reserve_size_ > 0) {
     const Duration elapsed = std::min(now - std::exchange(write_time_, now), get_interval());
     const auto timed_size = std::min<std::size_t>(reserve_size_, peak_size_ * elapsed / get_interval());
     reserve_size_ -= timed_size;
-    due_size_ =
-        std::min(due_size_ + timed_size + (reserve_size_ == 0 ? kSymbolSize - 1 : 0), kMaxRepairWindow);
+    due_size_ = std::min(due_size_ + timed_size + (reserve_size_ == 0 ? kSymbolSize - 1 : 0), kMaxFecWindow);
   }
   due_size_ = std::min<std::size_t>(due_size_, window.size() + kSymbolSize - 1);
   const std::size_t symbol_count =
@@ -56,7 +55,7 @@ void RepairEncoder::write_frame(TimePoint now, OutgoingPacket& packet, StreamOff
   std::array<std::uint8_t, kBaseDatagramSize> buffer;
   const MutableByteView sums = MutableByteView(buffer).first(symbol_count * kSymbolSize);
   encode_symbols(packet.header.number, StreamOffset{end.get_value() - window.size()}, window, sums);
-  packet.frames.write_tagged(RepairFrame{static_cast<std::uint16_t>(window.size()), sums});
+  packet.frames.write_tagged(FecFrame{static_cast<std::uint16_t>(window.size()), sums});
 }
 
 }  // namespace hst::core

@@ -6,7 +6,7 @@
 namespace hst::sim {
 namespace {
 
-TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
+TEST(FecTest, BusyConnectionMovesWithoutARetransmissionDelay) {
   struct TestCase {
     const char* name;
     double loss_probability;
@@ -54,7 +54,7 @@ TEST(RepairTest, BusyConnectionMovesWithoutARetransmissionDelay) {
   }
 }
 
-TEST(RepairTest, GapUnderRepairCausesNoBareAcknowledgement) {
+TEST(FecTest, GapUnderRepairCausesNoBareAcknowledgement) {
   constexpr Duration kOrderInterval = 500us;
   Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   testbed.establish_connection(make_order_workload(1'000'000, kOrderInterval));
@@ -66,7 +66,7 @@ TEST(RepairTest, GapUnderRepairCausesNoBareAcknowledgement) {
   EXPECT_LT(statistics.datagrams_sent - earlier_count, 1.1 * (2s / kOrderInterval));
 }
 
-TEST(RepairTest, HandoffResendsHalfOfARoundTrip) {
+TEST(FecTest, HandoffResendsHalfOfARoundTrip) {
   constexpr Duration kOrderInterval = 300us;
   constexpr int kHandoffCount = 4;
   Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.005}});
@@ -89,7 +89,7 @@ std::uint64_t count_outstanding_orders(const ConnectionHistory& history) {
          kOrderSize;
 }
 
-TEST(RepairTest, VaryingDelayDoesNotSuspendTheRedundancy) {
+TEST(FecTest, VaryingDelayDoesNotSuspendTheRedundancy) {
   constexpr Duration kOrderInterval = 500us;
   Testbed testbed({.access_link = {.delay = kRtt / 2, .loss_probability = 0.3}});
   const ConnectionHistory& history =
@@ -105,7 +105,7 @@ TEST(RepairTest, VaryingDelayDoesNotSuspendTheRedundancy) {
   EXPECT_LT(late_step_count, 150);
 }
 
-TEST(RepairTest, WindowRecoversAfterCongestionDespiteRandomLoss) {
+TEST(FecTest, WindowRecoversAfterCongestionDespiteRandomLoss) {
   constexpr Duration kOrderInterval = 300us;
   std::vector<Duration> recovery_times;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {

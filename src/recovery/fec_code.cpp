@@ -1,4 +1,4 @@
-#include "recovery/repair_code.h"
+#include "recovery/fec_code.h"
 
 #include <isa-l/erasure_code.h>
 
@@ -51,8 +51,8 @@ std::uint8_t invert_factor(std::uint8_t factor) { return gf_inv(factor); }
 
 SourceBlocks::SourceBlocks(StreamOffset offset, ByteView bytes)
     : first_index_(offset.get_value() / kSymbolSize) {
-  HST_CHECK(bytes.size() <= kMaxRepairWindow, "size={} exceeds the repair window", bytes.size());
-  const auto add_padded_block = [&](RepairBlock& block, std::size_t column) {
+  HST_CHECK(bytes.size() <= kMaxFecWindow, "size={} exceeds the FEC window", bytes.size());
+  const auto add_padded_block = [&](FecBlock& block, std::size_t column) {
     const ByteView part = bytes.first(std::min(bytes.size(), kSymbolSize - column));
     std::copy(part.begin(), part.end(), block.begin() + column);
     blocks_[block_count_++] = block.data();
@@ -64,17 +64,17 @@ SourceBlocks::SourceBlocks(StreamOffset offset, ByteView bytes)
   if (!bytes.empty()) add_padded_block(last_block_, 0);
 }
 
-RepairSymbol::RepairSymbol(PacketNumber packet_number, std::size_t index, OffsetRange covered_range)
+FecSymbol::FecSymbol(PacketNumber packet_number, std::size_t index, OffsetRange covered_range)
     : rotation((packet_number.get_value() * kRotationsPerPacket + index) % kCoefficientPeriod),
       range(covered_range) {}
 
-std::uint8_t RepairSymbol::get_coefficient(std::uint64_t block_index) const {
+std::uint8_t FecSymbol::get_coefficient(std::uint64_t block_index) const {
   return get_code_tables().coefficients[(rotation + block_index) % kCoefficientPeriod];
 }
 
-void RepairSymbol::add_blocks(const SourceBlocks& source) {
+void FecSymbol::add_blocks(const SourceBlocks& source) {
   const std::size_t sequence_index = (rotation + source.get_first_index()) % kCoefficientPeriod;
-  RepairBlock product;
+  FecBlock product;
   gf_vect_dot_prod(kSymbolSize, static_cast<int>(source.get_blocks().size()),
                    get_code_tables().by_sequence_index[sequence_index].data(),
                    const_cast<std::uint8_t**>(source.get_blocks().data()), product.data());
@@ -84,7 +84,7 @@ void RepairSymbol::add_blocks(const SourceBlocks& source) {
 void encode_symbols(PacketNumber packet_number, StreamOffset offset, ByteView window, MutableByteView sums) {
   const SourceBlocks source(offset, window);
   for (std::size_t index = 0; index < sums.size() / kSymbolSize; ++index) {
-    RepairSymbol symbol(packet_number, index, {offset, offset + window.size()});
+    FecSymbol symbol(packet_number, index, {offset, offset + window.size()});
     symbol.add_blocks(source);
     std::copy_n(symbol.sum.begin(), kSymbolSize, &sums[index * kSymbolSize]);
   }

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "recovery/repair_code.h"
+#include "recovery/fec_code.h"
 
 namespace hst::core {
 
-// Keeps the latest stream bytes, also consumed ones, and recovers the missing ones from repair symbols.
-class RepairDecoder {
+// Keeps the latest stream bytes, also consumed ones, and recovers the missing ones from FEC symbols.
+class FecDecoder {
  public:
   // Bytes before `begin` are neither kept nor recovered.
-  explicit RepairDecoder(StreamOffset begin = {}) : history_begin_(begin) {}
+  explicit FecDecoder(StreamOffset begin = {}) : history_begin_(begin) {}
 
   void add_bytes(StreamOffset offset, ByteView bytes);
   // Adds a frame's symbols, unless `window` has no missing byte or has bytes outside the history.
@@ -28,7 +28,7 @@ class RepairDecoder {
   StreamOffset history_begin_;
   Bytes history_;  // Its unknown bytes are zero.
   OffsetRangeSet known_;
-  std::vector<RepairSymbol> symbols_;  // Oldest first.
+  std::vector<FecSymbol> symbols_;  // Oldest first.
 };
 
 }  // namespace hst::core

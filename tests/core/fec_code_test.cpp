@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "recovery/repair_decoder.h"
+#include "recovery/fec_decoder.h"
 
 namespace hst::core {
 namespace {
@@ -20,7 +20,7 @@ struct CodedStream {
   std::size_t deliver_packet(OffsetRange segment, std::size_t symbol_count) {
     decoder.add_bytes(segment.begin, get_view(segment));
     const std::uint64_t end = segment.begin.get_value();
-    const OffsetRange window{StreamOffset{end - std::min(end, kMaxRepairWindow)}, segment.begin};
+    const OffsetRange window{StreamOffset{end - std::min(end, kMaxFecWindow)}, segment.begin};
     Bytes sums(symbol_count * kSymbolSize);
     packet_number = packet_number + 1;
     encode_symbols(packet_number, window.begin, get_view(window), sums);
@@ -36,10 +36,10 @@ struct CodedStream {
   std::mt19937_64 random;
   Bytes bytes;
   PacketNumber packet_number;
-  RepairDecoder decoder;
+  FecDecoder decoder;
 };
 
-TEST(RepairCodeTest, UnalignedGapNeedsNoMoreSymbolsThanItsSize) {
+TEST(FecCodeTest, UnalignedGapNeedsNoMoreSymbolsThanItsSize) {
   CodedStream stream(1);
   stream.deliver_packet({StreamOffset{0}, StreamOffset{100}}, 0);
   const StreamOffset gap_end{100 + 2 * kSymbolSize};
@@ -48,7 +48,7 @@ TEST(RepairCodeTest, UnalignedGapNeedsNoMoreSymbolsThanItsSize) {
 }
 
 // A server that has waited 50 ms for a core sends its replies as one burst.
-TEST(RepairCodeTest, RecoversEverySecondFullPacketOfABurst) {
+TEST(FecCodeTest, RecoversEverySecondFullPacketOfABurst) {
   constexpr std::size_t kPacketSize = 1150;
   constexpr std::size_t kLostCount = 6;
   CodedStream stream(1);
@@ -64,7 +64,7 @@ TEST(RepairCodeTest, RecoversEverySecondFullPacketOfABurst) {
   EXPECT_EQ(recovered_size, kLostCount * kPacketSize);
 }
 
-TEST(RepairCodeTest, UsesSymbolsWhoseWindowEndsWithinAGap) {
+TEST(FecCodeTest, UsesSymbolsWhoseWindowEndsWithinAGap) {
   CodedStream stream(1);
   stream.deliver_packet({StreamOffset{0}, StreamOffset{100}}, 0);
   const StreamOffset first_end{100 + 3 * kSymbolSize + 10};
@@ -73,7 +73,7 @@ TEST(RepairCodeTest, UsesSymbolsWhoseWindowEndsWithinAGap) {
   EXPECT_EQ(stream.deliver_packet({gap_end, gap_end + 50}, 3), 5 * kSymbolSize);
 }
 
-TEST(RepairCodeTest, RecoversExactBytesAtThirtyPercentLoss) {
+TEST(FecCodeTest, RecoversExactBytesAtThirtyPercentLoss) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     CodedStream stream(seed);
     std::size_t lost_size = 0;

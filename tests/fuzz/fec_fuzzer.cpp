@@ -1,5 +1,5 @@
-// The input is a list of received segments and repair symbols of one stream.
-#include "recovery/repair_decoder.h"
+// The input is a list of received segments and FEC symbols of one stream.
+#include "recovery/fec_decoder.h"
 
 namespace hst::core {
 namespace {
@@ -20,14 +20,14 @@ Bytes generate_bytes(OffsetRange range) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  RepairDecoder decoder;
+  FecDecoder decoder;
   std::int64_t offset = 0;
   for (std::size_t index = 0; index < size / sizeof(Arrival); ++index) {
     Arrival arrival;
     std::memcpy(&arrival, data + index * sizeof arrival, sizeof arrival);
     offset = std::max<std::int64_t>(0, offset + arrival.distance);
     const StreamOffset begin{static_cast<std::uint64_t>(offset)};
-    const OffsetRange range{begin, begin + (1 + arrival.size % kMaxRepairWindow)};
+    const OffsetRange range{begin, begin + (1 + arrival.size % kMaxFecWindow)};
     const Bytes bytes = generate_bytes(range);
     const std::size_t symbol_count = arrival.symbol_count % 4;
     if (symbol_count == 0) decoder.add_bytes(begin, bytes);

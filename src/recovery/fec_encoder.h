@@ -1,15 +1,15 @@
 #pragma once
 
 #include "base/timers.h"
-#include "recovery/repair_code.h"
+#include "recovery/fec_code.h"
 #include "wire/packet.h"
 
 namespace hst::core {
 
-// Schedules repair symbols and writes them (protocol.md, "Repair symbols"). One share of them follows the
+// Schedules FEC symbols and writes them (protocol.md, "FEC symbols"). One share of them follows the
 // data rate and replaces the mean loss. The other follows the clock, so that neither a pause nor a large
 // packet prolongs a repair.
-class RepairEncoder {
+class FecEncoder {
  public:
   // A packet with `size` new bytes has left. Each further `interval` makes one such packet's symbols due.
   void handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval);
