@@ -43,6 +43,7 @@ return {
     "RESUME epoch incarnation:id secret:secret final_offset outage_duration_us",
     "QUEUE_DELAY delay_us",
     "REPAIR window_size symbols:bytes",
+    "LOSS_RATE loss_rate",
   },
   group_member = "MEMBER name:text ip:ip port",
   -- Precedes the type byte of each peer message.

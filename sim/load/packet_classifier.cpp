@@ -27,6 +27,7 @@ std::string_view get_alternative_name(const Variant& variant) {
 bool is_incidental(const core::Frame& frame) {
   return std::holds_alternative<core::SackFrame>(frame) || std::holds_alternative<core::WindowFrame>(frame) ||
          std::holds_alternative<core::QueueDelayFrame>(frame) ||
+         std::holds_alternative<core::LossRateFrame>(frame) ||
          std::holds_alternative<core::StorePositionFrame>(frame);
 }
 

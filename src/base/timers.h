@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "hst/types.h"
+#include "base/retransmission_timeout.h"
 
 namespace hst::core {
-
-using namespace std::chrono_literals;
 
 // The deadline of work that is due at any time.
 inline constexpr TimePoint kImmediately = TimePoint::min();
@@ -32,34 +30,25 @@ class Timeout {
   Duration unanchored_duration_{};
 };
 
-inline constexpr Duration kMaxRepeatInterval = 500ms;
-// How much later than its round trips an answer may arrive from a peer that is not overloaded.
-inline constexpr Duration kAnswerMargin = 10ms;
+inline constexpr Duration kMaxRepeatInterval = RetransmissionTimeout::kMaxBackoff;
 
-// The time until the next transmission of a control message that has been unanswered for `elapsed_time`.
-// Twelve transmissions in three round trips overcome 30% loss. After them the peer is more likely paused or
-// overloaded, and the interval grows. So it does above an RTT of 400 ms, which is mostly a queue.
+// The time until the next keepalive or query that has been unanswered for `elapsed_time`.
 inline Duration get_repeat_interval(Duration rtt, Duration elapsed_time) {
   return std::clamp<Duration>(std::max({rtt / 4, rtt - 300ms, (elapsed_time - 2 * rtt) / 4}), 8ms,
                               kMaxRepeatInterval);
 }
 
-// When to transmit an unanswered message again. The times count from its first transmission.
-struct RepeatSchedule {
-  Duration get_interval(Duration elapsed_time) const {
-    return std::max({get_repeat_interval(rtt, elapsed_time), min_interval, answer_timeout - elapsed_time,
-                     std::min(elapsed_time, max_doubled_interval)});
-  }
+// The most copies of a control message. At 30% loss, all its transmissions are then lost once in 37 times.
+inline constexpr int kMaxControlCopyCount = 2;
 
-  Duration rtt{};
-  Duration answer_timeout{};  // No repetition is due before it.
-  Duration min_interval{};
-  Duration max_doubled_interval{};  // Up to it, the intervals double.
-  std::uint8_t copy_count = 0;      // They follow a transmission at once.
-  bool is_first_copied = true;      // Otherwise only the repetitions have copies.
+struct RepeatSchedule {
+  RetransmissionTimeout timeout;
+  // The copies that follow a transmission at once, until the timeout backs off.
+  int first_copy_count = 0;
+  int later_copy_count = 0;
 };
 
-// Schedules a control message that is repeated until it is answered (protocol.md, "Repetition").
+// Schedules a control message that is repeated until it is answered (protocol.md, "Timeout").
 class RepeatTimer {
  public:
   void start() {
@@ -67,45 +56,39 @@ class RepeatTimer {
     deadline_ = kImmediately;
   }
   void stop() { *this = {}; }
-  void limit_deadline(TimePoint latest) { deadline_ = std::min(deadline_, latest); }
+  // The peer is alive, although it has not answered in full.
+  void end_backoff(TimePoint now, const RetransmissionTimeout& timeout) {
+    start_time_ = now;
+    if (is_running()) deadline_ = std::min(deadline_, now + timeout.get_initial());
+  }
   void postpone(TimePoint earliest) { deadline_ = std::max(deadline_, earliest); }
   bool is_running() const { return deadline_ != kNever; }
   TimePoint get_deadline() const { return due_copy_count_ > 0 ? kImmediately : deadline_; }
 
   // Returns whether a transmission is due, and if so schedules the next one.
-  bool poll_due(TimePoint now, Duration rtt) { return poll_due(now, RepeatSchedule{rtt}); }
+  bool poll_due(TimePoint now, Duration rtt) { return poll_due(now, {make_control_timeout(rtt)}); }
   bool poll_due(TimePoint now, const RepeatSchedule& schedule) {
     if (due_copy_count_ > 0) return due_copy_count_-- > 0;
     if (now < deadline_) return false;
     const bool is_first = deadline_ == kImmediately;
     if (is_first) start_time_ = now;
-    if ((schedule.is_first_copied || !is_first) && schedule.copy_count > 0 &&
-        copied_count_ < kMaxCopiedCount) {
-      ++copied_count_;
-      due_copy_count_ = schedule.copy_count;
-    }
-    deadline_ = now + schedule.get_interval(now - start_time_);
+    if (!schedule.timeout.is_backing_off(now - start_time_))
+      due_copy_count_ =
+          std::min(is_first ? schedule.first_copy_count : schedule.later_copy_count, kMaxControlCopyCount);
+    deadline_ = now + schedule.timeout.get_interval(now - start_time_);
     return true;
   }
 
  private:
-  // At 30% loss, this many exchanges with copies all fail once in ten million times. Further copies would
-  // only sustain a congestion.
-  static constexpr std::uint8_t kMaxCopiedCount = 8;
-
   TimePoint start_time_;
   TimePoint deadline_ = kNever;
   std::uint8_t due_copy_count_ = 0;
-  std::uint8_t copied_count_ = 0;  // Transmissions with copies.
 };
-
-// At 30% loss, a handoff message and its copies are all lost once in 37 times.
-inline constexpr std::uint8_t kHandoffCopyCount = 2;
 
 // Answers each copy of a request, so that the reply gets the redundancy that the requester has chosen.
 class ReplyCounter {
  public:
-  void add_request() { count_ = std::min(count_ + 1, 1 + kHandoffCopyCount); }
+  void add_request() { count_ = std::min(count_ + 1, 1 + kMaxControlCopyCount); }
   bool is_due() const { return count_ > 0; }
   bool poll_due() { return is_due() && count_-- > 0; }
 

@@ -97,11 +97,6 @@ OutgoingPacket Channel::start_packet(EndpointContext& context, const Stream& str
   return packet;
 }
 
-void Channel::skip_packet_number() {
-  next_number_ = next_number_ + 1;
-  update_send_key();
-}
-
 void Channel::update_send_key() {
   if (next_number_.get_value() % kPacketsPerKey == 0) keys_.send = derive_keys(next_number_).send;
 }

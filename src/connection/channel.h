@@ -21,6 +21,8 @@ class Channel {
   }
   bool is_newest(const Packet& packet) const { return packet.header.number >= received_end_; }
   bool is_in_order(const Packet& packet) const { return packet.header.number == received_end_; }
+  // The packets that a newest `packet` has skipped.
+  std::uint64_t get_gap_size(const Packet& packet) const { return packet.header.number - received_end_; }
   // A packet that is not kept is never SACKed.
   void record_packet(TimePoint now, const Packet& packet, bool is_kept);
   void forget_packet_gaps() { received_.forget_gaps(); }
@@ -50,8 +52,6 @@ class Channel {
   TimePoint get_last_receive_time() const { return last_receive_time_; }
   EpochVotes& get_votes() { return votes_; }
   const EpochVotes& get_votes() const { return votes_; }
-  // The peer sees the gap as a lost packet.
-  void skip_packet_number();
 
  private:
   struct Keys {

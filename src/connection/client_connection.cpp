@@ -117,6 +117,7 @@ bool ClientConnection::try_handle_datagram(const Channel& channel, ByteView data
   if (channel.is_duplicate(*packet)) {
     context_.count_drop(DropReason::kDuplicate);
   } else {
+    measure_loss(channel, *packet);
     handle_packet(channel.get_epoch(), *packet);
   }
   return true;
@@ -353,6 +354,7 @@ bool ClientConnection::is_finished() const {
 // --- Outgoing packets ---
 
 std::optional<Transmit> ClientConnection::poll_transmit(MutableByteView buffer) {
+  apply_shared_loss_rate();
   update_timers();
   // The server drops a protected packet that arrives ahead of the last handshake flight.
   is_behind_flight_ = channel_ && handshake_ && !context_.cleartext_datagrams.empty();

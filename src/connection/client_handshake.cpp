@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "recovery/redundancy_budget.h"
+
 namespace hst::core {
 
 ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
@@ -14,15 +16,10 @@ ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const So
       stream_(context.config.credentials->create_client_handshake(server_name),
               {.id = {route, context.generate_random<Token>()},
                .is_from_client = true,
-               .is_peer_link = profile.handshake_link_flag},
+               .is_peer_link = profile.is_peer_link},
               [parameters](ByteView) { return encode_parameters(parameters); }) {
   timer_.start();
   timeout_.start(timeout);
-  if (profile_.handshake_link_flag) ++context_.link_load.opening_link_count;
-}
-
-ClientHandshake::~ClientHandshake() {
-  if (profile_.handshake_link_flag) --context_.link_load.opening_link_count;
 }
 
 void ClientHandshake::handle_packet(const HandshakePacket& packet) {
@@ -31,10 +28,8 @@ void ClientHandshake::handle_packet(const HandshakePacket& packet) {
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
-  // The answers to copies omit the time for which the first flight has waited.
-  if (profile_.handshake_link_flag && !was_complete)
-    context_.link_load.add_rtt_sample(packet.id.client_route, get_rtt(), context_.now);
-  if (!remaining_flight_count_) remaining_flight_count_ = profile_.max_answered_flight_count;
+  timer_.end_backoff(context_.now, get_timeout());
+  remaining_flight_count_ = std::max(remaining_flight_count_, profile_.max_answered_flight_count);
   if (!is_complete() || was_complete) return;
   timer_.start();
   // The server of a resume is now a possible owner, whose silence the connection detects.
@@ -58,15 +53,11 @@ bool ClientHandshake::handle_packet(const BusyPacket& packet) {
 
 bool ClientHandshake::send_due_packets() {
   timeout_.anchor(context_.now);
-  RepeatSchedule schedule{.rtt = get_rtt()};
-  if (profile_.handshake_link_flag)
-    schedule.max_doubled_interval = context_.link_load.get_max_doubled_interval(context_.now);
-  if (!timer_.poll_due(context_.now, schedule)) return false;
-  timer_.limit_deadline(context_.now + get_max_interval());
-  timer_.postpone(context_.now + std::min(std::max(get_common_rtt(), 2 * context_.scheduling_delay),
-                                          context_.config.liveness_timeout / 16));
+  const int copy_count = get_copy_count();
+  if (!timer_.poll_due(context_.now, {get_timeout()})) return false;
   if (remaining_flight_count_ && --*remaining_flight_count_ == 0) timeout_.start(get_rtt());
-  stream_.send_output(context_, address_, cookie_, SIZE_MAX);
+  for (int index = 0; index <= copy_count; ++index)
+    stream_.send_output(context_, address_, cookie_, SIZE_MAX);
   return true;
 }
 
@@ -94,19 +85,20 @@ KeyLogRecord ClientHandshake::derive_keys() const {
   return stream_.derive_keys(ConnectionEpoch{resume_point_->connection, offer->epoch});
 }
 
-// The opening links share one rate of repetitions, or late answers would make a node send ever more.
-Duration ClientHandshake::get_max_interval() const {
-  const Duration shared_interval =
-      std::max(context_.link_load.opening_link_count, 1) * profile_.max_handshake_interval;
-  return std::min(std::max(shared_interval, get_rtt()), kMaxRepeatInterval);
+// Handoffs wait for a peer link, so its handshake must outlast a burst of losses within prepare_timeout. A
+// client cannot tell loss from an overloaded server, and sends no copies.
+int ClientHandshake::get_copy_count() const {
+  if (!profile_.is_peer_link || timer_.get_deadline() == kImmediately) return 0;
+  return RedundancyBudget(RedundancyBudget::kSuspectedLossRate, get_timeout().get_initial(),
+                          context_.scheduling_delay)
+      .get_copy_count();
 }
 
-Duration ClientHandshake::get_common_rtt() const {
-  return profile_.handshake_link_flag ? context_.link_load.get_common_rtt(context_.now) : 0s;
+// The server has reported no delay yet. Servers that share cores have similar ones.
+RetransmissionTimeout ClientHandshake::get_timeout() const {
+  return make_control_timeout(get_rtt(), context_.scheduling_delay);
 }
 
-Duration ClientHandshake::get_rtt() const {
-  return stream_.get_rtt().value_or(std::max(profile_.initial_rtt, get_common_rtt()));
-}
+Duration ClientHandshake::get_rtt() const { return stream_.get_rtt().value_or(profile_.initial_rtt); }
 
 }  // namespace hst::core

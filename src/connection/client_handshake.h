@@ -10,7 +10,6 @@ class ClientHandshake {
   ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
                   const std::string& server_name, const ConnectionProfile& profile,
                   const ClientParameters& parameters, Duration timeout);
-  ~ClientHandshake();
 
   void handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
@@ -34,8 +33,8 @@ class ClientHandshake {
   TimePoint get_deadline() const { return std::min(timeout_.get_deadline(), timer_.get_deadline()); }
 
  private:
-  Duration get_max_interval() const;
-  Duration get_common_rtt() const;
+  int get_copy_count() const;
+  RetransmissionTimeout get_timeout() const;
 
   EndpointContext& context_;
   const ConnectionProfile& profile_;

@@ -11,6 +11,11 @@ bool is_late_acknowledgement(const PacketHeader& header) {
   return !header.segment && header.acknowledgement && header.acknowledgement->delay >= kLateAckDelay;
 }
 
+StreamRole select_stream_role(const ConnectionProfile& profile, Side side) {
+  if (profile.is_peer_link) return StreamRole::kPeerLink;
+  return side == Side::kClient ? StreamRole::kClient : StreamRole::kServer;
+}
+
 }  // namespace
 
 Connection::Connection(EndpointContext& context, ConnectionGroup& group, ConnectionHandle handle, Side side,
@@ -19,7 +24,7 @@ Connection::Connection(EndpointContext& context, ConnectionGroup& group, Connect
       group_(group),
       handle_(handle),
       acknowledgement_gate_(is_recorded),
-      stream_(side == Side::kClient ? group.profile.client_recovery : group.profile.server_recovery,
+      stream_(select_stream_role(group.profile, side),
               {group.profile.send_buffer_size, group.profile.receive_buffer_size, group.budget}),
       side_(side),
       is_recorded_(is_recorded) {
@@ -151,7 +156,7 @@ ConnectionInfo Connection::get_info() const {
       .written_offset = send_buffer.get_written_offset(),
       .acknowledged_offset = stream_.get_receive_buffer().get_acknowledged_offset(),
       .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
-      .loss_rate = stream_.get_long_term_loss_rate(),
+      .loss_rate = stream_.get_loss_estimator().get_measured_rate(),
   };
 }
 
@@ -209,8 +214,7 @@ void Connection::skip_stream_to(StreamOffset send_offset, StreamOffset receive_o
   readiness_.rearm_readable(receive_offset);
 }
 
-void Connection::start_epoch(PathEstimate estimate) {
-  group_.load_policy->complete_estimate(estimate);
+void Connection::start_epoch(const PathEstimate& estimate) {
   const std::size_t ip_and_udp_header_size = channel_->get_peer_address().is_ipv4() ? 28 : 48;
   stream_.start_epoch(
       estimate,
@@ -218,13 +222,51 @@ void Connection::start_epoch(PathEstimate estimate) {
       peer_capabilities_);
 }
 
-// The peer's probe timeout has room for jitter, for the delay that this side reports and, on a clean path,
+// The peer's timeout has room for jitter, for the delay that this side reports and, on a clean path,
 // for a batch and its commit.
 Duration Connection::get_reply_delay() const {
-  const bool can_await_batch = is_recorded_ && !stream_.has_recent_loss();
+  const bool can_await_batch = is_recorded_ && !stream_.is_path_lossy();
   const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
   return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 +
-         (can_await_batch ? kClientRecovery.clean_probe_margin / 2 : 0s);
+         (can_await_batch ? (kCommitDelay + 1ms) / 2 : 0s);
+}
+
+void Connection::measure_loss(const Channel& channel, const Packet& packet) {
+  // A longer gap is an outage or a burst, against which copies do not help.
+  constexpr std::uint64_t kMaxLostCount = 2;
+  // A drop at this node's own socket is not random loss. The previous packet may have waited behind the
+  // report.
+  if (context_.socket_overflow_time >= channel.get_last_receive_time() - context_.queue_delay) return;
+  LossEstimator& own_loss = stream_.get_loss_estimator();
+  const auto add_sample = [&](PacketNumber number, const auto& add) {
+    add(own_loss);
+    if (shares_loss_estimate() && number.get_value() % own_loss.get_sampling_interval() == 0)
+      add(group_.shared_loss);
+  };
+  const PacketNumber number = packet.header.number;
+  if (!channel.is_newest(packet))
+    return add_sample(number, std::mem_fn(&LossEstimator::add_reordered_packet));
+  for (std::uint64_t distance = std::min(channel.get_gap_size(packet), kMaxLostCount); distance > 0;
+       --distance)
+    add_sample(number - distance,
+               [&](LossEstimator& loss) { loss.add_packet(context_.now, /*is_lost=*/true); });
+  add_sample(number, [&](LossEstimator& loss) { loss.add_packet(context_.now, /*is_lost=*/false); });
+  if (shares_loss_estimate()) return;
+  const auto* frame = packet.find_frame<LossRateFrame>();
+  if (&channel == &*channel_) own_loss.set_prior(frame == nullptr ? 0 : decode_loss_rate(frame->loss_rate));
+}
+
+void Connection::apply_shared_loss_rate() {
+  if (shares_loss_estimate()) stream_.get_loss_estimator().set_prior(group_.shared_loss.get_measured_rate());
+}
+
+void Connection::write_loss_rate(Writer& frames) const {
+  if (side_ == Side::kClient || group_.profile.is_peer_link ||
+      !peer_capabilities_.contains(Capability::kLossRate))
+    return;
+  // A client with packets enough for its own estimate would ignore the frame.
+  if (stream_.get_loss_estimator().needs_prior() && stream_.is_path_lossy())
+    frames.write_tagged(LossRateFrame{encode_loss_rate(group_.shared_loss.get_measured_rate())});
 }
 
 void Connection::receive_packet(const Packet& packet) {
@@ -248,9 +290,8 @@ void Connection::receive_packet(const Packet& packet) {
   const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
-  if (stream_.get_latest_rtt() != earlier_rtt)
-    group_.load_policy->handle_rtt_sample(get_route(), stream_,
-                                          silence - packet.header.acknowledgement->delay);
+  if (group_.profile.is_peer_link && stream_.get_peer_queue_delay() > 0s)
+    context_.peer_overload_time = context_.now;
   // A peer that only repeats its requests may be cut off in one direction, unless it reports a delay.
   if (stream_.get_latest_rtt() != earlier_rtt) {
     failure_detector_.record_answer(context_.now, silence);
@@ -275,9 +316,8 @@ void Connection::receive_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
-  update_peer_lateness();
   stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
-  if (is_sending() && stream_.is_probe_due()) {
+  if (is_sending() && stream_.is_loss_probe_due()) {
     write_ping(packet.frames);
   } else if (now >= get_keepalive_deadline()) {
     write_keepalive(packet.frames);
@@ -286,7 +326,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     // A frozen source does not own FIN, so it must not acknowledge it.
     const ReceiveBuffer& received = stream_.get_receive_buffer();
     close_state_->write_frames(
-        {.rtt = stream_.get_rtt(), .min_interval = stream_.get_peer_queue_delay()},
+        stream_.get_repeat_schedule(),
         get_access() == Access::kFrozen ? received.get_acknowledged_offset() : received.get_saved_offset(),
         peer_capabilities_, packet.frames);
   }
@@ -298,6 +338,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
+    write_loss_rate(packet.frames);
     if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
     if (is_sending()) write_stream(packet);
@@ -310,19 +351,11 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
                   handle_.get_value()};
 }
 
-void Connection::update_peer_lateness() {
-  const bool is_late = stream_.is_peer_late() && !has_ended();
-  if (std::exchange(is_peer_late_, is_late) != is_late)
-    group_.load_policy->set_peer_late(get_route(), is_late);
-}
-
 void Connection::write_stream(OutgoingPacket& packet) {
   const SendBuffer& buffer = stream_.get_send_buffer();
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
   channel_->add_acknowledgement(context_.now, packet);
-  const bool is_probe = stream_.is_probe_due();
   stream_.fill_packet(context_.now, packet);
-  group_.load_policy->handle_sent_packet(get_route(), stream_, {packet.header.segment.has_value(), is_probe});
   if (packet.header.segment && !packet.header.segment->allows_late_ack)
     keepalive_.record_request(context_.now);
   const std::size_t new_size = buffer.exclude_fin(buffer.get_sent_offset()) - earlier_sent_offset;
@@ -331,16 +364,6 @@ void Connection::write_stream(OutgoingPacket& packet) {
 }
 
 // --- Timers ---
-
-void Connection::set_dormant(bool is_dormant) {
-  if (keepalive_.is_dormant() && !is_dormant) {
-    // The path may have become lossy while this connection sent nothing.
-    PathEstimate estimate;
-    group_.load_policy->complete_estimate(estimate);
-    stream_.raise_loss_rate(estimate.loss_rate);
-  }
-  keepalive_.set_dormant(is_dormant);
-}
 
 TimePoint Connection::get_liveness_deadline() const {
   if (!channel_ || has_ended()) return kNever;

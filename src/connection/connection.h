@@ -30,7 +30,7 @@ class Connection : public HandoffHost {
   void restart_delivery();
   void handle_capacity_growth();
   // A dormant connection sends no keepalive and outlasts the liveness timeout, unless it waits for an answer.
-  void set_dormant(bool is_dormant);
+  void set_dormant(bool is_dormant) { keepalive_.set_dormant(is_dormant); }
 
   ConnectionHandle get_handle() const final { return handle_; }
   bool is_handle_valid() const { return is_handle_valid_; }
@@ -104,9 +104,12 @@ class Connection : public HandoffHost {
   virtual void record_input(OffsetRange /*range*/, ByteView /*payload*/) {}
   virtual void record_output(ByteView /*data*/) {}
 
-  void start_epoch(PathEstimate estimate);
+  void start_epoch(const PathEstimate& estimate);
   // For a resume. See Stream::skip_to().
   void skip_stream_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit);
+  // Call it for each new packet, before its channel records it.
+  void measure_loss(const Channel& channel, const Packet& packet);
+  void apply_shared_loss_rate();
   // The last step for each new packet of the current channel.
   void receive_packet(const Packet& packet);
   CloseCause get_close_cause(const CloseFrame& frame, CloseCause failure_cause) const;
@@ -130,11 +133,7 @@ class Connection : public HandoffHost {
   bool is_closed() const { return close_state_ && close_state_->get_phase() >= CloseState::Phase::kClosing; }
   TimePoint get_liveness_deadline() const;
   // How long an answer usually takes at most, including the queues at both ends.
-  Duration get_answer_timeout() const {
-    return stream_.get_rtt() + 4 * stream_.get_rtt_jitter() + 2ms + 2 * stream_.get_peer_queue_delay() +
-           get_queue_delay();
-  }
-  Duration get_expected_rtt() const { return group_.load_policy->get_expected_rtt(stream_); }
+  Duration get_answer_timeout() const { return stream_.get_timeout().get_initial() + get_queue_delay(); }
   void write_ping(Writer& frames);
   Route get_route() const { return get_index(handle_); }
 
@@ -162,7 +161,13 @@ class Connection : public HandoffHost {
   bool is_sending() const {
     return get_access() >= Access::kSendOnly && !has_ended() && is_activation_committed();
   }
-  Duration get_queue_delay() const { return group_.load_policy->get_queue_delay() + input_delay_; }
+  // A link's packets bypass the ingress queue.
+  Duration get_queue_delay() const {
+    return (group_.profile.is_peer_link ? context_.scheduling_delay : context_.queue_delay) + input_delay_;
+  }
+  // A client's connections may lead anywhere, so it takes the prior from its server.
+  bool shares_loss_estimate() const { return side_ == Side::kServer || group_.profile.is_peer_link; }
+  void write_loss_rate(Writer& frames) const;
   // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
   Duration get_reply_delay() const;
   Status check_writable() const;
@@ -172,7 +177,6 @@ class Connection : public HandoffHost {
   TimePoint get_keepalive_deadline() const;
   void write_keepalive(Writer& frames);
   void write_stream(OutgoingPacket& packet);
-  void update_peer_lateness();
   void close_if_ack_is_final();
   void stop_waiting_for_capacity() { context_.capacity_waiters.remove_waiter({awaited_capacity_, handle_}); }
 
@@ -181,7 +185,6 @@ class Connection : public HandoffHost {
   bool has_buffer_quota_ = false;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
-  bool is_peer_late_ = false;  // As last reported to the LoadPolicy.
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;

@@ -12,13 +12,9 @@ constexpr ConnectionProfile kPeerLinkProfile{
     // The largest message, and the messages that are queued before it.
     .send_buffer_size = 4 * kMaxApplicationStateSize,
     .receive_buffer_size = 4 * kMaxApplicationStateSize,
-    .client_recovery = kPeerLinkRecovery,
-    .server_recovery = kPeerLinkRecovery,
     .initial_rtt = 20ms,
-    // Handoffs wait for the link, so its handshake must outlast a loss burst within prepare_timeout.
-    .max_handshake_interval = 60ms,
-    .max_answered_flight_count = 60,
-    .handshake_link_flag = true,
+    .max_answered_flight_count = 24,
+    .is_peer_link = true,
     .defers_acknowledgement = false,
     .repeats_keepalives_early = true,
     .resolves_final_offset = false,
@@ -29,11 +25,8 @@ constexpr ConnectionProfile kPeerLinkProfile{
 ConnectionProfile make_application_profile(const EndpointConfig& config) {
   return {.send_buffer_size = config.send_buffer_size,
           .receive_buffer_size = config.receive_buffer_size,
-          .client_recovery = kClientRecovery,
-          .server_recovery = kServerRecovery,
           .initial_rtt = 400ms,
-          .max_handshake_interval = kMaxRepeatInterval,
-          .handshake_link_flag = false,
+          .is_peer_link = false,
           .defers_acknowledgement = config.defer_acknowledgement,
           .repeats_keepalives_early = false,
           .resolves_final_offset = true,
@@ -104,10 +97,9 @@ EndpointContext::EndpointContext(EndpointConfig endpoint_config, TimePoint start
       status_secret(select_status_secret(config)),
       recorder(config),
       application{make_application_profile(config),
-                  make_application_load_policy(*this),
                   statistics.connection_count,
                   {.quota = {.limit = config.max_buffered_bytes}}},
-      links{kPeerLinkProfile, make_link_load_policy(*this), statistics.peer_link_count} {}
+      links{kPeerLinkProfile, statistics.peer_link_count} {}
 
 OwnerTicket TicketIssuer::make_ticket(const ConnectionEpoch& ownership) const {
   return {incarnation, derive_status_key(secret, {ownership.connection, ownership.epoch, incarnation}),

@@ -6,7 +6,6 @@
 
 #include "connection/capacity_waiters.h"
 #include "connection/connection_profile.h"
-#include "connection/link_load.h"
 #include "connection/recorder.h"
 #include "connection/scheduler.h"
 #include "crypto/packet_cipher.h"
@@ -87,7 +86,8 @@ struct EndpointContext {
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
   Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.
-  bool has_served_failover_client = false;  // One with a failover_timeout.
+  bool has_served_failover_client = false;        // One with a failover_timeout.
+  TimePoint socket_overflow_time = kImmediately;  // When the socket last dropped a datagram.
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;
   absl::btree_set<std::pair<ConnectionId, ConnectionHandle>> pending_resumes;
@@ -98,8 +98,8 @@ struct EndpointContext {
   PacketCipher cipher;
   Scheduler scheduler;
   std::function<void()> wakeup_callback;
-  LinkLoad link_load;
-  std::size_t closing_count = 0;  // Connections that are repeating their CLOSE.
+  TimePoint peer_overload_time = kImmediately;  // When a peer link last reported a queue delay.
+  std::size_t closing_count = 0;                // Connections that are repeating their CLOSE.
 
   std::vector<LinkDatagram> link_datagrams;  // From the packet being handled.
   std::deque<CleartextDatagram> cleartext_datagrams;

@@ -4,7 +4,7 @@ namespace hst::core {
 namespace {
 
 // Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
-constexpr Duration kQueryRtt = 200ms;
+constexpr Duration kQueryRtt = 40ms;
 
 bool has_state(const PossibleOwner& owner, DeliveryState state) { return owner.get_answer().state == state; }
 

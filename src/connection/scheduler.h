@@ -23,6 +23,7 @@ class Scheduler {
   void set_urgent(Route route, bool is_urgent) { entries_[route].is_urgent = is_urgent; }
   void prefetch_route(Route route) const { prefetch_memory(&entries_[route], sizeof(Entry)); }
   bool has_ready() const { return !ready_.empty(); }
+  std::size_t get_ready_count() const { return ready_.size(); }
   Route get_first_ready() const { return ready_.front(); }
   void pop_first_ready() {
     entries_[ready_.front()].is_ready = false;

@@ -244,6 +244,7 @@ void ServerConnection::handle_datagram(const SocketAddress& address, ByteView da
   if (!packet) return context_.count_drop(DropReason::kAuthenticationFailed);
   if (channel_->is_duplicate(*packet)) return context_.count_drop(DropReason::kDuplicate);
 
+  measure_loss(*channel_, *packet);
   if (address != channel_->get_peer_address() && channel_->is_newest(*packet))
     path_validator_.handle_new_address(context_, address);
   // A client acknowledges only after it has been welcomed. A resuming one stops sending its proof then.
@@ -282,6 +283,7 @@ void ServerConnection::handle_resume_frame(const ResumeFrame& frame) {
 }
 
 std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) {
+  apply_shared_loss_rate();
   apply_input<Resuming>([&](ResumeAcceptor& acceptor) {
     if (std::optional<HandoffOffered> offer = acceptor.poll_grant()) emit_event(std::move(*offer));
   });
@@ -299,9 +301,7 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (is_activation_committed()) {
     if (welcome_timer_.is_running() &&
         welcome_timer_.poll_due(context_.now,
-                                {.rtt = get_expected_rtt(),
-                                 .min_interval = context_.queue_delay,
-                                 .max_doubled_interval = group_.load_policy->get_max_doubled_interval()}))
+                                {make_control_timeout(stream_.get_rtt(), context_.queue_delay)}))
       packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }
@@ -423,11 +423,6 @@ Status ServerConnection::check_handoff_start() const {
 
 void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address) {
   last_epoch_ = get_next_attempt().epoch;
-  // An idle connection has too few packets to show a loss that the busy peer links have measured.
-  if (context_.link_load.had_heavy_loss(context_.now)) {
-    stream_.raise_loss_rate(LossRecovery::kSuspectedLossRate);
-    channel_->skip_packet_number();
-  }
   const OfferMessage offer{
       .secret = channel_->derive_offer_secret(last_epoch_),
       .client_route = channel_->get_peer_route(),
@@ -446,7 +441,7 @@ bool ServerConnection::should_request_early_vote() const {
   // With longer pauses between orders, fewer than one in ten cutovers of about 1 ms delays any.
   constexpr Duration kMaxPause = 10ms;
   const bool is_busy =
-      context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_sent_packet_count() > 1;
+      context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_message_packet_count() > 1;
   return is_busy && !context_.recorder.is_commit_overdue(context_.now);
 }
 

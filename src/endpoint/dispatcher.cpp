@@ -127,6 +127,7 @@ Duration Dispatcher::get_peer_silence(const HandoffTarget& target) const {
 
 void Dispatcher::report_socket_overflow() {
   if (!context_.status_secret) return;
+  context_.socket_overflow_time = context_.now;
   socket_delay_.add_overflow();
   connection_delay_.add_overflow();
 }
@@ -313,6 +314,7 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
   if (transmit && (turn_size_ += transmit->size) < kMaxTurnSize) return transmit;
 
   turn_size_ = 0;
+  measure_output_wait();
   scheduler.pop_first_ready();
   if (transmit) {
     scheduler.mark_ready(route);
@@ -323,6 +325,15 @@ std::optional<Transmit> Dispatcher::poll_first_connection(MutableByteView buffer
   }
   dispatch_pending();
   return transmit;
+}
+
+// Redundancy makes an overloaded node's queue form in its output. One connection at a time is followed
+// through it.
+void Dispatcher::measure_output_wait() {
+  if (output_sample_.remaining_count == 0)
+    output_sample_ = {context_.now, context_.scheduler.get_ready_count()};
+  if (--output_sample_.remaining_count == 0 && context_.status_secret)
+    connection_delay_.add_wait(context_.now - output_sample_.start_time);
 }
 
 TimePoint Dispatcher::get_next_deadline() const {

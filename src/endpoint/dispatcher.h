@@ -58,6 +58,7 @@ class Dispatcher {
   // Runs the work that an input has left for the peer links and the store, until none remains.
   void dispatch_pending();
   bool take_cleartext_turn();
+  void measure_output_wait();
   std::optional<Transmit> poll_cleartext_datagram(MutableByteView buffer);
   std::optional<Transmit> poll_first_connection(MutableByteView buffer);
   std::optional<Transmit> count_transmit(const std::optional<Transmit>& transmit);
@@ -77,6 +78,10 @@ class Dispatcher {
   DelaySignal connection_delay_;       // For established connections.
   unsigned contested_poll_count_ = 0;  // Since both cleartext datagrams and connections have been waiting.
   bool is_busy_ = false;
+  struct OutputSample {
+    TimePoint start_time;
+    std::size_t remaining_count = 0;  // The turns up to that of the connection that was last at `start_time`.
+  } output_sample_;
   std::size_t turn_size_ = 0;  // Bytes that the first ready connection has sent in its turn.
 };
 

@@ -227,7 +227,7 @@ bool Endpoint::is_delivery_stalled() const { return implementation_->get_context
 Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }
 
 TimePoint Endpoint::get_peer_overload_time() const {
-  return implementation_->get_context().link_load.peer_overload_time;
+  return implementation_->get_context().peer_overload_time;
 }
 
 void Endpoint::report_socket_overflow() { implementation_->report_socket_overflow(); }

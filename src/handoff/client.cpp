@@ -3,8 +3,8 @@
 namespace hst::core {
 namespace {
 
-// After the first answer, probes only keep the path open and collect an abort, at a quarter of this time.
-constexpr Duration kConsentedProbeRtt = 400ms;
+// After the first answer, target probes only keep the path open and collect an abort.
+constexpr Duration kConsentedProbeInterval = 100ms;
 
 }  // namespace
 
@@ -40,9 +40,7 @@ bool ClientHandoff::is_answered_by_consent(const Packet& packet) const {
 
 void ClientHandoff::handle_repeated_prepare(TimePoint now) {
   RepeatTimer& timer = get_state() == kProbing ? probe_timer_ : ready_timer_;
-  const RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
-  timer.limit_deadline(
-      now + std::max(get_repeat_interval(schedule.rtt, /*elapsed_time=*/0s), schedule.min_interval));
+  timer.end_backoff(now, host_.get_stream().get_repeat_schedule().timeout);
 }
 
 void ClientHandoff::handle_vote(const VoteFrame& frame) {
@@ -51,14 +49,12 @@ void ClientHandoff::handle_vote(const VoteFrame& frame) {
   }
 }
 
+// The answer follows the source's last commit and the vote, which meet the queues of both servers.
 RepeatSchedule ClientHandoff::get_ready_schedule() const {
-  const Stream& stream = host_.get_stream();
-  // The probe has measured any current queue, which an idle stream has not.
-  RepeatSchedule schedule =
-      stream.get_one_way_repeat_schedule(/*round_trip_count=*/1, consent_.target_rtt - stream.get_rtt());
-  schedule.rtt = std::max(schedule.rtt, consent_.target_rtt);
-  // The answer follows a commit and the vote, which meet the same queues.
-  if (!stream.has_recent_loss()) schedule.min_interval += stream.get_handoff_queue_delay();
+  RepeatSchedule schedule = host_.get_stream().get_repeat_schedule(/*round_trip_count=*/2);
+  // The target probe has measured any current queue, which an idle stream has not.
+  schedule.timeout.queue_delay =
+      std::max(schedule.timeout.queue_delay, consent_.target_rtt - host_.get_stream().get_rtt());
   return schedule;
 }
 
@@ -72,13 +68,10 @@ void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writ
 }
 
 RepeatSchedule ClientHandoff::get_probe_schedule() const {
-  const RepeatSchedule schedule = host_.get_stream().get_repeat_schedule();
-  if (get_state() == kProbing) return schedule;
-  // The commit is due one round trip after READY.
-  return {.rtt = kConsentedProbeRtt,
-          .answer_timeout = 2 * (consent_.target_rtt + host_.get_stream().get_handoff_queue_delay()),
-          .min_interval = schedule.copy_count > 0 ? get_ready_schedule().min_interval : 0s,
-          .max_doubled_interval = schedule.max_doubled_interval};
+  if (get_state() == kProbing) return host_.get_stream().get_repeat_schedule();
+  RetransmissionTimeout timeout = get_ready_schedule().timeout;
+  timeout.answer_delay = kConsentedProbeInterval;
+  return {timeout};
 }
 
 bool ClientHandoff::apply_trigger(Trigger trigger) {

@@ -114,7 +114,7 @@ void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   stream.set_handoff_queue_delay(
       std::max(stream.get_handoff_queue_delay(), host_.get_endpoint_queue_delay()));
   // The client probes the target before it answers.
-  prepare_timer_.poll_due(now, stream.get_one_way_repeat_schedule(/*round_trip_count=*/2));
+  prepare_timer_.poll_due(now, stream.get_repeat_schedule(/*round_trip_count=*/2));
   frames.write_tagged(prepare_);
   if (target_group_) frames.write_tagged(*target_group_);
   if (stream.get_handoff_queue_delay() > 0s && client_capabilities_.contains(Capability::kQueueDelay))

@@ -70,11 +70,7 @@ class PeerRouter::Sender final : public PeerSender {
   }
 
   Duration get_overload_delay() const override {
-    const EndpointContext& context = router_.context_;
-    // Without loss, a longer RTT may be a changed path, and does not multiply by retransmissions.
-    const Duration retransmission_delay =
-        context.link_load.has_heavy_loss() ? context.link_load.get_peak_rtt(context.now) : 0s;
-    return context.scheduling_delay + retransmission_delay +
+    return router_.context_.scheduling_delay +
            (peer_->control_link ? peer_->control_link->get_peer_queue_delay() : 0s);
   }
 

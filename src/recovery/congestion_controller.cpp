@@ -144,11 +144,11 @@ void CongestionController::handle_lost(std::size_t size, TimePoint sent_time, bo
 }
 
 void CongestionController::handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time,
-                                            RttEstimator& rtt) {
+                                            Duration network_rtt, RttEstimator& rtt) {
   if (!model_) return;
   Round& round = model_->round;
   round.delivered_size += static_cast<double>(size);
-  round.min_rtt = std::min(round.min_rtt, rtt.get_latest());
+  round.min_rtt = std::min(round.min_rtt, network_rtt);
   if (model_->is_starting && window_ < model_->startup_limit) {
     window_ = clamp_window(static_cast<double>(window_ + size));
   }
@@ -202,6 +202,9 @@ void CongestionController::finish_round(TimePoint now, RttEstimator& rtt) {
     return;
   } else if (loss_rate < kNegligibleLossRate || is_recovering) {
     window_ = clamp_window(window_ * kGrowthGain);
+  } else if (!round.is_bulk && !rtt.has_queue(round.min_rtt)) {
+    // Loss without a queue is random. A policer has no queue either, so delivery bounds the growth.
+    window_ = clamp_window(std::min(window_ * kGrowthGain, 4 * best.max_delivered_size));
   } else {
     // Only the loss that remains at the lowest rate is compensated, so overflow cannot raise the window.
     const double gain =
@@ -248,7 +251,7 @@ void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& 
   model.is_starting = false;
   model.recovery_window = std::clamp<double>(window_, model.recovery_window, kDelayTolerantWindow);
   const bool is_lossless = loss_rate < kNegligibleLossRate;
-  if (model.is_internal && is_lossless && model.delayed_round_count > kMaxInternalDelayedRoundCount) {
+  if (model.is_internal && model.delayed_round_count > kMaxInternalDelayedRoundCount) {
     model.delayed_round_count = 0;
     return rtt.reset_minimum();
   }
@@ -260,7 +263,7 @@ void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& 
     return;
   }
   double window = window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / model.round.min_rtt);
-  if (is_lossless && model.delayed_round_count <= kMaxDelayedRoundCount) {
+  if ((is_lossless || model.is_internal) && model.delayed_round_count <= kMaxDelayedRoundCount) {
     window = std::max(window, std::min(window_ * kGrowthGain, kDelayTolerantWindow));
   }
   window_ = clamp_window(window);

@@ -9,7 +9,7 @@ namespace hst::core {
 enum class TrafficKind : std::uint8_t {
   kInteractive,
   kBulk,      // It has a large backlog, and competes with TCP.
-  kInternal,  // Between servers, where a lasting delay without loss means a busy host or another route.
+  kInternal,  // Between servers, where a lasting delay means a busy host or another route.
 };
 
 // Sets the congestion window and the pacing rate from delay and delivered bytes, so that random loss does not
@@ -33,8 +33,10 @@ class CongestionController {
   void handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight, TrafficKind kind,
                    const RttEstimator& rtt);
   void handle_lost(std::size_t size, TimePoint sent_time, bool has_met_queue);
-  // `sent_time` is that of the latest packet among those delivered.
-  void handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time, RttEstimator& rtt);
+  // `sent_time` is that of the latest packet among those delivered. `network_rtt` is the latest sample
+  // without the hosts' queues.
+  void handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time, Duration network_rtt,
+                        RttEstimator& rtt);
 
  private:
   struct Model;

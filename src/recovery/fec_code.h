@@ -1,4 +1,4 @@
-// A sliding-window random linear code over stream offsets (protocol.md, "FEC symbols").
+// A sliding-window random linear code over stream offsets (protocol.md, "FEC").
 #pragma once
 
 #include "base/range_set.h"

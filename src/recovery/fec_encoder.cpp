@@ -1,7 +1,5 @@
 #include "recovery/fec_encoder.h"
 
-#include <cmath>
-
 namespace hst::core {
 namespace {
 
@@ -9,26 +7,16 @@ namespace {
 constexpr std::size_t kFrameOverhead = 6;
 // More due bytes would leave little room for data.
 constexpr std::size_t kMaxAttachedSize = 12 * kSymbolSize;
-// The share of the packets before a pause that may need a retransmission.
-constexpr double kTailLossRate = 0.01;
-
-// Symbol bytes per data byte. Those that arrive replace the mean loss plus two standard deviations.
-double get_fec_ratio(double loss_rate) {
-  return (loss_rate + 2 * std::sqrt(loss_rate * (1 - loss_rate))) / (1 - loss_rate);
-}
-
-// The packets with only symbols that follow the last data.
-std::size_t get_tail_packet_count(double loss_rate) {
-  return std::max<std::size_t>(1, static_cast<std::size_t>(std::log(kTailLossRate) / std::log(loss_rate)));
-}
 
 }  // namespace
 
-void FecEncoder::handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval) {
-  const auto fec_size = static_cast<std::size_t>(get_fec_ratio(loss_rate) * static_cast<double>(size));
+void FecEncoder::handle_new_data(TimePoint now, std::size_t size, const RedundancyBudget& budget,
+                                 Duration interval) {
+  const auto fec_size = static_cast<std::size_t>(budget.get_fec_ratio() * static_cast<double>(size));
   due_size_ = std::min(due_size_ + fec_size, kMaxFecWindow);
   peak_size_ = std::max<std::size_t>({size, kSymbolSize, peak_size_ - peak_size_ / 8U});
-  reserve_size_ = std::max<std::size_t>(reserve_size_, get_tail_packet_count(loss_rate) * peak_size_);
+  reserve_size_ =
+      std::max<std::size_t>(reserve_size_, static_cast<std::size_t>(budget.get_copy_count()) * peak_size_);
   interval_us_ = std::clamp<Duration::rep>(interval / 1us, 1, UINT16_MAX);
   write_time_ = now;
 }

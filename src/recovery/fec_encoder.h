@@ -1,18 +1,18 @@
 #pragma once
 
-#include "base/timers.h"
 #include "recovery/fec_code.h"
+#include "recovery/redundancy_budget.h"
 #include "wire/packet.h"
 
 namespace hst::core {
 
-// Schedules FEC symbols and writes them (protocol.md, "FEC symbols"). One share of them follows the
+// Schedules FEC symbols and writes them (protocol.md, "FEC"). One share of them follows the
 // data rate and replaces the mean loss. The other follows the clock, so that neither a pause nor a large
 // packet prolongs a repair.
 class FecEncoder {
  public:
   // A packet with `size` new bytes has left. Each further `interval` makes one such packet's symbols due.
-  void handle_new_data(TimePoint now, std::size_t size, double loss_rate, Duration interval);
+  void handle_new_data(TimePoint now, std::size_t size, const RedundancyBudget& budget, Duration interval);
   // When symbols need a packet of their own.
   TimePoint get_due_time() const;
   // Writes the due symbols over `window`, which ends at `end`, in a frame of at most `max_size` bytes.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "recovery/congestion_controller.h"
-#include "recovery/loss_history.h"
+#include "recovery/loss_estimator.h"
 #include "recovery/mtu_search.h"
 #include "recovery/overflow_detector.h"
 #include "recovery/sent_ranges.h"
@@ -12,30 +12,26 @@ namespace hst::core {
 // Follows one epoch's packets in flight until each is SACKed or lost, and measures the path from them.
 class LossRecovery {
  public:
-  // As in PathEstimate. It suffices for has_recent_loss(), but not for copies of stream data.
-  static constexpr std::uint16_t kSuspectedLossRate = 512;
+  struct Segment {
+    PacketNumber number;
+    OffsetRange range;
+    SizeClass size_class;
+    bool is_message;  // It has new or lost bytes, and is not only redundancy or a loss probe.
+  };
 
   explicit LossRecovery(const PathEstimate& estimate)
-      : rtt_(estimate.rtt),
-        congestion_(estimate.congestion_window),
-        loss_history_(estimate.loss_counts),
-        loss_rate_(estimate.loss_rate) {}
+      : rtt_(estimate.rtt), congestion_(estimate.congestion_window), loss_estimator_(estimate) {}
 
-  void handle_sent(TimePoint now, PacketNumber number, OffsetRange range, SizeClass size_class,
-                   TrafficKind kind);
-  // Returns whether a packet was SACKed for the first time. `frame` may be null.
+  void handle_sent(TimePoint now, const Segment& segment, TrafficKind kind);
+  // Returns whether a packet was SACKed for the first time. `frame` may be null. Up to `host_delay` of the
+  // RTT is a wait for CPU time at the two ends, and not a queue in the network.
   bool handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
-                   SentRanges& ranges);
+                   Duration host_delay, SentRanges& ranges);
   void detect_losses(TimePoint now, SentRanges& ranges);
-  // A missing packet of the peer suggests loss in both directions, though not enough for redundant copies.
-  void handle_incoming_packet(bool is_in_order) {
-    if (!is_in_order) loss_rate_ = std::max(loss_rate_, kSuspectedLossRate);
-    loss_history_.add_packet(/*is_lost=*/!is_in_order);
-  }
-  // `loss_rate` is as in PathEstimate.
-  void raise_loss_rate(std::uint16_t loss_rate) { loss_rate_ = std::max(loss_rate_, loss_rate); }
   // While FEC symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
-  void set_fec_expected(bool is_expected) { is_fec_expected_ = is_expected; }
+  void set_fec_active(bool is_active) { is_fec_active_ = is_active; }
+  // An overloaded peer may drop packets at its socket, so only the packets that it sends measure the path.
+  void set_peer_overloaded(bool is_overloaded) { is_peer_overloaded_ = is_overloaded; }
   bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
 
   // When detect_losses will next find a loss.
@@ -43,11 +39,10 @@ class LossRecovery {
   TimePoint get_send_time() const { return congestion_.get_send_time(bytes_in_flight_); }
   std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
   const RttEstimator& get_rtt() const { return rtt_; }
-  double get_loss_rate() const { return loss_rate_ / 65536.0; }
-  double get_long_term_loss_rate() const { return loss_history_.get_rate(); }
-  // Since the oldest one in flight.
-  std::size_t get_sent_packet_count() const { return packets_.size() - first_index_; }
-  bool has_recent_loss() const { return loss_rate_ > kSuspectedLossRate / 4; }
+  LossEstimator& get_loss_estimator() { return loss_estimator_; }
+  const LossEstimator& get_loss_estimator() const { return loss_estimator_; }
+  // Those in flight. See Segment::is_message.
+  std::size_t get_message_packet_count() const { return message_packet_count_; }
   bool is_redundancy_suspended() const { return overflow_detector_.is_redundancy_suspended(); }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
@@ -59,7 +54,8 @@ class LossRecovery {
     StreamOffset offset;
     std::uint32_t size;
     SizeClass size_class;
-    bool is_in_flight;
+    bool is_message;
+    bool is_in_flight = true;
     bool has_met_queue = false;  // According to the RTT samples before and after a SACK first omitted it.
 
     OffsetRange get_range() const { return {offset, offset + size}; }
@@ -67,7 +63,7 @@ class LossRecovery {
 
   // Marks the packets between sacked_end_ and `latest`.
   void mark_queued_packets(const SentPacket& latest);
-  void remove_from_flight(SentPacket& packet, bool is_lost);
+  void remove_from_flight(TimePoint now, SentPacket& packet, bool is_lost);
 
   // Ascending by number. The packet at first_index_, if any, is the oldest in flight.
   absl::InlinedVector<SentPacket, 1> packets_;
@@ -77,10 +73,11 @@ class LossRecovery {
   RttEstimator rtt_;
   CongestionController congestion_;
   BlackHoleDetector black_hole_detector_;
-  LossHistory loss_history_;
+  LossEstimator loss_estimator_;
   [[no_unique_address]] OverflowDetector overflow_detector_;  // The next members use its padding.
-  std::uint16_t loss_rate_;                                   // A moving average, in units of 1/65536.
-  bool is_fec_expected_ = false;
+  bool is_fec_active_ = false;
+  bool is_peer_overloaded_ = false;
+  std::uint32_t message_packet_count_ = 0;
 };
 
 }  // namespace hst::core

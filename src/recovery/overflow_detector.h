@@ -10,8 +10,8 @@ class OverflowDetector {
  public:
   bool is_redundancy_suspended() const { return state_ == State::kSuspended; }
 
-  void handle_rtt_sample(TimePoint now, const RttEstimator& rtt) {
-    if (rtt.has_steady_queue()) {
+  void handle_rtt_sample(TimePoint now, const RttEstimator& rtt, Duration network_rtt) {
+    if (rtt.has_steady_queue(network_rtt)) {
       // A busy stream has kSampleCount samples in one round trip, and their jitter is not independent.
       if (sample_count_ == 0 && state_ == State::kWatching) transition_time_ = now + rtt.get_minimum();
       if (sample_count_ < kSampleCount) ++sample_count_;

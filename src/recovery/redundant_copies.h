@@ -1,40 +1,42 @@
 #pragma once
 
-#include <vector>
-
 #include "base/range_set.h"
+#include "base/timers.h"
 
 namespace hst::core {
 
-// The recently sent ranges that are to be sent again without waiting for evidence of their loss.
+// Schedules further transmissions of the latest stream bytes, without evidence of their loss.
 class RedundantCopies {
  public:
-  // Schedules `count` copies of `range`, the first at `due_time`. At capacity it keeps the lowest offsets,
-  // because their loss delays the most bytes.
-  void add(OffsetRange range, int count, TimePoint due_time);
-  // Counts a transmission of `range` as a copy of each range within it.
-  void handle_sent(OffsetRange range, TimePoint next_due_time);
-  // Forgets the ranges that have arrived.
-  void retain(const OffsetRangeSet& unreceived);
-  // Forgets the ranges that begin at `offset` or later.
-  void remove_from(StreamOffset offset);
+  // `range` has just been sent, and gets `count` copies. They also cover the ranges whose copies are pending.
+  void add_range(OffsetRange range, int count, TimePoint due_time) {
+    if (count == 0) return;
+    range_ = is_empty() ? range
+                        : OffsetRange{std::min(range_.begin, range.begin), std::max(range_.end, range.end)};
+    if (range_.get_size() > kMaxSize) range_.begin = StreamOffset{range_.end.get_value() - kMaxSize};
+    count_ = static_cast<std::uint8_t>(count);
+    due_time_ = due_time;
+  }
+  // Cancels the copies of the bytes from `offset` on.
+  void remove_from(StreamOffset offset) {
+    range_.end = std::min(range_.end, offset);
+    if (range_.is_empty()) *this = {};
+  }
+  // Returns the range of the copy that is due.
+  OffsetRange take_copy(TimePoint next_due_time) {
+    due_time_ = --count_ == 0 ? kNever : next_due_time;
+    return range_;
+  }
 
-  bool is_empty() const { return entries_.empty(); }
-  TimePoint get_due_time() const { return is_empty() ? kNever : get_next_entry().due_time; }
-  OffsetRange get_next_range() const { return get_next_entry().range; }
-  // Extends `range` over the scheduled ranges that fit with it into `max_size` bytes.
-  OffsetRange extend(OffsetRange range, std::size_t max_size) const;
+  bool is_empty() const { return count_ == 0; }
+  TimePoint get_due_time() const { return due_time_; }
 
  private:
-  struct Entry {
-    OffsetRange range;
-    int count;
-    TimePoint due_time;
-  };
+  static constexpr std::size_t kMaxSize = 64 << 10;  // A longer message is a bulk transfer.
 
-  const Entry& get_next_entry() const;
-
-  std::vector<Entry> entries_;  // Ascending by offset.
+  OffsetRange range_;
+  TimePoint due_time_ = kNever;
+  std::uint8_t count_ = 0;
 };
 
 }  // namespace hst::core

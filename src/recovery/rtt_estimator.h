@@ -7,9 +7,11 @@ namespace hst::core {
 // Smooths round-trip samples with the gains of RFC 6298.
 class RttEstimator {
  public:
+  // A quiet connection gets few samples in each epoch, so the initial deviation decides its timeouts. An
+  // early one costs only a loss probe.
   explicit RttEstimator(Duration initial_rtt)
       : smoothed_(std::clamp<Duration>(initial_rtt, 1us, 1s)),
-        deviation_(smoothed_ / 4),
+        deviation_(smoothed_ / 16),
         minimum_(smoothed_),
         latest_(smoothed_) {}
 
@@ -39,7 +41,9 @@ class RttEstimator {
   }
   bool has_queue() const { return has_queue(latest_); }
   // An overflowing queue stays nearly full, whereas a busy host's delay often falls to half of its mean.
-  bool has_steady_queue() const { return has_queue() && 2 * (latest_ - minimum_) > smoothed_ - minimum_; }
+  bool has_steady_queue(Duration sample) const {
+    return has_queue(sample) && 2 * (sample - minimum_) > smoothed_ - minimum_;
+  }
 
  private:
   Duration smoothed_;

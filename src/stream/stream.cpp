@@ -5,33 +5,20 @@ namespace {
 
 constexpr std::uint8_t kWindowRepeatCount = 4;
 constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
-// Bounds what unexpected loss adds to each step of a handoff on a long path.
-constexpr Duration kMaxAnswerTimeout = 80ms;
-// Likewise for a burst that loses a message with its copies. It is half of the longest RTT that P5 covers.
-constexpr Duration kMaxCopiedAnswerTimeout = 120ms;
-// A message that needs no reply is lost with its copies once in 37 times, so P5 has room for this wait.
-constexpr Duration kMaxOneWayQueueWait = 360ms;
 
-Duration get_answer_timeout(Duration answer_time) {
-  return std::min(answer_time + kAnswerMargin, kMaxAnswerTimeout);
-}
-
-// Otherwise the history starts with the first symbol, and the losses before it need a retransmission. On a
-// short path that is no slower than a symbol, which waits for a later packet.
+// Otherwise the history starts with the first symbol, and the losses before it need a retransmission. A short
+// path gets no symbols.
 bool needs_early_history(const LossRecovery& recovery) {
-  return recovery.get_long_term_loss_rate() > 0 && recovery.get_rtt().get_minimum() > kAckDelay;
-}
-
-Duration get_copied_answer_timeout(Duration answer_time) {
-  return std::min(answer_time + kAnswerMargin, kMaxCopiedAnswerTimeout);
+  return recovery.get_loss_estimator().get_measured_rate() > 0 &&
+         recovery.get_rtt().get_minimum() > kAckDelay;
 }
 
 }  // namespace
 
-Stream::Stream(const RecoveryProfile& profile, const BufferLimits& limits)
+Stream::Stream(StreamRole role, const BufferLimits& limits)
     : receive_buffer_(limits.receive_size, limits.budget),
       send_buffer_(limits.send_size, limits.budget),
-      sender_(profile, {}, kBaseDatagramSize, {}, send_buffer_) {}
+      sender_(role, {}, kBaseDatagramSize, {}, send_buffer_) {}
 
 void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, StreamOffset receive_limit) {
   const TransferredState state{.delivered_offset = receive_offset,
@@ -49,56 +36,34 @@ void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, Stre
 void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit,
                          Capabilities peer_capabilities) {
   // Until the new owner reports its own delay, a late answer on a clean path means the same overload.
-  const Duration peer_queue_delay = has_recent_loss() ? 0s : get_peer_queue_delay();
-  sender_ =
-      SegmentSender(sender_.get_profile(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
+  const Duration peer_queue_delay = is_path_lossy() ? 0s : get_peer_queue_delay();
+  sender_ = SegmentSender(sender_.get_role(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
   sender_.set_peer_queue_delay(peer_queue_delay);
   if (needs_early_history(sender_.get_recovery())) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
+  // The previous owner's vote gives the client the same ACK, so no loss probe would reveal a lost reply.
+  reported_saved_offset_ = receive_buffer_.get_saved_offset();
   // Copies of equal size share one segmentation-offload send.
-  window_repeat_count_ = has_recent_loss() ? 1 + kHandoffCopyCount : 1;
+  window_repeat_count_ = 1 + get_repeat_schedule().first_copy_count;
   received_mtu_probe_size_ = 0;
   range_report_state_ = RangeReportState::kNotRequested;
 }
 
 RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
-  const Duration answer_time = round_trip_count * get_rtt();
-  const Duration delay = std::max(round_trip_count * handoff_queue_delay_, get_peer_queue_delay());
-  if (has_recent_loss()) {
-    // Random loss rarely explains two unanswered transmissions with copies. A longer interval than the
-    // doubled one would leave too few of them within P5.
-    return {.rtt = get_current_rtt(),
-            .min_interval = get_copied_answer_timeout(answer_time) + std::min(delay, kMaxCopiedAnswerTimeout),
-            .max_doubled_interval = 2 * kMaxCopiedAnswerTimeout,
-            .copy_count = kHandoffCopyCount};
-  }
-  if (delay > 0s) {
-    // A handoff passes about eight queues, so a longer wait suggests a loss. These repetitions are so slow
-    // that a loss must not need many. With longer queues, the copies' load costs more time than they save.
-    return {.rtt = get_current_rtt(),
-            .min_interval = get_answer_timeout(answer_time) + delay,
-            .max_doubled_interval = std::min<Duration>(8 * delay, 2s),
-            .copy_count =
-                delay < round_trip_count * kMaxCopiedAnswerTimeout ? kHandoffCopyCount : std::uint8_t{0},
-            .is_first_copied = false};
-  }
-  return {.rtt = get_current_rtt(), .answer_timeout = get_answer_timeout(answer_time)};
-}
-
-RepeatSchedule Stream::get_one_way_repeat_schedule(int round_trip_count, Duration measured_delay) const {
-  // The next step passes about four queues. Repeating earlier would only lengthen them.
-  constexpr int kQueueCount = 4;
-  RepeatSchedule schedule = get_repeat_schedule(round_trip_count);
-  if (!has_recent_loss()) return schedule;
-  const Duration delay = std::max({handoff_queue_delay_, get_peer_queue_delay(), measured_delay});
-  schedule.min_interval = get_copied_answer_timeout(round_trip_count * get_rtt()) +
-                          std::min(kQueueCount * delay, kMaxOneWayQueueWait);
-  return schedule;
+  const RttEstimator& rtt = sender_.get_recovery().get_rtt();
+  const Duration queue_delay = std::max(handoff_queue_delay_, get_peer_queue_delay());
+  RetransmissionTimeout timeout =
+      make_control_timeout(round_trip_count * rtt.get_minimum(), round_trip_count * queue_delay);
+  timeout.rtt += round_trip_count * (rtt.get_current() - rtt.get_minimum());
+  // Handoff credit already limits these messages at a node that has a queue, so it does not limit their
+  // copies.
+  const int copy_count = sender_.get_budget(0s).get_copy_count();
+  return {timeout, copy_count,
+          std::max(copy_count, sender_.get_budget(queue_delay, /*has_timed_out=*/true).get_copy_count())};
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {
-  sender_.handle_incoming_packet(is_in_order);
   // Neither an idle connection nor a bulk transfer gets FEC symbols.
   if (packet.data.size() >= kBaseDatagramSize ||
       (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
@@ -138,11 +103,12 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   const StreamOffset offset = packet.header.segment->offset;
   const StreamOffset contiguous_offset = receive_buffer_.get_contiguous_offset();
   if (offset + packet.data.size() > contiguous_offset) unacknowledged_size_ += packet.data.size();
-  // A lost copy or acknowledgement needs no retransmission, and a gap under repair rarely does.
+  // A lost copy or acknowledgement needs no retransmission, and a gap that symbols cover rarely does.
   const bool is_data_missing =
       !is_in_order && offset > contiguous_offset && packet.find_frame<FecFrame>() == nullptr;
   Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
-  delay = std::max(is_data_missing ? 0s : delay, sender_.get_measured_queue_delay() / 2);
+  // A peer that has a queue gains from fewer acknowledgements, and its timeout includes that delay.
+  delay = std::max(is_data_missing ? 0s : delay, get_peer_queue_delay() / 2);
   if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
@@ -152,14 +118,15 @@ void Stream::end_reply_delay(TimePoint arrival_time) {
     acknowledgement_deadline_ = std::min(acknowledgement_deadline_, arrival_time + kAckDelay);
 }
 
-TimePoint Stream::apply_deadlines(TimePoint now, Duration input_lag) {
-  sender_.handle_timeout(now - input_lag, send_buffer_);
+TimePoint Stream::apply_deadlines(TimePoint now, Duration queue_delay) {
+  sender_.set_local_queue_delay(queue_delay);
+  sender_.handle_timeout(now - queue_delay, send_buffer_);
   // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.
   const bool is_ack_overdue =
       acknowledgement_deadline_ == kNever && reported_saved_offset_ != receive_buffer_.get_saved_offset();
   if (is_ack_overdue || receive_buffer_.needs_window_update()) return kImmediately;
   return std::min({acknowledgement_deadline_, sender_.get_send_time(send_buffer_),
-                   std::min(sender_.get_timeout_deadline(), kNever - input_lag) + input_lag});
+                   std::min(sender_.get_timeout_deadline(), kNever - queue_delay) + queue_delay});
 }
 
 void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {
@@ -170,7 +137,7 @@ void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {
   unacknowledged_size_ = 0;
 
   if (receive_buffer_.needs_window_update()) window_repeat_count_ = kWindowRepeatCount;
-  if (window_repeat_count_ > 0 || sender_.is_probe_due()) {
+  if (window_repeat_count_ > 0 || sender_.is_loss_probe_due()) {
     packet.frames.write_tagged(receive_buffer_.advertise_window());
     if (window_repeat_count_ > 0) --window_repeat_count_;
   }

@@ -14,32 +14,31 @@ struct BufferLimits {
 // Both directions of a connection. The buffers outlast epochs; the rest restarts with each.
 class Stream {
  public:
-  Stream(const RecoveryProfile& profile, const BufferLimits& limits);
+  Stream(StreamRole role, const BufferLimits& limits);
 
   SendBuffer& get_send_buffer() { return send_buffer_; }
   const SendBuffer& get_send_buffer() const { return send_buffer_; }
   ReceiveBuffer& get_receive_buffer() { return receive_buffer_; }
   const ReceiveBuffer& get_receive_buffer() const { return receive_buffer_; }
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
-  double get_long_term_loss_rate() const { return sender_.get_recovery().get_long_term_loss_rate(); }
-  bool has_recent_loss() const { return sender_.get_recovery().has_recent_loss(); }
-  bool has_heavy_loss() const { return sender_.has_heavy_loss(); }
-  // Since the oldest packet in flight.
-  std::size_t get_sent_packet_count() const { return sender_.get_recovery().get_sent_packet_count(); }
+  LossEstimator& get_loss_estimator() { return sender_.get_loss_estimator(); }
+  const LossEstimator& get_loss_estimator() const { return sender_.get_recovery().get_loss_estimator(); }
+  bool is_path_lossy() const { return sender_.get_budget(0s).is_path_lossy(); }
+  // Those in flight that have new or lost bytes.
+  std::size_t get_message_packet_count() const { return sender_.get_recovery().get_message_packet_count(); }
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }
   Duration get_rtt_jitter() const { return sender_.get_recovery().get_rtt().get_jitter(); }
-  Duration get_current_rtt() const { return sender_.get_recovery().get_rtt().get_current(); }
-  Duration get_measured_queue_delay() const { return sender_.get_measured_queue_delay(); }
-  // For a handoff message whose answer takes `round_trip_count` (protocol.md, "Repetition").
+  // For stream data.
+  RetransmissionTimeout get_timeout() const { return sender_.get_timeout(); }
+  // For a control message whose answer takes `round_trip_count`.
   RepeatSchedule get_repeat_schedule(int round_trip_count = 1) const;
-  // For PREPARE and READY, which have their effect even if no reply arrives. `measured_delay` is a queue
-  // delay that the caller has observed.
-  RepeatSchedule get_one_way_repeat_schedule(int round_trip_count, Duration measured_delay = {}) const;
   // The congestion that the target of the latest handoff attempt has reported.
   Duration get_handoff_queue_delay() const { return handoff_queue_delay_; }
-  void set_handoff_queue_delay(Duration delay) { handoff_queue_delay_ = std::min(delay, kMaxRepeatInterval); }
+  void set_handoff_queue_delay(Duration delay) {
+    handoff_queue_delay_ = std::min(delay, RetransmissionTimeout::kMaxBackoff);
+  }
   PathEstimate estimate_path(Duration rtt) const { return sender_.get_recovery().estimate_path(rtt); }
   std::size_t get_buffered_size() const {
     return send_buffer_.get_unsaved_range().get_size() + receive_buffer_.get_size();
@@ -60,17 +59,10 @@ class Stream {
   // No further reply is expected for the segment that arrived at `arrival_time`.
   void end_reply_delay(TimePoint arrival_time);
   // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
-  // Timeouts wait `input_lag` longer, for which the peer's answer may be queued at this side.
-  TimePoint apply_deadlines(TimePoint now, Duration input_lag);
+  // Timeouts wait for `queue_delay` too, for which the peer's answer may be queued at this side.
+  TimePoint apply_deadlines(TimePoint now, Duration queue_delay);
   // Whether the next packet must carry a PingFrame.
-  bool is_probe_due() const { return sender_.is_probe_due(); }
-  // See SegmentSender.
-  bool is_peer_late() const { return sender_.is_peer_late(); }
-  void raise_loss_rate(std::uint16_t loss_rate) { sender_.raise_loss_rate(loss_rate); }
-  void delay_probe_until(TimePoint time) { sender_.delay_probe_until(time); }
-  void postpone_probe(TimePoint now, int factor, Duration max_timeout) {
-    sender_.postpone_probe(now, factor, max_timeout);
-  }
+  bool is_loss_probe_due() const { return sender_.is_loss_probe_due(); }
   // Completes a packet that has an acknowledgement section and all other frames.
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 

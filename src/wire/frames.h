@@ -214,11 +214,18 @@ struct FecFrame {
   HST_WIRE_FIELDS(window_size, symbols)
 };
 
-using Frame =
-    std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
-                 MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
-                 CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
-                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, FecFrame>;
+// Server to client: the loss rate of the server's quiet clients, in units of 1/65536.
+struct LossRateFrame {
+  static constexpr std::uint8_t kType = 25;
+  std::uint16_t loss_rate = 0;
+  HST_WIRE_FIELDS(loss_rate)
+};
+
+using Frame = std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame,
+                           MtuProbeFrame, MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame,
+                           StorePositionFrame, CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame,
+                           ReadyFrame, VoteFrame, DatagramFrame, ReasonFrame, LogGroupFrame, StallFrame,
+                           ResumeFrame, QueueDelayFrame, FecFrame, LossRateFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

@@ -13,6 +13,7 @@ enum class Capability : std::uint32_t {
   kQueueDelay = 1 << 3,     // QueueDelayFrame.
   kFec = 1 << 4,            // FecFrame.
   kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
+  kLossRate = 1 << 6,       // LossRateFrame.
 };
 
 struct Capabilities {
@@ -21,7 +22,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b111111};
+inline constexpr Capabilities kLocalCapabilities{0b1111111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {

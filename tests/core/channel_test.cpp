@@ -10,7 +10,7 @@ namespace {
 TEST(ChannelTest, KeyChangesAtUsageLimitAndPacketsMayBeReorderedAcrossIt) {
   const CertifiedKey authority = create_authority("authority", std::chrono::hours{1});
   EndpointContext context({.credentials = create_tls_credentials({authority.certificate_pem})}, {});
-  const Stream stream(kClientRecovery, {1, 1, context.application.budget});
+  const Stream stream(StreamRole::kClient, {1, 1, context.application.budget});
   const KeyLogRecord keys{.epoch = Epoch{1}, .secret = {1}};
   Channel sender(context, Side::kClient, keys, {});
   Channel receiver(context, Side::kServer, keys, {});

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "connection/link_load.h"
 #include "endpoint/retry_schedule.h"
 
 namespace hst::core {
@@ -34,17 +33,6 @@ TEST(RetryScheduleTest, DelaysAreBoundedWhileNoHandshakeStarts) {
   EXPECT_EQ(schedule.reserve_slot(now), RetrySchedule::kMaxDelay);
   EXPECT_EQ(schedule.get_backlog_time(now), RetrySchedule::kMaxDelay);
   EXPECT_EQ(schedule.get_backlog_time(now + RetrySchedule::kMaxDelay), 0s);
-}
-
-TEST(LinkLoadTest, HeavyLossIsRememberedForTenSeconds) {
-  LinkLoad load;
-  const TimePoint now{1h};
-  EXPECT_FALSE(load.had_heavy_loss(now));
-  for (int index = 0; index < 100; ++index) load.add_loss_sample(UINT16_MAX / 3, now);
-  for (int index = 0; index < 100; ++index) load.add_loss_sample(0, now);
-  EXPECT_FALSE(load.has_heavy_loss());
-  EXPECT_TRUE(load.had_heavy_loss(now + 9s));
-  EXPECT_FALSE(load.had_heavy_loss(now + 10s));
 }
 
 }  // namespace

@@ -101,13 +101,15 @@ TEST(HeavyLossTest, BacklogOfOffersAdvancesWhileSlowHandoffsHoldAllCredit) {
   EXPECT_EQ(testbed.target.get_endpoint().get_statistics().connection_count, kConnectionCount);
 }
 
-TEST(HeavyLossTest, LossOnPeerLinksMakesAnIdleClientCopyItsProbes) {
+// The idle client's own link loses nothing, so only the server's LOSS_RATE can cause its copies.
+TEST(HeavyLossTest, LossOfOtherClientsMakesAnIdleClientCopyItsProbes) {
   for (const double loss_probability : {0.0, kLossProbability}) {
-    Testbed testbed(
-        {.server = {.store = StoreKind::kReplicated}, .server_link = {.loss_probability = loss_probability}});
+    Testbed testbed;
     ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 1h));
-    testbed.establish_connection(make_order_workload(1'000'000, 1ms));
-    testbed.run_for(1s);
+    Host& other_client = testbed.add_client({}, {.delay = kRtt / 2, .loss_probability = loss_probability});
+    for (int index = 0; index < 50; ++index)
+      testbed.open_connection(other_client, testbed.source, make_order_workload(1000, 1s));
+    testbed.run_for(3s);
     std::vector<TimePoint> probe_times;
     testbed.get_network().set_filter([&](const Datagram& datagram) {
       if (datagram.sender == testbed.client.get_index() && datagram.receiver == testbed.target.get_index())
@@ -117,6 +119,24 @@ TEST(HeavyLossTest, LossOnPeerLinksMakesAnIdleClientCopyItsProbes) {
     testbed.complete_handoff(history, testbed.target);
     EXPECT_EQ(std::ranges::count(probe_times, probe_times.at(0)), loss_probability > 0 ? 3 : 1);
   }
+}
+
+// PREPARE carries the ACK, which ends the client's loss probes.
+TEST(HeavyLossTest, AcknowledgementNeverArrivesWithoutItsReply) {
+  Testbed testbed;
+  const ConnectionHistory& history = testbed.establish_connection(make_order_workload(3, 1s));
+  testbed.wait_until([&] { return count_replies(history) == 1; });
+  testbed.run_for(500ms);
+  // The first datagram with the reply is lost.
+  int server_datagram_count = 0;
+  testbed.get_network().set_filter([&](const Datagram& datagram) {
+    return datagram.sender == testbed.client.get_index() || ++server_datagram_count > 1;
+  });
+  testbed.wait_until([&] { return server_datagram_count == 1; });
+  const TimePoint loss_time = testbed.get_time();
+  testbed.start_handoff(testbed.get_histories().front(), testbed.target);
+  testbed.wait_until([&] { return count_replies(history) == 2; });
+  EXPECT_LT(to_seconds(testbed.get_time() - loss_time), to_seconds(kRtt));
 }
 
 TEST(HeavyLossTest, LostPingsRarelyCauseStatusQueries) {
