@@ -51,8 +51,6 @@ void LossEstimator::halve_expired_counts(TimePoint now) {
 double LossEstimator::get_rate() const {
   // The prior counts like two losses and the packets in which similar paths have them.
   constexpr double kPriorLostCount = 2;
-  // This rate justifies one copy on a path of 10 to 60 ms.
-  if (get_sampling_interval() == 1) return std::max(get_measured_rate(), 0.005);
   if (prior_ == 0) return get_measured_rate();
   return std::max(get_measured_rate(),
                   (counts_.lost + kPriorLostCount) / (counts_.total + kPriorLostCount / prior_));
