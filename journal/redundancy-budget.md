@@ -3,7 +3,7 @@
 ## Problem
 
 At e07677a, p99 `handoff_delay` in `venue` was about 600 ms, and nearly all of it was ordinary loss recovery of quiet terminals. They had too few packets to measure loss, so an order and its reply each left once, and a
-handoff reset the RTT deviation to a quarter of the RTT, which doubled each timeout. Sixteen rules chose copies, symbols and timeouts, and four of them existed to override another.
+handoff reset the RTT deviation to a quarter of the RTT, which doubled each timeout. Sixteen rules chose copies, symbols and timeouts.
 
 All figures are from `hst_load` with 8 pooled seeds, unless they say otherwise. Times are p99 in ms.
 
@@ -18,7 +18,10 @@ All figures are from `hst_load` with 8 pooled seeds, unless they say otherwise. 
 | Steady 1% loss: `handoff_delay` of retail, algorithmic terminals | 81, 43 | 3.7, 7.2 |
 | Datagrams per order and gateway CPU at 1% | 4.21, 24.0% | 5.13, 24.4% |
 
-These two columns precede the new delay signal and scheduler, so they show this change by itself. Copies that leave at once share a send, so they cost little CPU time.
+Both columns precede the new delay signal and scheduler, so they show this change by itself. The second also precedes the corrections under "Wrong guesses". Copies that leave at once share a send, so they cost little CPU time.
+
+**Real processes miss the targets.** One run of `hst_bench venue` on 32 cores, with the new scheduler and the logs on tmpfs, had 133 ms over all terminals and 149 ms for the algorithmic class. At a steady 1% loss it had 61 and 74 ms.
+Its p50 was 14 and 6 ms, and the nodes used 188 and 254 us of CPU per order. That suggests CPU queues, but the cause was not traced. `handoff_delay_loss_1`, `_30` and `recovery` have not run on real processes since this change.
 
 ## Protecting a quiet terminal
 
