@@ -141,6 +141,7 @@ void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {
 
 void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& record) {
   const OwnershipKey key{record.connection, record.epoch};
+  if (key == kSessionsKey) return;
   if (const auto* session = std::get_if<SessionRecord>(&record.details)) return apply_session(key, *session);
   OwnershipRow& row = rows_[key];
   std::visit(Overloaded{

@@ -65,6 +65,7 @@ struct FeedHarness {
       storage::encode_record({connection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
                              entry.data);
     }
+    const bool is_start = stream.position.incarnation == Incarnation{};
     stream.position = {log, entry.position};
     for (const char& byte : text) {
       Bytes payload;
@@ -75,6 +76,9 @@ struct FeedHarness {
       stream.text += byte;
     }
     if (!is_replicated) return node.log->flush_records();
+    if (is_start)
+      storage::encode_record({connection, stream.epoch, SessionRecord{SessionRecord::Kind::kStart, account}},
+                             entry.data);
     // Each entry is a generation, so that retention can remove it.
     const storage::GenerationId id{log, entry.position};
     for (auto& [member_name, member] : nodes) {

@@ -234,6 +234,54 @@ TEST(ReplicatedFeedTest, RestartedMemberIsNoPartOfMajority) {
   EXPECT_TRUE(harness.reader->get_status().is_caught_up);
 }
 
+TEST(ReplicatedFeedTest, CursorCoversEachEventAndRecordOfAnEntry) {
+  FeedHarness harness(/*has_replication=*/true);
+  harness.commit_orders("a", "alice", "ab");
+  harness.commit_orders("a", "bob", "c");
+  const FeedOptions options{.account = "alice", .event_callback = [&](const SessionEvent& event) {
+                              harness.received[std::string(event.account)] += "<start>";
+                              throw ConsumerCrash{};
+                            }};
+  harness.record_callback = [] { throw ConsumerCrash{}; };
+  harness.start_consumer(options);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_THROW(harness.run_for(1s), ConsumerCrash);
+    harness.restart_consumer(options);
+  }
+  harness.run_for(1s);
+  EXPECT_THAT(harness.received, testing::ElementsAre(testing::Pair("alice", "ab<start>")));
+}
+
+TEST(ReplicatedFeedTest, ConsumerOfEventsWaitsInsteadOfReadingFromAnOlderNode) {
+  for (const bool needs_events : {false, true}) {
+    FeedOptions options;
+    if (needs_events) options.event_callback = [](const SessionEvent&) {};
+    feed::FeedReader reader(options, /*replica_count=*/3, [](const FeedRecord&) {});
+    reader.set_nodes({{"a"}}, {});
+    feed::FrameChannel node;
+    node.write_message(feed::Inventory{1, kLog, {{.log = kLog, .holder_names = {"a"}, .ranges = {{0, 1}}}}});
+    node.write_message(feed::ReadReply{kLog, 0, {{.index = 0}}});
+    reader.get_channel("a").append_input(node.get_output());
+    ASSERT_TRUE(reader.read_replies("a", {}));
+    reader.advance_time({});
+    EXPECT_EQ(reader.is_caught_up(), !needs_events);
+    EXPECT_EQ(reader.get_status().blockers.size(), needs_events ? 1 : 0);
+  }
+}
+
+TEST(ReplicatedFeedTest, LagOfABlockedConsumerIsTheAgeOfItsOldestUnreadEntry) {
+  FeedHarness harness(/*has_replication=*/true);
+  FeedHarness::Node& node = harness.nodes.at("a");
+  harness.start_consumer({.name = "engine"});
+  const auto get_lag = [&] { return node.consumers.list_consumers(node.get_source().get_time()).at(0).lag; };
+  harness.run_for(5s);
+  EXPECT_LT(get_lag(), 1s);
+  harness.streams["alice"].position = {kLog, 1};  // No node holds that log.
+  harness.commit_orders("a", "alice", "a");
+  harness.run_for(1s);
+  EXPECT_EQ(get_lag(), feed::get_reported_age(SystemTime{5s}, node.get_source().get_time()));
+}
+
 TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
   FeedHarness harness(/*has_replication=*/true);
   storage::GroupStorage& member = *harness.nodes.at("b").group;
