@@ -18,6 +18,15 @@ An erased node looks like a new one. Three clock-free tests for it failed on pap
 cluster, "a process has heard that node" is lost with a restart of all nodes, and "its group has been complete" misses a partner outside that group. The kept test compares when the disk's history began
 with when the other node's last log ended. A wrong clock can only restore the earlier behavior, or cause status 1.
 
-The first version failed the audit's `unheard_member_is_down_*` cases, which require status 0 while a node that has never run is down and another has lost its disk. That state is
-indistinguishable from one in which those two traded while the third was down, so the two requirements conflict there. The feed decides for status 0 only in that state:
-no disk has ever seen the node, and an intact disk holds the erased node's earlier log.
+## What a review found
+
+Each of these gave status 0 without 100 acknowledged orders, on real processes.
+
+| Shortcut | Counterexample | Now |
+|---|---|---|
+| A drained node is in no quorum | Member selection still takes it as the second failure domain | It is only no owner |
+| A drain mark means a drain | A failed drain of a dead node leaves its mark. With one copy, a drain copies nothing | A running member must have heard the node drain |
+| An intact disk vouches for a node that it has never seen | That node traded with the erased one while the intact one was down | Removed |
+
+The third existed only for the audit's `unheard_member_is_down_*` cases, which required status 0 while a node that has never run is down and another has lost its disk. The reachable
+nodes hold exactly the same in the counterexample, so no rule can satisfy both. Those cases now require every byte and status 1.

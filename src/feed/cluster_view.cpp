@@ -86,7 +86,7 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   writer_names_[inventory.live_log] = name;
   const std::optional<Inventory::Extension>& extension = inventory.extension;
   node.history_start_time = extension ? std::optional(extension->history_start_time) : std::nullopt;
-  node.is_history_new = extension && extension->is_history_new;
+  node.draining_peers = extension ? extension->draining_peers : std::vector<std::string>{};
   for (std::size_t index = 0; index < inventory.changed_logs.size(); ++index) {
     storage::LogDescription& log = logs_[inventory.changed_logs[index].log].holders[name];
     log = inventory.changed_logs[index];
@@ -186,27 +186,20 @@ std::vector<std::string> ClusterView::list_required_nodes() const {
   std::vector<std::string> names = list_unreachable_nodes();
   if (names.empty()) return names;
   const std::map<std::string_view, SystemTime> last_seen_times = find_last_seen_times();
-  // A drain has told other nodes of the node's logs, and it has taken no connection since.
-  std::erase_if(names, [&](const std::string& name) {
-    return nodes_.at(name).has_drain_mark && last_seen_times.contains(name);
-  });
+  const std::set<std::string> drained_names = list_drained_nodes();
   const std::set<std::string> unreachable_names(names.begin(), names.end());
   const bool requires_two_domains = std::ranges::all_of(nodes_, [&](const auto& entry) {
     return is_unreachable(entry.second) || entry.second.history_start_time.has_value();
   });
-  const bool is_lost_disk_known = has_identified_lost_disk();
   std::erase_if(names, [&](const std::string& name) {
-    // A node whose disk is newer may have lost a log that it shared with this one. An intact disk that has
-    // witnessed that loss vouches for a node that it has never seen.
+    // A node whose disk is newer may have lost a log that it shared with this one.
     const auto seen = last_seen_times.find(name);
-    const SystemTime last_seen_time = seen != last_seen_times.end() ? seen->second
-                                      : is_lost_disk_known          ? SystemTime::max()
-                                                                    : SystemTime::min();
+    const SystemTime last_seen_time = seen == last_seen_times.end() ? SystemTime::min() : seen->second;
     std::set<std::string> possible_holders = unreachable_names;
     for (const auto& [other_name, other] : nodes_) {
       if (other.history_start_time > last_seen_time) possible_holders.insert(other_name);
     }
-    return !topology_.can_commit(possible_holders, name, requires_two_domains);
+    return !topology_.can_commit(possible_holders, drained_names, name, requires_two_domains);
   });
   return names;
 }
@@ -221,14 +214,16 @@ std::map<std::string_view, SystemTime> ClusterView::find_last_seen_times() const
   return times;
 }
 
-bool ClusterView::has_identified_lost_disk() const {
-  return std::ranges::any_of(logs_, [&](const auto& entry) {
-    const auto owner = nodes_.find(std::string(entry.second.get_owner_name()));
-    if (owner == nodes_.end() || !owner->second.is_history_new || is_unreachable(owner->second)) return false;
-    return find_writer(entry.first) == nullptr &&
-           std::ranges::any_of(entry.second.holders,
-                               [&](const auto& holder) { return !nodes_.at(holder.first).is_history_new; });
-  });
+// Such a node has told others of its logs, and takes no connection for as long as it has its mark.
+std::set<std::string> ClusterView::list_drained_nodes() const {
+  std::set<std::string> names;
+  for (const auto& [witness_name, witness] : nodes_) {
+    for (const std::string& name : witness.draining_peers) {
+      if (const auto node = nodes_.find(name); node != nodes_.end() && node->second.has_drain_mark)
+        names.insert(name);
+    }
+  }
+  return names;
 }
 
 bool ClusterView::is_unreachable(const Node& node) const {

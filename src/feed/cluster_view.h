@@ -85,7 +85,7 @@ class ClusterView {
     core::FailureDetector detector;
     std::set<Incarnation> logs;
     bool has_drain_mark = false;
-    bool is_history_new = false;
+    std::vector<std::string> draining_peers;
     std::optional<SystemTime> history_start_time;  // An older node reports none.
   };
 
@@ -93,8 +93,7 @@ class ClusterView {
   bool is_unreachable(const Node& node) const;
   // By owner: until when its logs show that it has been running.
   std::map<std::string_view, SystemTime> find_last_seen_times() const;
-  // Whether a node has started with a new history, and another holds an earlier log of it.
-  bool has_identified_lost_disk() const;
+  std::set<std::string> list_drained_nodes() const;
   void forget_inventory(const std::string& name);
   void forget_log(const std::string& name, Incarnation log);
 

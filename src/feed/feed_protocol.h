@@ -63,9 +63,9 @@ struct Inventory {
   std::vector<Incarnation> removed_logs;
   struct Extension {
     SystemTime history_start_time;
-    bool is_history_new = false;
+    std::vector<std::string> draining_peers;
     std::vector<SystemTime> end_times;  // Of `changed_logs`.
-    HST_WIRE_FIELDS(history_start_time, is_history_new, end_times)
+    HST_WIRE_FIELDS(history_start_time, draining_peers, end_times)
   };
   std::optional<Extension> extension;
   HST_WIRE_FIELDS(round, live_log, changed_logs, removed_logs)

@@ -71,7 +71,7 @@ void FeedSession::handle_request(const ReadRequest& request, TimePoint) {
 
 void FeedSession::send_inventory() {
   Inventory inventory{round_, source_.get_incarnation()};
-  inventory.extension = {source_.get_history_start_time(), source_.is_history_new()};
+  inventory.extension = {source_.get_history_start_time(), source_.list_draining_peers()};
   auto previous_logs = std::exchange(reported_logs_, {});
   for (storage::LogDescription& log : source_.list_logs()) {
     const auto previous = previous_logs.extract(log.log);

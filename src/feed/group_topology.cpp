@@ -16,12 +16,12 @@ GroupTopology::GroupTopology(const std::vector<FeedNode>& nodes, std::size_t rep
   domains_ = storage::FailureDomains(nodes_, replica_count);
 }
 
-bool GroupTopology::can_commit(const std::set<std::string>& names, const std::string& member_name,
-                               bool requires_two_domains) const {
+bool GroupTopology::can_commit(const std::set<std::string>& names, const std::set<std::string>& drained_names,
+                               const std::string& member_name, bool requires_two_domains) const {
   if (names.size() < quorum_size_) return false;
-  if (has_unknown_domain_) return true;
   return std::ranges::any_of(nodes_, [&](const LogNode& owner) {
-    if (!names.contains(owner.name)) return false;
+    if (!names.contains(owner.name) || drained_names.contains(owner.name)) return false;
+    if (has_unknown_domain_) return true;
     std::vector<std::string> members;
     for (const LogNode& node : list_possible_members(owner)) {
       if (names.contains(node.name)) members.push_back(node.name);

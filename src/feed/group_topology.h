@@ -14,10 +14,11 @@ class GroupTopology {
   GroupTopology() = default;
   GroupTopology(const std::vector<FeedNode>& nodes, std::size_t replica_count);
 
-  // Whether `names`, without any other node, can commit to a log that `member_name` holds.
+  // Whether `names`, without any other node, can commit to a log that `member_name` holds. `drained_names`
+  // can be members of it, but not its owner.
   // `requires_two_domains` is false for older nodes, which also commit within one failure domain.
-  bool can_commit(const std::set<std::string>& names, const std::string& member_name,
-                  bool requires_two_domains) const;
+  bool can_commit(const std::set<std::string>& names, const std::set<std::string>& drained_names,
+                  const std::string& member_name, bool requires_two_domains) const;
 
  private:
   // The owner, and the nodes among which it selects its members.

@@ -10,6 +10,7 @@
 #include "hst/events.h"
 #include "replication/account_service.h"
 #include "replication/departure.h"
+#include "replication/drain_witness.h"
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
@@ -60,6 +61,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void handle_node_change() {
     context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
+    drain_witness.set_nodes(context.config.nodes);
     selector.handle_node_change();
     accounts.handle_node_change();
     context.schedule.request_tick();
@@ -77,6 +79,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       if (is_tick) {
         context.peers.close_unused_links();
         publish_health();
+        drain_witness.observe_peers(context.peers);
         serve_rewrite_requests();
       }
       if (is_tick) sessions.run_tick();
@@ -92,6 +95,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   Context context;
+  DrainWitness drain_witness;
   LogRegistry registry{context};
   MemberSelector selector{context};
   LogOwner owner{context, registry, selector};
@@ -166,6 +170,10 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     const auto member = std::ranges::find(generation.members, context.incarnation, &Member::original);
     return {generation.number, count_voters(generation.members),
             member != generation.members.end() && member->is_voter};
+  }
+
+  std::vector<std::string> list_draining_peers() const override {
+    return drain_witness.list_draining_peers();
   }
 
   storage::IndexRange get_committed_range(Incarnation id) const override {

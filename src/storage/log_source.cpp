@@ -8,7 +8,6 @@ LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storag
                      const storage::Retention& retention, const storage::EntryCache* cache,
                      std::function<void()> read_callback)
     : incarnation_(incarnation),
-      start_time_(file_system.get_time()),
       file_system_(file_system),
       catalog_(catalog),
       retention_(retention),

@@ -19,6 +19,8 @@ class EntryCache {
   // Requires that get_committed_range(log) contains `index`.
   virtual EntryView get_entry(Incarnation log, std::uint64_t index) const = 0;
   virtual MemberStatus get_member_status(Incarnation /*log*/) const { return {}; }
+  // The nodes that have a drain mark, and have told this process since then that they drain or stop.
+  virtual std::vector<std::string> list_draining_peers() const { return {}; }
 
  protected:
   ~EntryCache() = default;
@@ -46,8 +48,9 @@ class LogSource {
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
   SystemTime get_time() const { return file_system_.get_time(); }
   SystemTime get_removed_commit_time() const { return retention_.get_removed_commit_time(); }
-  // Whether that history began with this process.
-  bool is_history_new() const { return get_history_start_time() >= start_time_; }
+  std::vector<std::string> list_draining_peers() const {
+    return cache_ ? cache_->list_draining_peers() : std::vector<std::string>{};
+  }
   std::vector<storage::LogDescription> list_logs() const;
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.
   std::optional<storage::EntryRead> start_read(Incarnation log, std::uint64_t index);
@@ -63,7 +66,6 @@ class LogSource {
   Duration serve_requests();
 
   const Incarnation incarnation_;
-  const SystemTime start_time_;
   const LogFileSystem& file_system_;
   storage::Catalog& catalog_;
   const storage::Retention& retention_;

@@ -385,7 +385,9 @@ CASES = {
         completing_accounts=(),
     ),
     **{
-        f"unheard_member_{name}": Case(apply_faults, starts_with_laggard=False)
+        f"unheard_member_{name}": Case(
+            apply_faults, feed_exit_status=int(name.startswith("is_down")), starts_with_laggard=False
+        )
         for name, apply_faults in unheard_member_cases.FAULTS.items()
     },
     **{name: Case(apply_faults) for name, apply_faults in revocation_cases.FAULTS.items()},

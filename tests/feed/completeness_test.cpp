@@ -16,6 +16,7 @@ struct CompletenessCase {
   int domain_count = 1;
   std::set<int> unreachable;
   std::set<int> drained;
+  std::set<int> marked;  // After they had become unreachable.
   std::set<int> never_started;
   std::set<int> erased;  // At 3 h.
   bool has_older_nodes = false;
@@ -26,9 +27,11 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
   std::vector<FeedNode> nodes;
   Inventory inventory{.round = 1, .extension = Inventory::Extension{}};
   for (int index = 0; index < test_case.node_count; ++index) {
-    nodes.push_back({.name = fmt::format("node-{}", index),
-                     .failure_domain = std::to_string(index % test_case.domain_count),
-                     .has_drain_mark = test_case.drained.contains(index)});
+    nodes.push_back(
+        {.name = fmt::format("node-{}", index),
+         .failure_domain = std::to_string(index % test_case.domain_count),
+         .has_drain_mark = test_case.drained.contains(index) || test_case.marked.contains(index)});
+    if (test_case.drained.contains(index)) inventory.extension->draining_peers.push_back(nodes.back().name);
     if (!test_case.unreachable.contains(index) || test_case.never_started.contains(index)) continue;
     inventory.changed_logs.push_back(
         {.log = Incarnation(index + 1), .holder_names = {nodes.back().name}, .end_index = 1});
@@ -54,14 +57,14 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
       {.name = "one is down", .unreachable = {0}},
       {.name = "two are down", .unreachable = {0, 5}, .expected_count = 2},
       {.name = "two are drained", .unreachable = {0, 5}, .drained = {0, 5}},
-      {.name = "one is drained, one is down", .unreachable = {0, 5}, .drained = {0}},
-      {.name = "drain marks on unknown nodes",
-       .unreachable = {0, 5},
-       .drained = {0, 5},
-       .never_started = {0, 5},
-       .expected_count = 2},
+      {.name = "a drained node can be a member", .unreachable = {0, 5}, .drained = {0}, .expected_count = 2},
+      {.name = "drain marks on dead nodes", .unreachable = {0, 5}, .marked = {0, 5}, .expected_count = 2},
       {.name = "one is down, one is erased", .unreachable = {0}, .erased = {5}, .expected_count = 1},
-      {.name = "one is drained, one is erased", .unreachable = {0}, .drained = {0}, .erased = {5}},
+      {.name = "one is unknown, one is erased",
+       .unreachable = {0},
+       .never_started = {0},
+       .erased = {5},
+       .expected_count = 1},
       {.name = "one is unknown",
        .node_count = 3,
        .unreachable = {0},

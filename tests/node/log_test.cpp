@@ -166,6 +166,11 @@ TEST_F(LogTest, FeedIsIncompleteWithoutTheNodesThatTradedAlone) {
   const ProgramResult result = run_command({"log", "--timeout", "3s"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.errors, HasSubstr("records may exist only on the unreachable nodes gateway-0"));
+
+  stop_node("admission-0", SIGKILL);
+  EXPECT_EQ(run_command({"ctl", "drain", "admission-0", "gateway-0"}).exit_status, 1);
+  EXPECT_THAT(run_command({"log", "--timeout", "3s"}).errors,
+              HasSubstr("unreachable nodes admission-0, gateway-0"));
 }
 
 // The parameter is the cluster's settings.
