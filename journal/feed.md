@@ -25,3 +25,19 @@ The seeded test runs both kinds of log with clocks up to 1,000 s apart, paused a
   with `skip_missing_records` would have ignored a live log for good. The cursor now says only that nothing waits for it.
 - A consumer counted as caught up once a majority of nodes had answered. The audit then got 500 of 1,000 bytes with exit status 0: the majority was a
   lagging member and one that had restarted with an empty disk. Without the writer or a seal, the feed now needs the same quorum as replication.
+
+## A consumer among 640 nodes
+
+Each iteration visited every node and log, each delivered entry asked all nodes whether they had answered, and behind retention each entry was compared with every log.
+The consumer now visits only the logs with input, all of them every 50 ms, and merges a backlog through an ordered map.
+
+`bench/feed_width.py` alternated the consumers on one cluster. Its 640 nodes saturated their 8 cores, so only CPU time is comparable, and it includes 640 handshakes.
+Two overlapping runs shared one output file, which lost some lines.
+
+| | Before | After |
+|---|---|---|
+| CPU seconds for 200,243 records | 8.65, 5.16 | 3.27, 4.25 |
+| The same for 312,620 records | 8.93 | 4.90, 2.89 |
+| Cores to follow an idle cluster | 0.236, 0.105 | 0.228, 0.114 |
+
+Following under load varied from 0.003 to 0.41 cores and showed no difference. In the idle profile a third is the kernel waking the nodes. The merge behind retention was not measured.

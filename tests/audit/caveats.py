@@ -33,7 +33,7 @@ class Case:
     machines: str = ""  # One character for each node. By default they share a machine.
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
-    feed_exit_status: int = 0  # 1 if the case also destroys the quorum of another log.
+    feed_exit_status: int = 0  # 1 if the nodes cannot exclude that further records exist.
     completing_accounts: tuple[str, ...] = ("resuming",)  # Within the budget, these must exit with status 0.
 
 
