@@ -41,3 +41,5 @@ Two overlapping runs shared one output file, which lost some lines.
 | Cores to follow an idle cluster | 0.236, 0.105 | 0.228, 0.114 |
 
 Following under load varied from 0.003 to 0.41 cores and showed no difference. In the idle profile a third is the kernel waking the nodes. The merge behind retention was not measured.
+
+With four nodes nothing changed beyond the noise: 553,000 and 597,000 records/s before, 528,000 and 781,000 after.

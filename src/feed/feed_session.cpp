@@ -116,7 +116,7 @@ bool FeedSession::finish_read(Incarnation log) {
   Read& read = reads_.at(log);
   if (!storage::is_read_finished(*read.entries)) return false;
   ReadReply reply{log, read.index};
-  ReadReply::Extension& extension = reply.extension.emplace();
+  ReadReply::Extension& extension = reply.extension.emplace(ReadReply::Extension{});
   for (const storage::Entry& entry : read.entries->get()) {
     SelectedEntry selected = select_records(read.index++, entry);
     if (selected.is_empty() && !reply.entries.empty() && reply.entries.back().is_empty())

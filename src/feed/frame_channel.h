@@ -20,7 +20,9 @@ class FrameChannel {
     if (message && !frame->empty()) {
       std::visit(
           [&](auto& body) {
-            if constexpr (requires { body.extension; }) reader.read(body.extension.emplace());
+            if constexpr (requires { body.extension; })
+              reader.read(
+                  body.extension.emplace(typename std::remove_reference_t<decltype(body)>::Extension{}));
           },
           *message);
     }

@@ -21,7 +21,7 @@ async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> No
 
 
 async def restart_without_laggard(group: LaggingGroup, role: str, variant: str) -> None:
-    """The feed has every byte, but exits with status 1: the laggard may have traded with the bad disk's node."""
+    """The feed has every byte, but exits with status 1: the laggard may have traded with `role`."""
     await crash_group_of_two(group, role, variant)
     await group.start_nodes(group.owner, group.holder)
 
