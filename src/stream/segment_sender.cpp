@@ -140,10 +140,12 @@ Duration SegmentSender::get_host_delay() const {
   return std::max(local_queue_delay_, unreported_delay) + std::max(peer_queue_delay_, unreported_delay);
 }
 
-// A peer that is paused, or too busy to read its socket, cannot report its delay.
+// A peer that is paused, or too busy to read its socket, cannot report its delay. A sender whose new data
+// keeps postponing its timeout does not slow down, so that the log's members see that the owner still
+// commits.
 Duration SegmentSender::estimate_peer_delay(TimePoint now) const {
   const Duration silence = now - std::min(now, silence_start_time_);
-  if (silence == 0s || !get_timeout().is_backing_off(silence)) return peer_queue_delay_;
+  if (timeout_count_ == 0 || !get_timeout().is_backing_off(silence)) return peer_queue_delay_;
   return std::max(peer_queue_delay_, RetransmissionTimeout::get_backoff(silence));
 }
 
