@@ -20,6 +20,9 @@ All figures are from `hst_load` with 8 pooled seeds, unless they say otherwise. 
 
 Both columns precede the new delay signal and scheduler, so they show this change by itself. The second also precedes the corrections under "Wrong guesses". Copies that leave at once share a send, so they cost little CPU time.
 
+With the corrections, the scheduler and the failure detector, 4 seeds gave 88, 88 and 24 ms in `venue`, 97 datagrams per handoff, and 3.8 ms for each class at 1% loss. `recovery` had 99% goodput and normal latency 0.5 s after the loss.
+Its algorithmic p50 during the loss was 34 ms, against 9 at e07677a and 39 with the new scheduler alone (3 gateways).
+
 **Real processes miss the targets.** One run of `hst_bench venue` on 32 cores, with the new scheduler and the logs on tmpfs, had 133 ms over all terminals and 149 ms for the algorithmic class. At a steady 1% loss it had 61 and 74 ms.
 Its p50 was 14 and 6 ms, and the nodes used 188 and 254 us of CPU per order. That suggests CPU queues, but the cause was not traced. `handoff_delay_loss_1`, `_30` and `recovery` have not run on real processes since this change.
 
