@@ -34,9 +34,21 @@ because the detector would learn its growing backoff. Measuring up to the last r
 | With N 40 us, which is 70% CPU | 215, 202 | 876, 946 |
 | With both, and T 0.5 | 1,177, 1,156 | 2,446, 2,752 |
 
-The last three p99 are 7 to 13% worse. Queries paused for up to 2 s in these runs, and the limit is now 1 s.
+The last three p99 are 7 to 13% worse. Queries paused for up to 2 s in these runs, and the limit is now 1 s. We did not isolate the cause.
 
 On early versions of the new scheduler and timeout, which were worse at saturation, the same change took the third case from 65 failovers to none, the first from 59% to 74% of goodput, and the p99 failover delay at 70% CPU from 5.3 to 3.8 s.
+
+## One lost packet on a slow path
+
+With the final scheduler, and before the new timeout, the third case still had 47 failovers. In the seed that we traced, both queues were full and the link's timeout was 220 ms, so a single lost heartbeat looked like a silence.
+The detector now tolerates four timeouts, without their queue delays.
+
+| That change alone, 8 seeds | Before | After |
+|---|---|---|
+| `recovery`, N 65 us, T 0.1: failovers | 47 | 26 |
+| p99 `failover_delay`, ms: clean; 30% loss; 70% CPU | 216; 1,308; 487 | 216; 1,225; 458 |
+
+These failovers come in bursts in a few seeds, so the first row is weak evidence. **The goal of none is missed** for a gateway that its tunnel saturates, with a `failover_timeout` of 100 ms.
 
 ## Rules
 

@@ -24,10 +24,13 @@ class FailureDetector {
   }
 
   // For how long the answer to a request of `request_age` has been overdue without any activity. Zero while
-  // the recent answers explain the wait. `timeout` is the usual time for an answer.
-  Duration get_silence(TimePoint now, Duration request_age, Duration timeout) const {
+  // the recent answers, or a few lost packets, explain the wait. `timeout` is the usual time for an answer,
+  // of which `queue_delay` is spent in the endpoints' queues. Retransmissions multiply only the rest.
+  Duration get_silence(TimePoint now, Duration request_age, Duration timeout,
+                       Duration queue_delay = {}) const {
     const Duration wait = std::min(request_age, now - activity_time_);
-    return wait < std::max(timeout, kPeakFactor * get_peak(now - wait)) ? 0s : wait - timeout;
+    const Duration peak = std::max(get_peak(now - wait), std::min(timeout - queue_delay, kMaxPeak));
+    return wait < std::max(timeout, kPeakFactor * peak) ? 0s : wait - timeout;
   }
 
  private:

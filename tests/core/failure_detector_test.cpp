@@ -22,8 +22,14 @@ TEST_F(FailureDetectorTest, SilenceCountsFromTheTimeoutAfterTheRequestOrTheLastA
   now += 1s;
   EXPECT_EQ(get_silence(kTimeout), 0s);
   EXPECT_EQ(get_silence(35ms), 33ms);
-  detector.record_activity(now + 30ms);
-  EXPECT_EQ(get_silence(35ms), 3ms);
+  detector.record_activity(now + 25ms);
+  EXPECT_EQ(get_silence(35ms), 8ms);
+}
+
+TEST_F(FailureDetectorTest, OneLostPacketOnASlowPathIsNoSilence) {
+  EXPECT_EQ(detector.get_silence(now, 799ms, /*timeout=*/200ms), 0s);
+  EXPECT_EQ(detector.get_silence(now, 800ms, /*timeout=*/200ms), 600ms);
+  EXPECT_EQ(detector.get_silence(now, 233ms, /*timeout=*/200ms, /*queue_delay=*/198ms), 33ms);
 }
 
 TEST_F(FailureDetectorTest, OnePauseDelaysTheNextDetectionByAtMostATenthOfASecond) {
