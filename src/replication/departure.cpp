@@ -66,7 +66,7 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
   if (log.is_orphaned())
     return is_needed ? context.config.seal_timeout + 2 * context.config.member_timeout : 0s;
   // The owner may have failed after its first answer, and the log is then about to be orphaned.
-  if (context.peers.get_silence(owner) > 0s && !owner.is_stopping()) return context.config.seal_timeout;
+  if (context.peers.is_ping_unanswered(owner) && !owner.is_stopping()) return context.config.seal_timeout;
   if (owner.get_receive_time() <= start_time) return 2 * context.config.member_timeout;
   if (is_needed && owner.is_stopping() && group.has_usable_quorum()) {
     return context.config.seal_timeout;
