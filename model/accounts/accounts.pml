@@ -1,8 +1,8 @@
 /* One account with two connections, through moves, failovers and pauses, over logs that keep what they have
    committed. docs/model.md explains the abstractions. */
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 2
+#ifndef GATEWAY_COUNT
+#define GATEWAY_COUNT 2
 #endif
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 3  /* Each epoch after the first is one claim. */
@@ -63,7 +63,7 @@ typedef Node {
   byte turn_connections[ORDER_COUNT];
   byte turn_results[ORDER_COUNT]
 }
-Node nodes[NODE_COUNT];
+Node nodes[GATEWAY_COUNT];
 
 byte last_epoch = 1, run_count, relocation_count;
 byte saved_count;      /* Of the committed orders. */
@@ -144,7 +144,7 @@ inline retire_predecessor() {
 #define CAN_RECEIVE(connection) (!NODE.has_session[connection] && relocation_count < RELOCATION_COUNT)
 inline receive_session(connection) {
   relocation_count++;
-  for (item : 0 .. NODE_COUNT - 1) { nodes[item].is_session_fenced[connection] = item != node }
+  for (item : 0 .. GATEWAY_COUNT - 1) { nodes[item].is_session_fenced[connection] = item != node }
   NODE.has_session[connection] = true
 }
 #define CAN_DROP(connection) (NODE.has_session[connection] && NODE.is_session_fenced[connection] && IS_IDLE)
@@ -225,7 +225,7 @@ init {
     nodes[0].is_owner = true;
     nodes[0].has_session[0] = true;
     nodes[0].has_session[1] = true;
-    for (first : 0 .. NODE_COUNT - 1) { run run_node(first) }
+    for (first : 0 .. GATEWAY_COUNT - 1) { run run_node(first) }
     for (first : 1 .. MAX_EPOCH) {
       run run_log(first);
       for (second : first + 1 .. MAX_EPOCH) { run run_grant(first, second) }

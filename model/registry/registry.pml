@@ -1,7 +1,7 @@
 /* The bootstrap of the registry of accounts, with restarts, an empty disk and rows that move during the rounds.
    docs/model.md explains the abstractions. */
 
-#define NODE_COUNT 4
+#define GATEWAY_COUNT 4
 #ifndef RESTART_COUNT
 #define RESTART_COUNT 4  /* Enough for a power loss on all nodes. */
 #endif
@@ -17,7 +17,7 @@ mtype:variant = { Unmodified,
 #include "variant.pml"
 
 #define BIT(node) (1 << (node))
-byte processes[NODE_COUNT];  /* The number of restarts. */
+byte processes[GATEWAY_COUNT];  /* The number of restarts. */
 byte row_disks;              /* The nodes that have applied a row and still hold one. */
 byte seen_nodes;             /* The processes that have seen one. */
 byte batch_disks;            /* The nodes that hold the undecided batch of node 0. */
@@ -26,7 +26,7 @@ byte registry_count, restart_count;
 bool has_lost_disk, has_discarded_batch;
 
 /* Node 0's rounds. */
-byte answered_nodes, answers[NODE_COUNT], previous_answers[NODE_COUNT];
+byte answered_nodes, answers[GATEWAY_COUNT], previous_answers[GATEWAY_COUNT];
 bool has_previous_round;
 hidden byte item;
 
@@ -73,7 +73,7 @@ end:
 proctype run_creator() {
 end:
   do
-  :: d_step { COUNT(answered_nodes) >= (IS(MutantOneMissingNode) -> NODE_COUNT - 1 : NODE_COUNT) && !(seen_nodes & 1) ->
+  :: d_step { COUNT(answered_nodes) >= (IS(MutantOneMissingNode) -> GATEWAY_COUNT - 1 : GATEWAY_COUNT) && !(seen_nodes & 1) ->
     if
     :: IS(MutantOneRound) || (has_previous_round && IS_SAME(0) && IS_SAME(1) && IS_SAME(2) && IS_SAME(3)) ->
       WITNESS(WitnessCreationAfterDiscardedBatch, has_discarded_batch);
@@ -83,7 +83,7 @@ end:
       seen_nodes = seen_nodes | 1
     :: else
     fi;
-    for (item : 0 .. NODE_COUNT - 1) { previous_answers[item] = answers[item] }
+    for (item : 0 .. GATEWAY_COUNT - 1) { previous_answers[item] = answers[item] }
     has_previous_round = true;
     answered_nodes = 0
   }

@@ -86,7 +86,6 @@ struct EndpointContext {
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
   Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.
-  bool has_served_failover_client = false;        // One with a failover_timeout.
   TimePoint socket_overflow_time = kImmediately;  // When the socket last dropped a datagram.
   bool is_store_poll_due = false;
   CapacityWaiters capacity_waiters;

@@ -129,7 +129,6 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
                                     resume_secret_hash_.get_value()};
   ownership_recorder_ =
       std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
-  context_.has_served_failover_client |= is_resumable();
   if (channel_->get_epoch() == Epoch{1}) return;
   if (const auto& read_account = context_.config.account_reader) {
     const std::string account = has_session_ended ? "" : read_account(state.application_state);
