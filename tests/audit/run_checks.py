@@ -10,6 +10,7 @@ from .plan import LONG_LIVED_NODES
 from .record import Command, Fault, Record
 
 HANDOFF_LIMIT_S = 2
+MIN_RESUME_EPOCH = 1 << 32
 MIN_SOAK_DURATION_S = 600
 MAX_MEMORY_GROWTH = 1 << 20
 MAX_DIRECTORY_VIEW_SIZE = 64 << 10
@@ -38,9 +39,13 @@ def check_handoff_duration(record: Record) -> Iterator[str]:
 
 def check_move_target(record: Record) -> Iterator[str]:
     """After a successful move, only its target logs the account until another command or a fault."""
+    pause_times = {s.account: s.signal_time for s in record.sessions if s.behavior == "long_pause"}
     for (account, tag), deliveries in group_deliveries(record).items():
         if tag:  # A logon of a shared account can overlap the move and use the earlier placement.
             continue
+        # A client that was paused beyond liveness_timeout resumes at any member of the log group.
+        pause_time = pause_times.get(account) or math.inf
+        deliveries = [d for d in deliveries if d.time < pause_time or d.epoch < MIN_RESUME_EPOCH]
         commands = [c for c in record.commands if c.arguments[0] != "move" or c.arguments[1] == account]
         events: list[Command | Fault] = [*commands, *record.faults]
         for move in commands:

@@ -42,7 +42,7 @@ class ClusterCredentialsTest : public testing::Test {
 };
 
 TEST_F(ClusterCredentialsTest, OnlyTheAuthorityCertificateIsPublic) {
-  ASSERT_EQ(read_contents().size(), 6);
+  ASSERT_EQ(read_contents().size(), 7);
   for (const auto& [path, content] : read_contents()) {
     EXPECT_EQ(static_cast<unsigned>(status(path).permissions()),
               path.filename() == "authority.pem" ? 0644 : 0600)
@@ -68,7 +68,7 @@ TEST_F(ClusterCredentialsTest, RotationRenewsExpiredCertificatesAndKeepsOtherFil
   EXPECT_THAT(get_error_message([&] { load_operator_credentials(cluster); }),
               AllOf(HasSubstr("operator.pem"), HasSubstr("expired"), HasSubstr("--rotate-certificates")));
   EXPECT_THAT(list_changed_files([&] { rotate_certificates(cluster); }),
-              testing::ElementsAre("gateway-0.pem", "operator.pem"));
+              testing::ElementsAre("consumer.pem", "gateway-0.pem", "operator.pem"));
   EXPECT_EQ(load_operator_credentials(cluster)->get_identity().name, kOperatorName);
 }
 
