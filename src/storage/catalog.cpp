@@ -116,6 +116,20 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
   return expiry;
 }
 
+std::vector<Extent> Catalog::list_last_entries(std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Extent> entries;
+  const auto add_last_entry = [&](const ExtentMap& map) {
+    std::vector<Extent> extents = map.list_extents();
+    std::erase_if(extents, [&](const Extent& extent) { return extent.location.segment_number != number; });
+    if (extents.empty()) return;
+    entries.emplace_back(extents.back()).range.begin = extents.back().range.end - 1;
+  };
+  for (const auto& [id, log] : logs_) add_last_entry(log.closed_extents);
+  for (const auto& [id, generation] : generations_) add_last_entry(generation.extents);
+  return entries;
+}
+
 SystemTime Catalog::get_history_start_time() const {
   const std::lock_guard lock(mutex_);
   return history_start_time_;

@@ -80,6 +80,9 @@ class Catalog {
   // The committed entries from `index` on that share its extent.
   std::optional<Extent> find_extent(Incarnation log, std::uint64_t index) const;
 
+  // The last entry in segment `number` of each log's closed ranges, and of each open generation.
+  std::vector<Extent> list_last_entries(std::uint64_t number) const;
+
   struct Generation {
     std::uint64_t begin_index = 0;
     std::uint64_t commit_index = 0;

@@ -1,5 +1,8 @@
 #include "storage/retention.h"
 
+#include "hst/error.h"
+#include "storage/entry_reader.h"
+
 namespace hst::storage {
 
 Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
@@ -50,12 +53,31 @@ Retention::Result Retention::expire_segments() {
   return result;
 }
 
+// This node's clock may have been behind when it wrote the segment. The other holders accept what it reports
+// as expired, so the entries must also be too old by the times at which their owners created them.
+void Retention::raise_oldest_write_time() {
+  SegmentSummary& segment = segments_.front();
+  if (std::exchange(examined_segment_number_, segment.number) == segment.number) return;
+  EntryReader reader(file_system_);
+  for (const Extent& extent : catalog_.list_last_entries(segment.number)) {
+    try {
+      for (const Entry& entry : reader.read_entries(extent))
+        segment.last_write_time = std::max(segment.last_write_time, entry.time);
+    } catch (const Error&) {
+      // An unreadable segment must still expire.
+    }
+  }
+}
+
 bool Retention::is_too_old(const SegmentSummary& segment) const {
   return file_system_.get_time() - segment.last_write_time > max_age_;
 }
 
-bool Retention::is_oldest_segment_due() const {
-  return !segments_.empty() && (get_retained_size() > max_size_ || is_too_old(segments_.front()));
+bool Retention::is_oldest_segment_due() {
+  if (segments_.empty()) return false;
+  if (get_retained_size() > max_size_) return true;
+  if (mark_ && is_too_old(segments_.front())) raise_oldest_write_time();
+  return is_too_old(segments_.front());
 }
 
 }  // namespace hst::storage

@@ -33,8 +33,9 @@ class Retention {
   Result expire_segments();
 
  private:
+  void raise_oldest_write_time();
   bool is_too_old(const SegmentSummary& segment) const;
-  bool is_oldest_segment_due() const;
+  bool is_oldest_segment_due();
 
   LogFileSystem& file_system_;
   Catalog& catalog_;
@@ -43,6 +44,7 @@ class Retention {
   std::optional<ExpiryMark> mark_;       // The worker's own.
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   std::atomic<SystemTime> removed_commit_time_;
+  std::uint64_t examined_segment_number_ = 0;  // The worker's own. See raise_oldest_write_time().
   Mailbox<SegmentSummary> new_segments_;
   std::deque<SegmentSummary> segments_;  // The worker's own. Oldest first.
   std::atomic<std::uint64_t> finished_size_ = 0;

@@ -321,6 +321,40 @@ TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
   }
 }
 
+TEST_F(RepairTest, CopyStoredWhileTheClockWasBehindExpiresByTheTimeOfItsEntries) {
+  constexpr std::chrono::days kRetentionAge{7};
+  for (const char* name : {"b", "c"}) {
+    storage::GroupStorage& group = *nodes.at(name).group;
+    storage::Entry entry = make_entry("x");
+    entry.time = group.get_time();
+    group.open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
+    group.append_entry({kLog, 2}, kText.size(), view_entry(entry));
+    group.mark_committed({kLog, 2}, kText.size() + 1);
+    group.release_generation({kLog, 2});
+    group.flush_changes();
+  }
+  Node& node = nodes.at("a");
+  node.config.retention_age = kRetentionAge;
+  node.disk.set_clock_offset(-kRetentionAge - 24h);
+  restart_with_empty_disk("a");
+  run_for(25s);
+  ASSERT_EQ(list_holders("abcdefghx"), "abc");
+
+  node.disk.set_clock_offset({});
+  node.kill_process();
+  node.start_process();
+  run_for(25s);
+  for (const char* name : {"b", "c"}) {
+    restart_with_empty_disk(name);
+    run_for(25s);
+    ASSERT_EQ(list_holders("abcdefghx"), "abc");
+  }
+
+  node.disk.set_clock_offset(kRetentionAge);
+  node.advance_time(8s);
+  EXPECT_EQ(list_holders("abcdefghx"), "bc");
+}
+
 TEST_F(RepairTest, DeletedFirstSegmentsAreRestored) {
   Node& node = nodes.at("a");
   node.kill_process();
