@@ -44,16 +44,21 @@ Duration SegmentWriter::get_time_to_rotation() const {
 
 // The checkpoint shares the batch's sync. It precedes the batch's items, which change the state that it
 // records.
-void SegmentWriter::add_checkpoint(PendingBatch& batch) const {
-  if (batch.kind == BatchKind::kReplicatedStart) return catalog_.encode_checkpoint(batch.buffer);
-  const BatchBuffer items = std::exchange(batch.buffer, {});
+void SegmentWriter::add_checkpoint(PendingBatch& batch) {
+  const BatchBuffer items =
+      batch.kind == BatchKind::kReplicatedStart ? BatchBuffer{} : std::exchange(batch.buffer, {});
   catalog_.encode_checkpoint(batch.buffer);
+  checkpoint_size_ = batch.buffer.get_body().size();
   batch.buffer.append_bytes(items.get_body());
 }
 
 SegmentWriter::StepResult SegmentWriter::start_rotation(PendingBatch& batch) {
   state_ = State::kAwaitingSpare;
-  std::optional<SegmentFile> spare = preparer_.take_spare(block_size_ + get_required_size(batch));
+  // A checkpoint takes at most about half of its segment. Otherwise each batch would start a segment, and add
+  // an extent to the next checkpoint.
+  const std::uint64_t reserved_size = checkpoint_size_ - checkpoint_size_ % block_size_;
+  std::optional<SegmentFile> spare =
+      preparer_.take_spare(block_size_ + get_required_size(batch) + reserved_size);
   if (!spare) return StepResult::kSpareNeeded;
   next_ = std::move(*spare);
   if (!active_.file) return start_segment(batch);

@@ -37,7 +37,7 @@ class SegmentWriter {
   enum class State : std::uint8_t { kIdle, kAwaitingSpare, kMarkerWritten, kBatchWritten };
 
   std::uint64_t get_required_size(const PendingBatch& batch) const;
-  void add_checkpoint(PendingBatch& batch) const;
+  void add_checkpoint(PendingBatch& batch);
   StepResult start_rotation(PendingBatch& batch);
   StepResult start_segment(PendingBatch& batch);
   StepResult write_batch(PendingBatch& batch, State next_state);
@@ -54,6 +54,7 @@ class SegmentWriter {
   SegmentFile next_;  // During a rotation.
   std::uint64_t write_offset_ = 0;
   std::uint64_t position_ = 0;
+  std::uint64_t checkpoint_size_ = 0;  // Of the last checkpoint.
   BatchHeader written_header_;
   bool has_data_ = false;  // Whether the batch in progress has content that should expire.
   std::optional<SystemTime> first_data_time_;  // In the active segment.

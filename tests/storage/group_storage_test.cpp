@@ -294,6 +294,18 @@ TEST_F(GroupStorageTest, ClusterReplayWarnsIfARunningNodeRecordsNoCommit) {
   group.reset();
 }
 
+TEST_F(GroupStorageTest, CheckpointLargerThanSegmentSizeDoesNotRotateOnEachCommit) {
+  constexpr std::size_t kCommitCount = 64;
+  restart_storage();
+  const GenerationId id{kLog, 1};
+  group->open_generation(id, 0, {name});
+  group->save_state(id, Bytes(32 * config.segment_size));
+  group->flush_changes();
+  append_each_byte(id, 0, std::string(kCommitCount, 'x'));
+  group->flush_changes();
+  EXPECT_LT(storage::parse_segment_numbers(disk.list_files()).back(), kCommitCount / 4);
+}
+
 TEST_F(GroupStorageTest, OpensFormatVersion1) {
   const TemporaryDirectory directory;
   std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_1", directory.get_path());
