@@ -58,13 +58,17 @@ bool is_directory_abandoned(LogFileSystem& file_system) {
 
 bool wait_for_recorded_commits(LogFileSystem& file_system) {
   constexpr Duration kPollInterval = std::chrono::milliseconds{5};
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+  constexpr Duration kTimeout = std::chrono::seconds{1};
   std::optional<WriterProgress> progress = read_writer_progress(file_system);
   const auto wait_until = [&](const auto& condition) {
     const std::optional<WriterProgress> start = progress;
-    for (; progress && !condition(*start, *progress); progress = read_writer_progress(file_system)) {
-      if (std::chrono::steady_clock::now() > deadline) return false;
+    const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+    // A read can take longer than kTimeout, so only one that starts after `deadline` shows a slow writer.
+    for (bool is_last_read = false; progress && !condition(*start, *progress);
+         progress = read_writer_progress(file_system)) {
+      if (is_last_read) return false;
       std::this_thread::sleep_for(kPollInterval);
+      is_last_read = std::chrono::steady_clock::now() > deadline;
     }
     return true;
   };
