@@ -66,3 +66,12 @@ After the owner's restart only two originals were left, so draining or losing ei
 
 The first version let any member propose the next members. In simulator seed 5333 a log then went through 2,000 generations in 35 s, with a clone, a stalled disk and a cut between two members that gave them different views.
 Now the leader decides alone unless it is leaving, and a log moves at most once in a tick. A member that had missed its removal polled nobody, and reported the log as under-replicated for good (random seed 58), so sealed logs send inquiries too.
+
+## A drained node was still a voter
+
+Once the feed reported seals that record a loss, `destroy_drained_members` and `silent_owner_drained_voters` failed. They had passed only because the lost logs happened to lack no record.
+
+| Log | Fix |
+|---|---|
+| That of a dead owner, before its seal | Only stopping voters were replaced. One selection now serves orphaned and sealed logs, and a drain waits for both |
+| The drained node's own | It gives up its vote. Doing that at the start of the drain was rejected by reasoning: each commit would need two remote disks, and all clients a new group, just when handoffs run |

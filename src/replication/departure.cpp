@@ -14,22 +14,26 @@ bool is_replaceable(const Context& context, const HeldLog& log) {
   if (!log.get_group().get_local_slot()) return true;
   const Generation& generation = log.get_generation();
   std::vector<std::string> names;
-  if (!log.get_table().is_sealed()) names.push_back(generation.get_owner_name());
+  if (has_other_running_owner(context, log)) names.push_back(generation.get_owner_name());
   bool has_spare_node = false;
   for (const LogNode& node : context.config.nodes) {
     if (node.is_draining || node.name == context.config.node_name) continue;
-    has_spare_node = has_spare_node || !generation.find_slot(node.name);
+    const std::optional<std::size_t> slot = generation.find_slot(node.name);
+    const bool has_owner_returned = slot == kOwnerSlot && !generation.members[kOwnerSlot].is_voter &&
+                                    log.get_table().is_sealed() &&
+                                    context.peers.is_usable(log.get_group().get_member(kOwnerSlot));
+    has_spare_node = has_spare_node || !slot || has_owner_returned;
     names.push_back(node.name);
   }
   return has_spare_node && (context.domains.count_domains(names) > 1 ||
                             context.domains.share_domain(names.front(), context.config.node_name));
 }
 
-// Whether the resumes of a sealed log rely on this node, although another one could take its slot.
+// Whether a sealed or orphaned log relies on this node, although another one could take its slot.
 bool is_move_due(const Context& context, const HeldLog& log) {
   const std::optional<std::size_t> slot = log.get_group().get_local_slot();
-  if (!log.get_table().is_sealed()) return false;
-  if (!slot || !log.get_replica().is_established()) return true;
+  if (!log.get_table().is_sealed() && !log.is_orphaned()) return false;
+  if (!slot || (!log.get_replica().is_established() && log.get_group().has_usable_quorum())) return true;
   return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 

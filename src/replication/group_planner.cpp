@@ -66,6 +66,20 @@ std::vector<Member> plan_group(const storage::FailureDomains& domains,
   return members;
 }
 
+std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
+                                                            std::vector<MemberOption> options) {
+  const Member owner = options.front().member;
+  options.erase(options.begin());
+  std::erase_if(options,
+                [](const MemberOption& option) { return option.suitability != Suitability::kServing; });
+  if (options.empty()) return std::nullopt;
+  std::vector<Member> members = plan_group(domains, options);
+  if (count_voters(members) < domains.get_replica_count() || can_domain_commit_alone(domains, members))
+    return std::nullopt;
+  members.insert(members.begin(), owner)->is_voter = false;
+  return members;
+}
+
 bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members) {
   std::vector<std::string> voter_names;
   for (const Member& member : members) {

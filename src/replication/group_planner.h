@@ -29,6 +29,10 @@ struct MemberOption {
 std::vector<Member> plan_group(const storage::FailureDomains& domains,
                                const std::vector<MemberOption>& options);
 
+// The first of `options` without a vote, and a group of the serving others. Empty if they are too few.
+std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
+                                                            std::vector<MemberOption> options);
+
 // Whether the voters of one failure domain are a majority, although the cluster has other domains.
 bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members);
 

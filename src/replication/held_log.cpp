@@ -5,7 +5,6 @@
 
 #include "hst/events.h"
 #include "replication/orphan_members.h"
-#include "replication/sealed_members.h"
 
 namespace hst::replication {
 
@@ -37,10 +36,15 @@ bool HeldLog::is_seal_due() const {
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
-// A move would give intact copies to a log that may have lost a resume.
 bool HeldLog::is_movable() const {
-  return table_.is_sealed() && table_.has_rows() && !consensus_->may_lack_entries() &&
-         can_move_sealed_log(context_, get_group());
+  // New members would have intact copies, and thus hide a loss.
+  if (consensus_->may_lack_entries() || !get_group().has_usable_quorum()) return false;
+  if (table_.is_sealed()) return table_.has_rows() && can_move_sealed_log(context_, get_group());
+  return context_.peers.is_silent(get_group().get_member(kOwnerSlot));
+}
+
+Command HeldLog::make_close_command() const {
+  return table_.is_sealed() ? Command(MoveCommand{*next_members_}) : CloseCommand{*next_members_};
 }
 
 bool HeldLog::is_renewal_due() const {
@@ -82,9 +86,9 @@ void HeldLog::propose_command(const Command& command) {
 }
 
 void HeldLog::handle_proposal(const Command& command) {
-  const auto* move = std::get_if<MoveCommand>(&command);
-  if (!move) return propose_command(command);
-  if (is_movable() && consensus_->find_leader()) next_members_ = move->next_members;
+  const std::vector<Member>* next_members = find_next_members(command);
+  if (!next_members) return propose_command(command);
+  if (is_movable() && consensus_->find_leader()) next_members_ = *next_members;
 }
 
 void HeldLog::add_proposal(ProposalQueue::Item item) {
@@ -198,20 +202,16 @@ void HeldLog::run_tick() {
 }
 
 void HeldLog::update_next_members() {
-  if (!table_.is_sealed()) {
-    next_members_ = select_orphan_members(context_, get_group());
-    return;
-  }
   next_members_.reset();
   if (is_movable() && get_group().get_local_slot())
-    next_members_ = select_sealed_members(context_, get_group());
+    next_members_ = select_orphan_members(context_, get_group());
   // A leader that is leaving may know of no node that could join. Any other decides alone, because views
   // differ.
   const Follower* follower = consensus_->find_follower();
   Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr;
   if (leader && is_leaving(context_, *leader)) {
-    context_.peers.send_message(
-        *leader, Proposal{get_replica().get_header(), encode_command(MoveCommand{*next_members_})});
+    context_.peers.send_message(*leader,
+                                Proposal{get_replica().get_header(), encode_command(make_close_command())});
   }
 }
 
@@ -238,9 +238,6 @@ void HeldLog::seek_leader() {
   const Duration min_silence = owner_monitor_.get_min_silence();
   // A working leader refuses the pre-vote, and sends the Append that renews the copy.
   if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
-  // A stopping node has no members to offer.
-  if (next_members_ && !table_.is_sealed() && follower->find_leader_peer()->is_stopping())
-    return consensus_->campaign(0s);
 
   context_.schedule.request_update_at(context_.schedule.get_time() +
                                       std::max(PeerTable::kProbeInterval, min_silence / 4));
@@ -259,9 +256,7 @@ void HeldLog::append_proposals(Leader& leader) {
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
-  if (!is_close_due()) return;
-  leader.append_command(table_.is_sealed() ? Command(MoveCommand{*next_members_})
-                                           : CloseCommand{*next_members_});
+  if (is_close_due()) leader.append_command(make_close_command());
 }
 
 void HeldLog::save_committed_entries(const CommitHistory& history) {

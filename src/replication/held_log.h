@@ -38,7 +38,7 @@ class HeldLog {
     return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
                                   seal_monitor_->is_under_replicated(get_group()));
   }
-  // Whether it is sealed, clients may still need it, and its members can replace one of themselves.
+  // Whether clients may still need it, and its members can replace one of themselves without the owner.
   bool is_movable() const;
 
   void postpone_expiry(TimePoint time) { min_expiry_time_ = time; }
@@ -87,6 +87,7 @@ class HeldLog {
   void handle_proposal(const Command& command);
   void run_tick();
   void update_next_members();
+  Command make_close_command() const;
   void send_inquiry();
   bool needs_leader() const;
   void seek_leader();

@@ -36,6 +36,7 @@ void LogOwner::run_update(bool is_tick) {
   observe_commits();
   if (is_sealed_) return;
   if (is_tick) run_tick();
+  if (should_vote() != was_vote_requested_) context_.schedule.request_tick();
   HeldLog* log = registry_.find_log(context_.incarnation);
   Leader* leader = log ? log->get_consensus().find_leader() : nullptr;
   if (!leader || !leader->can_append() || log->get_consensus().may_lack_entries()) return;
@@ -69,9 +70,27 @@ void LogOwner::observe_commits() {
   }
 }
 
+// A drained node may be discarded, so its log must survive a further loss. Until its connections have left,
+// its own disk makes their commits faster.
+bool LogOwner::should_vote() const {
+  const HeldLog* log = find_log();
+  return !log || !selector_.get_local_node().is_draining ||
+         (log->get_generation().members[kOwnerSlot].is_voter && log->get_table().has_open_rows());
+}
+
+bool LogOwner::is_vote_settled() const {
+  const HeldLog* log = find_log();
+  if (!log || is_sealed_ || !has_quorum_ || should_vote()) return true;
+  const std::vector<Member>& selection = context_.selected_members;
+  return !was_vote_requested_ && !selection.empty() && log->get_replica().is_established() &&
+         selection[kOwnerSlot].is_voter == log->get_generation().members[kOwnerSlot].is_voter;
+}
+
 void LogOwner::run_tick() {
   const HeldLog* log = find_log();
-  next_members_ = selector_.select_members(log ? log->get_generation().members : std::vector<Member>{});
+  was_vote_requested_ = should_vote();
+  next_members_ = selector_.select_members(log ? log->get_generation().members : std::vector<Member>{},
+                                           was_vote_requested_);
   context_.selected_members = next_members_.value_or(std::vector<Member>{});
   if (!log) {
     if (!next_members_ || is_seal_requested_) return;

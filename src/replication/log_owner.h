@@ -47,6 +47,8 @@ class LogOwner {
   bool can_commit() const {
     return is_established_ && has_quorum_ && !commit_probe_.is_pending() && !is_sealed_ && !failure_;
   }
+  // False while a drain is about to take this node's vote in its own log.
+  bool is_vote_settled() const;
   std::uint64_t get_committed_position() const { return batches_.get_committed_position(); }
   std::uint64_t get_end_position() const { return batches_.get_end_position(); }
   // Why this incarnation can never commit again.
@@ -59,6 +61,7 @@ class LogOwner {
     std::uint64_t end_index = 0;
   };
 
+  bool should_vote() const;
   void run_tick();
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
@@ -82,6 +85,7 @@ class LogOwner {
   TimePoint restart_time_ = kNever;
   bool is_established_ = false;
   bool has_quorum_ = false;
+  bool was_vote_requested_ = true;  // By the last tick's selection.
   bool is_seal_requested_ = false;
   bool is_sealed_ = false;
   std::optional<std::string> failure_;

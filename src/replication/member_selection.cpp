@@ -130,10 +130,11 @@ void MemberSelector::monitor_options(const std::vector<MemberOption>& options,
   }
 }
 
-std::optional<std::vector<Member>> MemberSelector::select_members(
-    const std::vector<Member>& current_members) {
+std::optional<std::vector<Member>> MemberSelector::select_members(const std::vector<Member>& current_members,
+                                                                  bool should_owner_vote) {
   const std::vector<MemberOption> options = list_options(current_members);
   std::vector<Member> members = plan_group(context_.domains, options);
+  if (!should_owner_vote) members = plan_group_without_owner(context_.domains, options).value_or(members);
   const bool is_spread = !can_domain_commit_alone(context_.domains, members);
   monitor_options(options, is_spread ? members : std::vector{options.back().member});
 

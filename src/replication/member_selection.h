@@ -23,7 +23,9 @@ class MemberSelector {
   // The best members for the next generation. Empty while one of them has neither answered nor timed out, or
   // if they would have no quorum that spans failure domains. Call it in every tick: it monitors the nodes on
   // which the result depends.
-  std::optional<std::vector<Member>> select_members(const std::vector<Member>& current_members);
+  // The owner votes regardless of `should_owner_vote` if too few other nodes are serving.
+  std::optional<std::vector<Member>> select_members(const std::vector<Member>& current_members,
+                                                    bool should_owner_vote);
 
  private:
   Suitability get_suitability(const LogNode& node, const Peer& peer, bool is_member) const;

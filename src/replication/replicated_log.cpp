@@ -234,6 +234,7 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 bool ReplicatedLog::is_drained() const {
   const Implementation& self = *implementation_;
   return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
+         self.owner.is_vote_settled() &&
          (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
 }
 

@@ -126,6 +126,31 @@ TEST(MembershipTest, DrainedMembersRedirectAfterARestart) {
   group.workload.check_disks({new_members[1], new_members[2]});
 }
 
+TEST(MembershipTest, LogOfADrainedOwnerSurvivesItsDiskAndAnother) {
+  GroupFixture group({.node_count = 5});
+  group.cluster.set_drain_mark(0, true);
+  group.cluster.run_for(1s);
+  EXPECT_EQ(group.cluster.list_members(0), group.members) << "it still has a connection";
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+  group.cluster.run_for(1ms);
+  ASSERT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(0).is_drained(); }));
+  for (const std::size_t slot : {0, 1}) group.restart_with_empty_disk(group.members[slot]);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+TEST(MembershipTest, LogOfADeadOwnerSurvivesTheDisksOfDrainedVoters) {
+  GroupFixture group({.node_count = 6});
+  group.cluster.kill_node(0);
+  group.cluster.run_for(5s);
+  for (const std::size_t slot : {1, 2}) group.cluster.set_drain_mark(group.members[slot], true);
+  for (const std::size_t slot : {1, 2})
+    ASSERT_TRUE(group.cluster.run_until(
+        [&] { return group.cluster.get_log(group.members[slot]).is_drained(); }, 20s));
+  group.workload.query_members(group.ownership, QueryKind::kProbe);
+  for (const std::size_t slot : {1, 2}) group.restart_with_empty_disk(group.members[slot]);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(MembershipTest, SurvivesTheOwnersCrashAtEachStepOfAChange) {
   for (Duration delay = 0us; delay < 3ms; delay += 100us) {
     SCOPED_TRACE(delay.count());
@@ -301,8 +326,8 @@ TEST(MembershipTest, PausedOwnerSurvivesTheStopOfBothMembers) {
   group.cluster.get_process(0).is_paused = true;
   group.cluster.run_for(1ms);
   for (const std::size_t slot : {1, 2}) group.cluster.get_log(group.members[slot]).start_close();
-  group.cluster.run_for(8s);
-  EXPECT_FALSE(group.cluster.get_log(group.members[1]).is_closed());
+  for (const std::size_t slot : {1, 2}) EXPECT_TRUE(group.stop_node(group.members[slot], 4s));
+  group.cluster.run_for(5s);
   group.cluster.get_process(0).is_paused = false;
   group.cluster.run_for(100ms);
   EXPECT_TRUE(group.commit_order());
