@@ -46,12 +46,13 @@ old term. `two_empty_members_of_paused_owner` reproduces it with real processes 
 | Delete the owner's exception, so that every leader steps down when a voter restarts | Chosen. It costs one election for each restart of a member, about 2 ms, next to the change of generation that follows anyway |
 | That alone | Not enough: the election adopts the owner's uncommitted batches and commits them ahead of the seal. A leader that stops leading now discards them. Only it knows what its term has committed, so that is always safe |
 
-Reading the other caveats with the same question found three more wrong answers. Each has a test in `fence_test.cpp`.
+Reading the other caveats with the same question found four more wrong answers. Each has a test in `fence_test.cpp`.
 
 | Case | Fix |
 |---|---|
 | `hst ctl recover` at a leader, the owner included, let it commit without any election, so nothing examined the copies | Forcing a quorum makes the leader step down |
-| An isolated owner has appended CLOSE. An election without every commit committed it, and the next generation's intact copies hid the loss | Such an election drops an undecided CLOSE |
+| An isolated owner has appended CLOSE. An election without every commit committed it, and the next generation's intact copies hid the loss | Such an election drops its undecided commands |
+| A deposed leader's disk has a FENCE that a later term replaced. After two empty disks it was adopted and committed, with an offset that was too low. Writing the `recovery` model showed it | The same |
 | Both members return with old disks that lack what they had acknowledged to the running owner | `RollbackDetector`. Its first version marked the slot instead of the process, so a clone's old disk discredited the original's vote, and random seed 30 lost an exact offset. Seed 3292 showed that an original must never be marked, because its clone may have acknowledged more |
 
 ## A sealed log kept its members

@@ -53,8 +53,9 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   }
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
-  // The next generation would have intact copies, and thus hide the loss.
-  if (!has_every_commit()) replica_.discard_undecided_close();
+  // A lost term may have replaced them. A fence or seal would then give a wrong offset, and a change of
+  // members would hide the loss behind intact copies.
+  if (!has_every_commit()) replica_.discard_undecided_commands(term_);
   replica_.accept_term(term_);
   replica_.set_integrity(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
   return true;

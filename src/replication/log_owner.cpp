@@ -56,7 +56,9 @@ void LogOwner::run_update(bool is_tick) {
 void LogOwner::observe_commits() {
   const HeldLog* log = find_log();
   if (log) {
-    batches_.advance_committed_position(log->get_table().get_position());
+    // A lost fence may have made the adopted batches void.
+    if (!log->get_consensus().may_lack_entries())
+      batches_.advance_committed_position(log->get_table().get_position());
     is_established_ = is_established_ || log->get_replica().is_established();
     commit_probe_.observe_commits(log->get_replica());
   }

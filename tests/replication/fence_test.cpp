@@ -417,6 +417,31 @@ TEST(FenceTest, ForcedRecoveryAtADeposedLeaderGivesNoOffset) {
   EXPECT_EQ(leader.log->answer_query(group.ownership, {}, QueryKind::kFence, {}), kUnknown);
 }
 
+TEST(FenceTest, UndecidedFenceAndTwoEmptyDisksGiveNoOffset) {
+  GroupFixture group;
+  group.cluster.get_process(0).is_paused = true;
+  for (int count = 0; count < 20; ++count) {
+    group.workload.query_process(group.cluster.get_process(2), group.ownership, QueryKind::kProbe);
+    group.cluster.run_for(Workload::kQueryInterval);
+  }
+  // The client reports no position, as if it had missed each acknowledgement.
+  const auto query_holder = [&] {
+    return group.cluster.get_log(2).answer_query(group.ownership, {}, QueryKind::kFence, {});
+  };
+  group.cluster.set_node_isolated(2, true);
+  ASSERT_EQ(query_holder(), kPending);
+  group.cluster.run_for(10ms);
+  group.cluster.restart_node(2);
+  group.cluster.get_process(0).is_paused = false;
+  ASSERT_TRUE(group.commit_order(100ms));
+
+  for (const std::size_t member : {0, 1}) group.restart_with_empty_disk(member);
+  group.cluster.fail_links(2);
+  group.cluster.set_node_isolated(2, false);
+  group.cluster.run_for(3s);
+  EXPECT_EQ(query_holder(), kUnknown);
+}
+
 TEST(FenceTest, LogThatBeganWithoutOneMemberSurvivesARestartOfEachOther) {
   for (const std::size_t erased_index : {0, 1}) {
     SCOPED_TRACE(erased_index);
