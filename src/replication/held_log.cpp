@@ -181,6 +181,7 @@ void HeldLog::run_update(bool is_tick) {
 }
 
 void HeldLog::run_tick() {
+  get_mutable_replica().free_retired_entries();
   const TimePoint now = context_.schedule.get_time();
   const Group& group = get_group();
   const Leader* leader = consensus_->find_leader();

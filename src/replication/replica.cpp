@@ -110,6 +110,12 @@ void Replica::append_entry(Entry entry) {
     retired_entries_.pop_front();
 }
 
+void Replica::free_retired_entries() {
+  constexpr std::ptrdiff_t kMaxCount = 1024;
+  retired_entries_.erase(retired_entries_.begin(),
+                         retired_entries_.begin() + std::min(kMaxCount, std::ssize(retired_entries_)));
+}
+
 void Replica::discard_uncommitted_entries() {
   entries_.resize(std::max(get_decided_index(), state_.accepted_end_index) - get_begin_index());
   mark_unsaved_from(get_end_index());

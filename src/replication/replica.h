@@ -81,6 +81,8 @@ class Replica {
   // Takes the entries of `predecessor`, which can then only be destroyed, and frees them as this replica
   // grows. Freeing a whole generation at once would stop every member for milliseconds.
   void retire_entries(Replica& predecessor) { retired_entries_ = std::move(predecessor.entries_); }
+  // Frees a bounded number of them, so that a log that has stopped growing does not keep them.
+  void free_retired_entries();
   // Ignores the part of `index` that exceeds the end.
   void advance_commit_index(std::uint64_t index);
   void advance_commit_index(const CommitHistory& history);
