@@ -76,3 +76,15 @@ Once the feed reported seals that record a loss, `destroy_drained_members` and `
 |---|---|
 | That of a dead owner, before its seal | Only stopping voters were replaced. One selection now serves orphaned and sealed logs, and a drain waits for both |
 | The drained node's own | It gives up its vote. Doing that at the start of the drain was rejected by reasoning: each commit would need two remote disks, and all clients a new group, just when handoffs run |
+
+## An old disk sealed an expired log again
+
+Review found it with three real nodes. The logs were sealed and expired, two disks were replaced in turn, and the third node returned with a disk from before the seals. The replaced disks had no
+tombstones, so the election succeeded and committed a seal that records a loss, at an index that already had another entry. The feed then failed for good, although every record was on disk.
+`OldDiskCannotSealALogAgainAfterItsTombstonesWereLost` reproduces the second seal. Only the chosen option was built.
+
+| Option | Result |
+|---|---|
+| Answer any offer of a log whose end the catalog knows with a sealed REDIRECT | Rejected: a member that only lags would retire a sealed log that still has resumable connections |
+| Ignore such an offer, or block the election as after an evicted tombstone | Rejected: the old disk's node would report an orphaned log for good, and `hst ctl recover` could then commit the same seal |
+| Let the election run. If it may lack entries and the catalog knows the log's end, write a tombstone instead of the seal | Chosen. Queries get *unknown*, as they would after the second seal, but no entry is committed. No format changes |

@@ -36,6 +36,15 @@ bool HeldLog::is_seal_due() const {
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
+std::optional<std::uint64_t> HeldLog::find_lost_seal_end_index() const {
+  if (table_.is_sealed() || !consensus_->may_lack_entries()) return std::nullopt;
+  // Repair restores a log's end_index on an empty disk, but not its tombstone.
+  for (const storage::LogDescription& description : context_.storage.get_catalog().list_logs()) {
+    if (description.log == id_ && description.end_index > 0) return description.end_index;
+  }
+  return std::nullopt;
+}
+
 bool HeldLog::is_movable() const {
   // New members would have intact copies, and thus hide a loss.
   if (consensus_->may_lack_entries() || !get_group().has_usable_quorum()) return false;
@@ -173,6 +182,7 @@ void HeldLog::run_update(bool is_tick) {
   }
   if (needs_leader()) seek_leader();
   consensus_->update_role(writer_.poll_synced_state());
+  if (find_lost_seal_end_index()) return;  // An append or an acknowledgement could commit a second seal.
   if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
   writer_.write_changes(get_mutable_replica());
   if (seal_monitor_) seal_monitor_->run_update(*consensus_);

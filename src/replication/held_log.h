@@ -34,6 +34,10 @@ class HeldLog {
     return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty() &&
            !table_.has_interrupted_sessions() && context_.schedule.get_time() >= min_expiry_time_;
   }
+  // Set if the log was sealed before, and an election has found no copy of that seal: an old disk has revived
+  // the generation among members that have lost their tombstones. The log must be retired without a further
+  // commit.
+  std::optional<std::uint64_t> find_lost_seal_end_index() const;
   bool is_seal_under_replicated() const {
     return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
                                   seal_monitor_->is_under_replicated(get_group()));

@@ -179,8 +179,12 @@ void LogRegistry::run_update(bool is_tick) {
   for (auto entry = logs_.begin(); entry != logs_.end();) {
     HeldLog& log = entry++->second;
     log.run_update(is_tick);
-    if (log.has_expired())
+    if (log.has_expired()) {
       retire_log(log, {log.get_replica().make_ended_generation(), log.get_table().get_sealed_end_index()});
+    } else if (const std::optional<std::uint64_t> end_index = log.find_lost_seal_end_index()) {
+      // This copy does not show which of the generation's entries are committed, so the history omits it.
+      retire_log(log, {log.get_generation(), end_index});
+    }
   }
 }
 

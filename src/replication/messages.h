@@ -206,7 +206,8 @@ struct Proposal {
 struct Redirect {
   static constexpr std::uint8_t kType = 15;
   Generation generation;
-  // Set if the log is sealed and its answers have expired. The history then includes `generation` itself.
+  // Set if the log is sealed and its answers have expired or are lost. After an expiry, the history includes
+  // `generation` itself.
   std::optional<std::uint64_t> sealed_end_index;
   HST_WIRE_FIELDS(generation, sealed_end_index)
 };

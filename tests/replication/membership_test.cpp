@@ -393,5 +393,34 @@ TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
 }
 
+TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
+  for (const bool has_later_order : {false, true}) {
+    SCOPED_TRACE(has_later_order);
+    GroupFixture group({.answer_retention = 10s});
+    TestCluster& cluster = group.cluster;
+    const sim::MemoryDisk::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
+    ASSERT_TRUE(!has_later_order || group.commit_order());
+    for (const std::size_t member : group.members) {
+      cluster.restart_node(member);
+      cluster.run_for(12s);
+    }
+    for (const std::size_t slot : {1, 2}) {
+      group.restart_with_empty_disk(group.members[slot]);
+      cluster.run_for(12s);
+      ASSERT_TRUE(group.wait_for_full_replication());
+    }
+    ASSERT_EQ(cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
+    cluster.event_callback = [](const std::string& text) {
+      EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
+    };
+    cluster.kill_node(0);
+    cluster.get_disk(0).restore_snapshot(snapshot);
+    cluster.restart_node(0);
+    cluster.run_for(5s);
+    EXPECT_TRUE(group.wait_for_full_replication()) << cluster.describe_statuses();
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  }
+}
+
 }  // namespace
 }  // namespace hst::replication_test

@@ -91,12 +91,12 @@ void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::Mem
                              .replica_count = options_.replica_count,
                              .answer_retention = options_.answer_retention,
                              .storage = {.segment_size = options_.segment_size}};
-  if (std::getenv("HST_TEST_TRACE") != nullptr) {
-    config.event_callback = [this, node_index](Incarnation log, const std::string& text) {
-      fmt::print("{} ms, node {}, log {:x}: {}\n", (now_ - TimePoint{1h}) / 1ms, node_index, log.get_value(),
-                 text);
-    };
-  }
+  config.event_callback = [this, node_index](Incarnation log, const std::string& text) {
+    if (event_callback) event_callback(text);
+    if (std::getenv("HST_TEST_TRACE") == nullptr) return;
+    fmt::print("{} ms, node {}, log {:x}: {}\n", (now_ - TimePoint{1h}) / 1ms, node_index, log.get_value(),
+               text);
+  };
   process.log = std::make_unique<ReplicatedLog>(*process.disk, std::move(config));
   process.incarnation = process.log->get_incarnation();
   process.log->attach_endpoint(process, Secret{static_cast<std::uint8_t>(node_index)}, now_);

@@ -99,6 +99,7 @@ class TestCluster {
 
   std::function<void(Process&, const OwnershipNotice&)> notice_callback;
   std::function<void(Process&)> commit_callback;
+  std::function<void(const std::string& text)> event_callback;
 
  private:
   friend struct Process;
