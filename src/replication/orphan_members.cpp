@@ -34,12 +34,14 @@ std::vector<MemberOption> list_orphan_options(Context& context, const std::vecto
     if (std::ranges::any_of(options, [&](const auto& option) { return option.member.name == member.name; }))
       return;
     MemberOption option = make_orphan_option(context, member, is_member);
-    if (option.suitability != Suitability::kUnusable) options.push_back(std::move(option));
+    if (option.suitability == Suitability::kUnusable) return;
+    const auto position =
+        std::ranges::upper_bound(options, option.suitability, {}, &MemberOption::suitability);
+    options.insert(position, std::move(option));
   };
   for (std::size_t slot = 0; slot < members.size(); ++slot)
     add_option(members[slot], !is_slot_reserved(members, slot));
   for (const Member& member : context.selected_members) add_option(member, /*is_member=*/false);
-  std::ranges::stable_sort(options, {}, &MemberOption::suitability);
   return options;
 }
 
