@@ -19,7 +19,7 @@ All implementations ran over one veth pair, with 10,000 connections and polling 
 
 The last row mostly measures the machine's stalls. In 14 consecutive trials of 1 s, AF_XDP passed at 130,000 orders/s (p99 3.1 ms, 6.7 us per order) and later failed at 60,000.
 We suspected veth's ring of 256 frames, but it dropped nothing in those trials. So twice the best peer is plausible, and these runs do not establish it.
-[performance.md](../docs/performance.md) has the published figures.
+[release-figures.md](release-figures.md#orders) has the published figures.
 
 ## Profile and limit
 

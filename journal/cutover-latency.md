@@ -1,7 +1,7 @@
 # The stall of a cutover
 
 **Problem.** In virtual time a handoff stalls orders for 0.3 ms. With real processes, `handoff_delay` p99 was 32.1 ms, no better
-than the best peer. All figures are single runs on the 32-core machine; docs/performance.md has the final ones.
+than the best peer. All figures are single runs on the 32-core machine; [release-figures.md](release-figures.md) has the final ones.
 
 | Change | p50 | p99 |
 |---|---|---|

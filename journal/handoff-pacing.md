@@ -14,7 +14,7 @@ The first guess for `handoff_cpu` was the key schedule. It was wrong: libcrypto 
 
 ## Options
 
-Single runs on the machine of docs/performance.md. Every row after the first also has fewer repetitions on clean paths, a separate
+Single runs on the machine of [release-figures.md](release-figures.md). Every row after the first also has fewer repetitions on clean paths, a separate
 change. The variants differ only in `kBurstIntervalSeconds` and `kMinBatchInterval`.
 
 | Design | `background_latency`, 1.65 ms without handoffs | 667 handoffs take | `handoff_cpu` at 2,000/s | Unpaced |

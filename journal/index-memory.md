@@ -31,4 +31,4 @@ We had blamed the asynchronous removal, which ran beside the preparation of the 
   segment, and the new spare follows the removal of the old one.
 - `append()` split batches at `segment_size`, although a small `retention_size` lowers the real segment size.
 
-The CPU costs of the index file, of releasing reused buffers and of the shorter heap trim interval were measured only together, in docs/performance.md.
+The CPU costs of the index file, of releasing reused buffers and of the shorter heap trim interval were measured only together, in [release-figures.md](release-figures.md).

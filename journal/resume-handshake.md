@@ -21,7 +21,7 @@ the member had no key for them yet, and a probe repeated them. With the order co
 
 **Handshakes on the loop.** At 80% of capacity, with 667 connections on the lost gateway, p99 was still 267 to 298 ms. A profile showed TLS accepts: 340 us each with warm caches,
 about 700 us between orders, so 230 ms on each of the two members' loops. The client's side costs 830 us. Accepts now run on up to three worker threads, four tasks each;
-the rest wait in the endpoint, which can shed them. Runs on 8 cores could not show the gain, because the clients saturated the machine; docs/performance.md has the 32-core figure.
+the rest wait in the endpoint, which can shed them. Runs on 8 cores could not show the gain, because the clients saturated the machine; [release-figures.md](release-figures.md) has the 32-core figure.
 
 ## The handshake beside the fence
 

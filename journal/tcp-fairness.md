@@ -23,7 +23,7 @@ to a sender with a large backlog, because the jitter of a busy host makes random
 | A model of CUBIC without a timeout as the competitor | It stalled after losing a whole window, and HST seemed to take 1,094 times its share. With a timeout: 0.97, 0.60 and 1.00 times, in queues of 5, 30 and 120 ms |
 | Alone in a 240 ms queue at 10% loss | An older fault: the window jumped to the best round's size, which included the queue, and so each jump was higher, up to ten times the path's capacity. Growth of at most 4/3 per round ended the 527 overflows and raised the delivery from 0.80 to 0.85 |
 
-[performance.md](../docs/performance.md#sharing-a-queue-with-tcp) has the final figures.
+[release-figures.md](release-figures.md#sharing-a-queue-with-tcp) has the final figures.
 
 ## Redundancy
 
