@@ -79,6 +79,7 @@ async def damage_running_holder(group: LaggingGroup, fault: str) -> None:
     """The holder's disk fails under its process, and the owner crashes with an intact disk."""
     disk = group.injectors[group.holder].disk
     if fault == "write_error":
+        group.injectors[group.holder].log_reader.has_write_fault = True
         resource.prlimit(group.cluster.processes[group.holder].pid, resource.RLIMIT_FSIZE, (0, 0))
     elif fault == "deleted":
         erase_log(disk)

@@ -104,11 +104,14 @@ class FaultInjector:
         """The node must not acknowledge what it cannot log. It is killed unless it exits within 3 s."""
         with self.record_fault("kill", "write_error"):
             process = self.cluster.processes.pop(self.node)
+            self.log_reader.has_write_fault = True
             resource.prlimit(process.pid, resource.RLIMIT_CORE, (0, 0))
             resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
             with suppress(TimeoutError):
                 await asyncio.wait_for(process.wait(), 3)
             await stop_process(process)
+            async with self.log_reader.lock:
+                self.log_reader.has_write_fault = False
             await self.restart_node(planned.duration_s)
 
     async def pause_node(self, planned: PlannedFault) -> None:

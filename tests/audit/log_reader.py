@@ -11,7 +11,7 @@ from .cluster import REPAIR_TIMEOUT_S, Cluster
 from .record import Delivery, get_tag
 
 MISSED_ENTRY_PATTERN = re.compile(
-    "until repair copies them|is not sealed|only its group knows|is behind its log|cannot write to"
+    "until repair copies them|is not sealed|only its group knows|is behind its log"
 )
 LINE_PATTERN = re.compile(
     r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
@@ -47,6 +47,7 @@ class LogReader:
         self.node = node
         self.lock = asyncio.Lock()  # Held while the log is read or damaged.
         self.is_damaged = False
+        self.has_write_fault = False
         self.last_timestamp = ""
         self.last_stderr = ""
 
@@ -115,4 +116,5 @@ class ReplicatedLogReader(LogReader):
             await self.collect_deliveries()
 
     def may_be_incomplete(self, stderr: str) -> bool:
-        return self.is_damaged or is_awaiting_repair(stderr)
+        is_write_fault_reported = self.has_write_fault and "cannot write to" in stderr
+        return self.is_damaged or is_write_fault_reported or is_awaiting_repair(stderr)
