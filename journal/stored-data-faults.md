@@ -12,7 +12,11 @@
 | **Each node reports when its expiry was due, and a time in the future voids it** | Kept. It changes no stored index, and works while the wrong clock lasts |
 
 The time must be durable before the segment goes, also on a full disk, so it is the name of an empty file. That name also holds the segment's number, which exposed a second fault
-of the same kind: deleting the oldest segments by hand looked like expiry. A clock that is *behind* while a node's oldest segment is written still makes that segment expire early.
+of the same kind: deleting the oldest segments by hand looked like expiry.
+
+A clock that is *behind* while a segment is written gives a due time in the past, so that rule missed it: review lost 1,000 of 1,000 bytes this way. Retention now reads the creation time of
+each log's last entry before it removes a segment for its age, and the same case keeps all 1,000 bytes. Two options were rejected on paper. Raising the batches' times would weaken recovery's
+comparison with the file's change time. Checking a report against the age of the receiver's own copy would make holders restore each other's copies without end.
 
 ## Another cluster's directory
 
