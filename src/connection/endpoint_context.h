@@ -97,8 +97,7 @@ struct EndpointContext {
   PacketCipher cipher;
   Scheduler scheduler;
   std::function<void()> wakeup_callback;
-  TimePoint peer_overload_time = kImmediately;  // When a peer link last reported a queue delay.
-  std::size_t closing_count = 0;                // Connections that are repeating their CLOSE.
+  std::size_t closing_count = 0;  // Connections that are repeating their CLOSE.
 
   std::vector<LinkDatagram> link_datagrams;  // From the packet being handled.
   std::deque<CleartextDatagram> cleartext_datagrams;
