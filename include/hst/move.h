@@ -49,7 +49,6 @@ enum class MoveCause : std::uint8_t {
   kRebalance,    // `hst ctl rebalance`.
   kConvergence,  // The session was not on its account's gateway.
   kAccount,      // Another gateway owns the account's state, and has sessions of it.
-  kOverload,     // The gateway stayed overloaded for overload_timeout.
 };
 
 // The result of one session's move.

@@ -35,8 +35,6 @@ struct ServerSettings {
   std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
-  // A gateway whose orders queue for this long hands accounts to gateways with room.
-  Duration overload_timeout = std::chrono::milliseconds{500};
   // The names in the kClient certificates that may issue control requests and read the feed.
   std::vector<std::string> operators{std::string{kOperatorName}};
   // Those that may only read the feed.

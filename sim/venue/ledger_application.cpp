@@ -162,8 +162,8 @@ std::unique_ptr<Account> LedgerApplication::restore_account(const SavedAccount& 
 }
 
 void LedgerApplication::handle_move_report(const MoveReport& report) {
-  static constexpr std::array kCauseNames = {"admission",   "drain",   "request", "rebalance",
-                                             "convergence", "account", "overload"};
+  static constexpr std::array kCauseNames = {"admission", "drain",       "request",
+                                             "rebalance", "convergence", "account"};
   ++history_.coverage[fmt::format("venue move by {}: {}", kCauseNames[static_cast<std::size_t>(report.cause)],
                                   report.outcome ? to_string(*report.outcome) : "no attempt")];
   if (report.cause != MoveCause::kDrain || report.outcome != HandoffOutcome::kCommitted) return;

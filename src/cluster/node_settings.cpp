@@ -53,7 +53,6 @@ ServerSettings read_server_settings(const TomlValue& table) {
     settings.max_account_connections = value->as_integer(1, 2'000'000);
   read_size(table, "max_account_buffered_bytes", settings.max_account_buffered_bytes, 4096, 1024 * kGibibyte);
   read_timeout(table, "convergence_delay", settings.convergence_delay);
-  read_timeout(table, "overload_timeout", settings.overload_timeout);
   if (const auto value = table.find("operators")) {
     settings.operators.clear();
     for (const TomlValue& name : value->as_list()) settings.operators.push_back(name.as_string());

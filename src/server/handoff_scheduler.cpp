@@ -9,6 +9,8 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
+// The handshakes with this many members take about 30 ms of CPU time.
+constexpr std::size_t kMaxSmallClusterSize = 32;
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
 
@@ -19,7 +21,19 @@ void run_callbacks(HandoffScheduler::Callbacks& callbacks, SessionHost& host, co
 }  // namespace
 
 HandoffScheduler::HandoffScheduler(const Context& context, TargetSelector& targets)
-    : context_(context), targets_(targets), check_timer_(context.timers, [this] { check_requests(); }) {}
+    : context_(context), targets_(targets), check_timer_(context.timers, [this] { check_requests(); }) {
+  start_timer_.set_timeout({});
+}
+
+// In a small cluster, no handoff needs to wait for a handshake.
+void HandoffScheduler::open_initial_links() {
+  const auto& members = context_.directory.get_state().members;
+  if (members.size() > kMaxSmallClusterSize) return;
+  for (const ClusterNode& member : members) {
+    if (member.role == NodeRole::kGateway && member.name != context_.self.name)
+      context_.endpoint.open_peer_link(member.to_handoff_target(), /*sends_keepalives=*/false);
+  }
+}
 
 void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan,
                                     TimePoint scheduled_time, Callback callback) {
@@ -195,7 +209,7 @@ const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, cons
   }
   // A handshake for each connection would prolong both the moves and the overload.
   const ClusterNode* substitute = targets_.find_substitute(host.state.account, plan);
-  return substitute != nullptr || plan.is_optional() ? substitute : gateway;
+  return substitute != nullptr ? substitute : gateway;
 }
 
 void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway) {

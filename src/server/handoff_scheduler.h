@@ -94,6 +94,7 @@ class HandoffScheduler {
   const ClusterNode* select_target(const SessionHost& host, const Request& request) const;
   void start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway);
   void check_requests();
+  void open_initial_links();
   void check_request(SessionHost& host, Request& request);
   void check_attempt(SessionHost& host, Request& request);
   // Removes the request of `host`.
@@ -104,6 +105,7 @@ class HandoffScheduler {
   std::map<ConnectionHandle, Request> requests_;
   std::deque<ConnectionHandle> queue_;  // It may contain requests that have finished.
   Timer check_timer_;
+  Timer start_timer_{context_.timers, [this] { open_initial_links(); }};
 };
 
 }  // namespace hst::server

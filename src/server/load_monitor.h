@@ -6,7 +6,7 @@
 
 namespace hst::server {
 
-// Knows how long orders wait at this node, and whether it has room for more (protocol.md, "Shedding").
+// Knows how long orders wait at this node, and whether it has room for more (protocol.md, "Room").
 class LoadMonitor {
  public:
   // Eight full rounds of the endpoint's scheduler. A burst, or a wait for a core, seldom takes longer.
@@ -20,7 +20,6 @@ class LoadMonitor {
     if (delay > kMaxDelayWithRoom) room_time_ = now + kRecoveryTime;
   }
 
-  Duration get_delay() const { return delay_; }
   bool has_room(TimePoint now) const { return now >= room_time_; }
   // For a source. It exceeds kMaxDelayWithRoom unless has_room().
   Duration get_reported_delay(TimePoint now) const {

@@ -4,7 +4,6 @@
 
 #include "server/account_keeper.h"
 #include "server/event_router.h"
-#include "server/load_shedder.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
 
@@ -107,7 +106,6 @@ class Server::Implementation {
   server::Drainer drainer{context, scheduler, targets};
   server::AccountKeeper accounts{context, runner, scheduler, drainer};
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
-  server::LoadShedder shedder{context, scheduler, drainer};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
   server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
@@ -224,7 +222,6 @@ void Server::run_due_work() {
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
   parts.load.add_delay(get_time(), parts.endpoint.get_queue_delay() + parts.runner.get_backlog_delay());
-  parts.shedder.check_load();
   parts.scheduler.start_attempts();
   parts.operations.report_finished_operations();
   parts.control.run_due_work();

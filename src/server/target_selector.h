@@ -18,11 +18,10 @@ struct MovePlan {
   bool allows_fallback() const { return cause != MoveCause::kRebalance && cause != MoveCause::kConvergence; }
   // Whether the session is to stay on its target.
   bool pins_session() const {
-    return cause == MoveCause::kRequest || cause == MoveCause::kOverload ||
-           (cause == MoveCause::kDrain && !targets.empty());
+    return cause == MoveCause::kRequest || (cause == MoveCause::kDrain && !targets.empty());
   }
   // Nobody has asked for such a move, so it needs a target with room.
-  bool is_optional() const { return cause == MoveCause::kConvergence || cause == MoveCause::kOverload; }
+  bool is_optional() const { return cause == MoveCause::kConvergence; }
   // Otherwise the originator repeats the request at its own pace.
   bool allows_retries() const { return !is_optional() && cause != MoveCause::kAccount; }
 
