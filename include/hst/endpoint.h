@@ -40,7 +40,6 @@ struct HandoffTarget {
   std::string name;              // The name in the target's certificate; empty accepts any cluster server.
   SocketAddress peer_address;    // Where this server reaches the target.
   SocketAddress public_address;  // Where the client reaches the target.
-  Duration max_queue_delay = Duration::max();  // A target that reports more counts as refusing.
 };
 
 enum class PeerLinkState : std::uint8_t { kClosed, kOpening, kOpen };
@@ -186,16 +185,12 @@ class Endpoint {
 
   // Starts to move a server connection. Data flows until FreezeRequested. One attempt runs at a time.
   Status start_handoff(ConnectionHandle handle, const HandoffTarget& target);
-  // Whether another handoff or peer link would keep the queues short. A caller with many handoffs waits while
-  // it is false, and asks again in each iteration. start_handoff() itself never waits.
-  bool has_handoff_credit() const;
   // Answers FreezeRequested. Returns kInvalidState if the attempt of `epoch` has ended, or if a deferred
   // acknowledgement is missing. It includes record_checkpoint(), which also counts if the attempt aborts.
   Status freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state);
   // Votes to abort. A frozen connection may still commit; HandoffFinished tells.
   Status cancel_handoff(ConnectionHandle handle);
-  // The source is told the greater of get_queue_delay() and `min_queue_delay`, such as the application's own.
-  Status accept_handoff(ConnectionHandle handle, Duration min_queue_delay = {});
+  Status accept_handoff(ConnectionHandle handle);
   Status refuse_handoff(ConnectionHandle handle, const Reason& reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.
   // Without `sends_keepalives` it sends nothing between handoffs, like a link that a handoff has opened.
@@ -217,8 +212,8 @@ class Endpoint {
   bool is_delivery_stalled() const;
   // How long the datagrams of established connections have recently waited. Zero without overload.
   Duration get_queue_delay() const;
-  // The median of the delays that the replicated store's peers report for their sockets. Zero without peers.
-  Duration get_peer_queue_delay() const;
+  // When another server last reported that it waits for a core. TimePoint::min() if none has.
+  TimePoint get_peer_overload_time() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is

@@ -1,7 +1,6 @@
 #include "loadtest/runner/run_command.h"
 
 #include <absl/time/time.h>
-#include <sched.h>
 
 #include <thread>
 
@@ -22,7 +21,6 @@ struct RunOptions {
   std::filesystem::path output_directory;
   std::filesystem::path data_directory;
   bool is_json = false;
-  bool has_default_scheduling = false;
   std::filesystem::path hosts_path;
   std::optional<std::uint64_t> host_index;
   Coordination coordination;
@@ -41,14 +39,8 @@ WallTime parse_start_time(const std::string& text) {
   return absl::ToChronoTime(time);
 }
 
-std::size_t count_allowed_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
-}
-
 HostPlan plan_single_host(const scenario::Scenario& scenario, PortReservation& ports) {
-  const Host host{.core_count = count_allowed_cores()};
+  const Host host{.core_count = std::max(1U, std::thread::hardware_concurrency())};
   return plan_host(scenario, {host}, 0, [&](std::size_t) { return ports.reserve_address(); });
 }
 
@@ -75,11 +67,6 @@ RunConfig make_run_config(const RunOptions& options, PortReservation& ports) {
   config.scenario.seed = options.seed.value_or(config.scenario.seed);
   config.plan =
       has_hosts ? plan_listed_host(config.scenario, options) : plan_single_host(config.scenario, ports);
-  if (options.has_default_scheduling) {
-    config.plan.node_nice_increment = 0;
-    config.plan.core_partition.reset();
-    config.plan.has_core_per_shard = false;
-  }
   if (has_hosts) config.coordination = options.coordination;
   if (config.output_directory.empty()) config.output_directory = "output" / options.scenario_path.stem();
   if (config.data_directory.empty()) config.data_directory = config.output_directory;
@@ -161,8 +148,6 @@ Examples:
                   {"--data-directory", &options->data_directory,
                    "Cluster file, delivery logs and process logs; default: the output directory"},
                   {"--json", &options->is_json, "Print the report as JSON"},
-                  {"--default-scheduling", &options->has_default_scheduling,
-                   "Set no process's priority or cores, even on a saturated machine"},
                   {"--hosts", &options->hosts_path, "Hosts file, to run on several machines"},
                   {"--host-index", &options->host_index, "This machine's index in the hosts file, from 0"},
                   {"--credentials", &coordination.credentials_directory,

@@ -51,8 +51,6 @@ class Analysis {
     add_failover_delays();
     add_timeline();
     result_.values["all failed terminals"] = static_cast<double>(record_.history.failure_count);
-    result_.values["all handoffs"] =
-        static_cast<double>(std::ranges::count(record_.history.moves, true, &MoveRecord::is_committed));
     result_.values["all unanswered orders"] = static_cast<double>(record_.history.unanswered_count);
     return std::move(result_);
   }
@@ -149,19 +147,13 @@ class Analysis {
         times.push_back(move.end_time - record_.drain_time);
     }
     if (times.empty()) return;
-    std::vector<Duration>& latencies = result_.latencies["drain excess_latency"];
-    const TimePoint end_time = record_.drain_time + std::ranges::max(times);
-    for (const TerminalRecord& terminal : terminals_) {
-      for (const OrderRecord& order : terminal.orders) {
-        if (order.scheduled_time >= record_.drain_time && order.scheduled_time < end_time)
-          latencies.push_back(get_excess_latency(terminal, order));
-      }
-    }
     result_.values["drain s until 99% moved"] = to_seconds(compute_percentile(times, 99));
     result_.values["drain s until all moved"] = to_seconds(std::ranges::max(times));
     const auto begin = std::ranges::lower_bound(record_.samples, record_.drain_time, {}, &LoadSample::time);
-    const auto end = std::min(std::ranges::lower_bound(record_.samples, end_time, {}, &LoadSample::time),
-                              record_.samples.end() - 1);
+    const auto end =
+        std::min(std::ranges::lower_bound(record_.samples, record_.drain_time + std::ranges::max(times), {},
+                                          &LoadSample::time),
+                 record_.samples.end() - 1);
     const auto compute_cost = [&](auto get_count) {
       const double earlier_count = get_count(*begin) - get_count(*(begin - 1));
       return (get_count(*end) - get_count(*begin) - earlier_count * static_cast<double>(end - begin)) /
@@ -212,17 +204,11 @@ class Analysis {
         compute_recovery_time(fault.end.time, [](const TerminalRecord&) { return true; });
     if (record_.was_on_slow_gateway.empty()) return;
     for (const bool is_slow : {true, false}) {
-      const TerminalFilter filter = [&](const TerminalRecord& terminal) {
-        return record_.was_on_slow_gateway[terminal.index] == is_slow;
-      };
-      const std::string_view name = is_slow ? "the slow gateway's" : "the other";
-      result_.values[fmt::format("recovery s of {} terminals", name)] =
-          compute_recovery_time(fault.begin.time, filter);
-      double& worst_p99 = result_.values[fmt::format("worst p99 ms of {} terminals", name)];
-      for (const std::vector<Duration>& latencies : group_latencies(filter)) {
-        if (!latencies.empty())
-          worst_p99 = std::max(worst_p99, to_milliseconds(compute_percentile(latencies, 99)));
-      }
+      result_
+          .values[fmt::format("recovery s of {} terminals", is_slow ? "the slow gateway's" : "the other")] =
+          compute_recovery_time(fault.begin.time, [&](const TerminalRecord& terminal) {
+            return record_.was_on_slow_gateway[terminal.index] == is_slow;
+          });
     }
   }
 

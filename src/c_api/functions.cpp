@@ -196,7 +196,7 @@ hst_status hst_cancel_handoff(hst_endpoint* endpoint, hst_connection connection)
 }
 
 hst_status hst_accept_handoff(hst_endpoint* endpoint, hst_connection connection) {
-  return call_method(endpoint, connection, &Endpoint::accept_handoff, Duration{});
+  return call_method(endpoint, connection, &Endpoint::accept_handoff);
 }
 
 hst_status hst_refuse_handoff(hst_endpoint* endpoint, hst_connection connection, const char* reason) {

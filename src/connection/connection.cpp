@@ -290,6 +290,8 @@ void Connection::receive_packet(const Packet& packet) {
   const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
+  if (group_.profile.is_peer_link && stream_.get_peer_queue_delay() > 0s)
+    context_.peer_overload_time = context_.now;
   // A peer that only repeats its requests may be cut off in one direction, unless it reports a delay.
   if (stream_.get_latest_rtt() != earlier_rtt) {
     failure_detector_.record_answer(context_.now, silence);

@@ -97,7 +97,8 @@ struct EndpointContext {
   PacketCipher cipher;
   Scheduler scheduler;
   std::function<void()> wakeup_callback;
-  std::size_t closing_count = 0;  // Connections that are repeating their CLOSE.
+  TimePoint peer_overload_time = kImmediately;  // When a peer link last reported a queue delay.
+  std::size_t closing_count = 0;                // Connections that are repeating their CLOSE.
 
   std::vector<LinkDatagram> link_datagrams;  // From the packet being handled.
   std::deque<CleartextDatagram> cleartext_datagrams;

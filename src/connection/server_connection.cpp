@@ -420,7 +420,7 @@ Status ServerConnection::check_handoff_start() const {
   return std::holds_alternative<Owning>(state_) && !is_exempt ? Status::kOk : Status::kInvalidState;
 }
 
-void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const HandoffTarget& target) {
+void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address) {
   last_epoch_ = get_next_attempt().epoch;
   const OfferMessage offer{
       .secret = channel_->derive_offer_secret(last_epoch_),
@@ -431,8 +431,8 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Han
       .application_protocol = context_.config.application_protocol,
       .state_version = context_.config.state_version,
   };
-  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), context_.handoff_credit, last_epoch_,
-                                           target, channel_->get_peer_address(), offer);
+  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target_address,
+                                           channel_->get_peer_address(), offer);
 }
 
 // An early vote costs a message, and keeps the target from aborting until the source's log has committed.
@@ -462,14 +462,14 @@ Status ServerConnection::cancel_handoff() {
   return apply_input<Leaving>(std::mem_fn(&SourceHandoff::cancel));
 }
 
-Status ServerConnection::accept_handoff(Duration min_queue_delay) {
+Status ServerConnection::accept_handoff() {
   if (std::holds_alternative<Resuming>(state_))
     return apply_input<Resuming>(
         [&](ResumeAcceptor& acceptor) { acceptor.accept(stream_.get_send_buffer()); });
   return apply_input<Arriving>([&](TargetHandoff& target) {
     const LogGroup* group = context_.find_local_group();
     return target.accept({get_route(), make_ticket(), group == nullptr ? LogGroup{} : *group,
-                          std::max(context_.queue_delay, min_queue_delay)});
+                          stream_.get_handoff_queue_delay()});
   });
 }
 

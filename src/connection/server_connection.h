@@ -62,10 +62,10 @@ class ServerConnection final : public Connection {
   Status check_handoff_start() const;
   ConnectionEpoch get_next_attempt() const { return {id_, Epoch{last_epoch_.get_value() + 1}}; }
   // Requires that check_handoff_start() is kOk.
-  void start_handoff(std::unique_ptr<PeerSender> peer, const HandoffTarget& target);
+  void start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address);
   Status freeze(Epoch epoch, ByteView application_state);
   Status cancel_handoff();
-  Status accept_handoff(Duration min_queue_delay);
+  Status accept_handoff();
   Status refuse_handoff(const Reason& reason);
 
   // --- Peer links ---

@@ -26,7 +26,7 @@ void Dispatcher::update_queue_delay() {
 void Dispatcher::advance_time(TimePoint now) {
   context_.now = std::max(context_.now, now);
   update_queue_delay();
-  context_.handoff_credit.advance_time(context_.now, context_.queue_delay);
+  context_.handoff_credit.advance_time(context_.now);
   // Only liveness applies here, before any queued packet is read. Retransmissions and handoff timeouts wait
   // for poll_transmit, because those packets may make them unnecessary.
   while (context_.scheduler.get_next_deadline() <= context_.now) {

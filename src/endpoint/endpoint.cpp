@@ -177,13 +177,10 @@ Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& tar
   return implementation_->call_server(handle, [&](ServerConnection& source) {
     if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;
     source.start_handoff(
-        implementation_->get_peer_router().open_sender(target, source.get_next_attempt(), handle), target);
+        implementation_->get_peer_router().open_sender(target, source.get_next_attempt(), handle),
+        target.public_address);
     return Status::kOk;
   });
-}
-
-bool Endpoint::has_handoff_credit() const {
-  return implementation_->get_context().handoff_credit.is_available();
 }
 
 Status Endpoint::freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state) {
@@ -194,8 +191,8 @@ Status Endpoint::cancel_handoff(ConnectionHandle handle) {
   return implementation_->call_server(handle, &ServerConnection::cancel_handoff);
 }
 
-Status Endpoint::accept_handoff(ConnectionHandle handle, Duration min_queue_delay) {
-  return implementation_->call_server(handle, &ServerConnection::accept_handoff, min_queue_delay);
+Status Endpoint::accept_handoff(ConnectionHandle handle) {
+  return implementation_->call_server(handle, &ServerConnection::accept_handoff);
 }
 
 Status Endpoint::refuse_handoff(ConnectionHandle handle, const Reason& reason) {
@@ -229,8 +226,8 @@ bool Endpoint::is_delivery_stalled() const { return implementation_->get_context
 
 Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }
 
-Duration Endpoint::get_peer_queue_delay() const {
-  return implementation_->get_peer_router().get_median_queue_delay();
+TimePoint Endpoint::get_peer_overload_time() const {
+  return implementation_->get_context().peer_overload_time;
 }
 
 void Endpoint::report_socket_overflow() { implementation_->report_socket_overflow(); }

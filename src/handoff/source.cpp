@@ -5,21 +5,17 @@
 
 namespace hst::core {
 
-SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, HandoffCredit& credit,
-                             Epoch epoch, const HandoffTarget& target, const SocketAddress& client_address,
+SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
+                             const SocketAddress& target_address, const SocketAddress& client_address,
                              const OfferMessage& offer)
     : host_(host),
       peer_(std::move(peer)),
-      credit_(credit),
-      source_rtt_(offer.client_rtt),
       machine_(epoch),
       sender_(*peer_, host.get_stream()),
-      prepare_{
-          .epoch = epoch,
-          .target_address = select_public_address(host.get_config(), target.public_address, client_address)},
+      prepare_{.epoch = epoch,
+               .target_address = select_public_address(host.get_config(), target_address, client_address)},
       client_capabilities_(offer.client.capabilities),
-      client_address_(client_address),
-      max_queue_delay_(target.max_queue_delay) {
+      client_address_(client_address) {
   host_.trace_transition({.epoch = epoch,
                           .machine = SourceTable::kName,
                           .from_state = "idle",
@@ -31,17 +27,12 @@ SourceHandoff::SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer
 
 void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
   if (const auto* accept = std::get_if<AcceptMessage>(&body)) {
-    if (accept->queue_delay > max_queue_delay_ && get_state() == kOffering) {
-      peer_->send_vote(Vote::kAborted);
-      apply_trigger(Trigger::kRefuse, {ReasonCode::kOverloaded, "the target is overloaded"});
-      return;
-    }
     prepare_.target_route = accept->target_route;
     prepare_.target_ticket = accept->target_ticket;
     if (!accept->target_group.members.empty() && client_capabilities_.contains(Capability::kLogGroups))
       target_group_ = {prepare_.epoch,
                        select_member_addresses(host_.get_config(), accept->target_group, client_address_)};
-    host_.get_stream().set_handoff_queue_delay(std::max(accept->queue_delay, credit_.get_path_delay()));
+    host_.get_stream().set_handoff_queue_delay(accept->queue_delay);
     apply_trigger(Trigger::kAccept);
   } else if (const auto* refusal = std::get_if<RefuseMessage>(&body)) {
     apply_trigger(Trigger::kRefuse, refusal->reason);
@@ -58,10 +49,8 @@ void SourceHandoff::handle_target_message(const PeerMessage::Body& body) {
 void SourceHandoff::handle_client_frames(const Packet& packet) {
   for (const Frame& frame : packet.frames) {
     const auto* ready = std::get_if<ReadyFrame>(&frame);
-    if (ready != nullptr && ready->epoch == machine_.get_epoch() && apply_trigger(Trigger::kReady)) {
+    if (ready != nullptr && ready->epoch == machine_.get_epoch() && apply_trigger(Trigger::kReady))
       consent_ = *ready;
-      credit_.add_rtt_sample(source_rtt_, ready->target_rtt);
-    }
     const auto* vote = std::get_if<VoteFrame>(&frame);
     if (vote != nullptr && vote->epoch == machine_.get_epoch() && is_outcome(vote->vote)) {
       apply_trigger(to_trigger(vote->vote), "the client reported the target's abort");

@@ -1,9 +1,7 @@
 #pragma once
 
-#include "handoff/credit.h"
 #include "handoff/state_machine.h"
 #include "handoff/state_sender.h"
-#include "hst/endpoint.h"
 
 namespace hst::core {
 
@@ -12,8 +10,9 @@ class SourceHandoff {
  public:
   using enum SourceTable::State;
 
-  SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, HandoffCredit& credit, Epoch epoch,
-                const HandoffTarget& target, const SocketAddress& client_address, const OfferMessage& offer);
+  SourceHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, Epoch epoch,
+                const SocketAddress& target_address, const SocketAddress& client_address,
+                const OfferMessage& offer);
 
   void handle_target_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
@@ -62,8 +61,6 @@ class SourceHandoff {
 
   HandoffHost& host_;
   std::unique_ptr<PeerSender> peer_;
-  HandoffCredit& credit_;
-  const Duration source_rtt_;
   StateMachine<SourceTable> machine_;
   StateSender sender_;
   Timeout timeout_;
@@ -72,7 +69,6 @@ class SourceHandoff {
   const Capabilities client_capabilities_;
   const SocketAddress client_address_;
   RepeatTimer prepare_timer_;
-  const Duration max_queue_delay_;
   bool is_client_involved_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;
   EarlyVote early_vote_ = EarlyVote::kNotRequested;

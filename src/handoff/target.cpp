@@ -13,11 +13,12 @@ TargetHandoff::TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer
     : host_(host),
       peer_(std::move(peer)),
       credit_(credit),
-      source_rtt_(offer.client_rtt),
+      handle_(host.get_handle()),
       machine_(epoch),
       activation_{.state_version = offer.state_version} {
+  credit_.grant_credit(handle_, offer.client_rtt, host_.get_endpoint_queue_delay());
   host_.get_stream().set_handoff_queue_delay(
-      std::max(credit_.get_path_delay(), host_.get_endpoint_queue_delay()));
+      std::max(credit_.get_queue_delay(), host_.get_endpoint_queue_delay()));
 }
 
 void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
@@ -32,6 +33,7 @@ void TargetHandoff::handle_source_message(const PeerMessage::Body& body) {
 }
 
 void TargetHandoff::handle_client_frames(const Packet& packet) {
+  credit_.handle_client_packet(handle_);
   const auto* vote = packet.find_frame<VoteFrame>();
   if (vote != nullptr && vote->epoch == machine_.get_epoch() && is_outcome(vote->vote)) {
     apply_trigger(to_trigger(vote->vote), "the client reported the source's abort");
@@ -64,7 +66,7 @@ bool TargetHandoff::import_chunk(const ChunkMessage& chunk) {
 void TargetHandoff::import_state(const StateMessage& message) {
   const TransferredState& state = message.state;
   is_state_provisional_ = message.is_provisional;
-  credit_.add_rtt_sample(source_rtt_, state.path.rtt);
+  credit_.complete_handoff(handle_, state.path.rtt);
   Stream& stream = host_.get_stream();
   if (!host_.can_commit()) {
     apply_trigger(Trigger::kRefuse, get_storage_refusal());

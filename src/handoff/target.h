@@ -11,8 +11,10 @@ class TargetHandoff {
  public:
   using enum TargetTable::State;
 
+  // The attempt holds a grant of `credit` until STATE arrives.
   TargetHandoff(HandoffHost& host, std::unique_ptr<PeerSender> peer, HandoffCredit& credit, Epoch epoch,
                 const OfferMessage& offer);
+  ~TargetHandoff() { credit_.remove_handoff(handle_); }
 
   void handle_source_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
@@ -50,7 +52,7 @@ class TargetHandoff {
   HandoffHost& host_;
   std::unique_ptr<PeerSender> peer_;
   HandoffCredit& credit_;
-  const Duration source_rtt_;
+  const ConnectionHandle handle_;
   StateMachine<TargetTable> machine_;
   Timeout source_vote_timeout_;
   bool is_state_provisional_ = false;  // See StateMessage.

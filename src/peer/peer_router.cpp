@@ -133,9 +133,7 @@ PeerLinkState PeerRouter::get_link_state(const HandoffTarget& target) const {
 
 std::unique_ptr<PeerSender> PeerRouter::open_sender(const HandoffTarget& target,
                                                     const ConnectionEpoch& attempt, ConnectionHandle source) {
-  const std::shared_ptr<Peer>& peer = get_target_peer(target);
-  context_.handoff_credit.take_credit();
-  return std::make_unique<Sender>(*this, peer, attempt, source);
+  return std::make_unique<Sender>(*this, get_target_peer(target), attempt, source);
 }
 
 const std::shared_ptr<PeerRouter::Peer>& PeerRouter::get_target_peer(const HandoffTarget& target) {
@@ -144,7 +142,6 @@ const std::shared_ptr<PeerRouter::Peer>& PeerRouter::get_target_peer(const Hando
   if (is_new) {
     peer = std::make_shared<Peer>(Peer{.is_target = true, .key = entry->first});
     connect_link(peer, peer->control_link);
-    context_.handoff_credit.take_credit(HandoffCredit::kLinkCost);
   }
   return peer;
 }
@@ -152,16 +149,6 @@ const std::shared_ptr<PeerRouter::Peer>& PeerRouter::get_target_peer(const Hando
 Duration PeerRouter::get_silence(const HandoffTarget& target) const {
   const auto entry = target_peers_.find({target.peer_address, target.name});
   return entry == target_peers_.end() ? 0s : entry->second->control_link->get_silence();
-}
-
-Duration PeerRouter::get_median_queue_delay() const {
-  std::vector<Duration> delays;
-  for (const auto& [handle, peer] : peers_by_link_) {
-    const bool is_store_link = peer->is_kept_alive && !peer->is_target && peer->control_link;
-    if (is_store_link) delays.push_back(peer->control_link->get_peer_queue_delay());
-  }
-  std::ranges::sort(delays);
-  return delays.empty() ? 0s : delays[delays.size() / 2];
 }
 
 ConnectionHandle PeerRouter::connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link) {
@@ -306,16 +293,22 @@ void PeerRouter::queue_offer(OfferQueue::Entry entry) {
   if (refuse_unacceptable_offer(entry)) return;
   // The equal text in the link's buffer does not outlive this call.
   entry.offer.application_protocol = context_.config.application_protocol;
+  if (offers_.is_empty()) backlog_timer_.start(context_.now);
   offers_.push_offer(entry);
 }
 
 void PeerRouter::start_due_arrivals() {
-  while (!offers_.is_empty() && context_.handoff_credit.is_available()) start_arrival(offers_.pop_offer());
+  // No server can prioritize or report a queue in the network, so only credit limits it.
+  if (context_.handoff_credit.is_path_congested(context_.queue_delay)) backlog_timer_.start(context_.now);
+  while (!offers_.is_empty() &&
+         (context_.handoff_credit.is_available() || context_.now >= backlog_timer_.get_deadline())) {
+    backlog_timer_.handle_accepted_offer(context_.now);
+    start_arrival(offers_.pop_offer());
+  }
 }
 
 void PeerRouter::start_arrival(const OfferQueue::Entry& entry) {
   if (refuse_unacceptable_offer(entry)) return;
-  context_.handoff_credit.take_credit();
   const auto& [link, attempt, offer] = entry;
   const std::shared_ptr<Peer>& peer = peers_by_link_.at(link);
   const ConnectionHandle handle = table_.allocate_handle();

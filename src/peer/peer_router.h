@@ -21,7 +21,6 @@ class PeerRouter final : public PeerNetwork {
   void probe_target_link(const HandoffTarget& target);
   PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
-  Duration get_median_queue_delay() const;
   void apply_peer_filter();
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
@@ -31,7 +30,11 @@ class PeerRouter final : public PeerNetwork {
     if (!context_.links.events.empty() || !context_.link_datagrams.empty()) dispatch_all();
     if (!offers_.is_empty()) start_due_arrivals();
   }
-  TimePoint get_deadline() const { return context_.handoff_credit.get_deadline(); }
+  TimePoint get_deadline() const {
+    return offers_.is_empty()
+               ? kNever
+               : std::min(context_.handoff_credit.get_deadline(), backlog_timer_.get_deadline());
+  }
 
   PeerLinkId open_link(const std::string& name, const SocketAddress& peer_address) override;
   void close_link(PeerLinkId link) override;
@@ -72,6 +75,7 @@ class PeerRouter final : public PeerNetwork {
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
   OfferQueue offers_;
+  BacklogTimer backlog_timer_;  // Valid while an offer is queued.
 };
 
 }  // namespace hst::core

@@ -4,7 +4,6 @@
 
 #include "hst/server.h"
 #include "server/attempt_history.h"
-#include "server/load_monitor.h"
 #include "server/server_metrics.h"
 #include "server/session_table.h"
 #include "server/timer.h"
@@ -30,7 +29,6 @@ struct Context {
   ServerMetrics& metrics;
   AttemptHistory& attempts;
   std::mt19937_64& random_generator;
-  const LoadMonitor& load;
   ReplicatedLog* replicated_log;  // May be null.
   AccountKeeper& accounts;
 };

@@ -103,7 +103,7 @@ void EventRouter::handle_offer(ConnectionHandle handle, const HandoffOffered& of
   SessionHost& host = add_host(handle, SessionPhase::kOffered);
   host.activation_cause = offer.is_resume ? ActivationCause::kResume : ActivationCause::kHandoff;
   context.accounts.handle_offer(host, offer);
-  context.endpoint.accept_handoff(handle, context.load.get_reported_delay(context.get_time()));
+  context.endpoint.accept_handoff(handle);
   if (offer.is_resume) record_resume(host, offer);
 }
 
@@ -159,12 +159,13 @@ void EventRouter::handle_activation(SessionHost& host) const {
   if (!host.session) return admission.move_to_gateway(host);
   reconciler.check_placement(host);
   drainer.handle_arrival();
+  scheduler.handle_arrival();
   runner.serve_session(host);
 }
 
 void EventRouter::handle_freeze_request(SessionHost& host, Epoch epoch) const {
   const std::optional<Bytes> state = host.phase == SessionPhase::kActive
-                                         ? runner.save_session(host, scheduler.get_plan(host).pins_session())
+                                         ? runner.save_session(host, scheduler.get_plan(host).is_deliberate())
                                          : std::nullopt;
   if (!state || context.endpoint.freeze(host.handle, epoch, *state) != Status::kOk) {
     context.endpoint.cancel_handoff(host.handle);

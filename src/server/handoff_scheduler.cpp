@@ -9,8 +9,9 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
-// The handshakes with this many members take about 30 ms of CPU time.
-constexpr std::size_t kMaxSmallClusterSize = 32;
+// A node with a core of its own opens its links to 600 gateways in this time.
+constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
+constexpr Duration kMaxDistantLinkWait = std::chrono::seconds{3};  // The same at a server RTT of 60 ms.
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
 
@@ -21,25 +22,13 @@ void run_callbacks(HandoffScheduler::Callbacks& callbacks, SessionHost& host, co
 }  // namespace
 
 HandoffScheduler::HandoffScheduler(const Context& context, TargetSelector& targets)
-    : context_(context), targets_(targets), check_timer_(context.timers, [this] { check_requests(); }) {
-  start_timer_.set_timeout({});
-}
-
-// In a small cluster, no handoff needs to wait for a handshake.
-void HandoffScheduler::open_initial_links() {
-  const auto& members = context_.directory.get_state().members;
-  if (members.size() > kMaxSmallClusterSize) return;
-  for (const ClusterNode& member : members) {
-    if (member.role == NodeRole::kGateway && member.name != context_.self.name)
-      context_.endpoint.open_peer_link(member.to_handoff_target(), /*sends_keepalives=*/false);
-  }
-}
+    : context_(context), targets_(targets), check_timer_(context.timers, [this] { check_requests(); }) {}
 
 void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan,
                                     TimePoint scheduled_time, Callback callback) {
   const auto [entry, is_new] = requests_.try_emplace(host.handle);
   Request& request = entry->second;
-  if (MovePlan{request.cause}.is_optional() || request.is_cancelled) {
+  if (request.cause == MoveCause::kConvergence || request.is_cancelled) {
     request.cause = plan->cause;
     request.scheduled_time = scheduled_time;
   }
@@ -55,8 +44,6 @@ void HandoffScheduler::cancel_requests(MoveCause cause) {
     // A request that another plan has joined continues for that plan alone.
     if (request.cause == cause) request.cause = request.plan->cause;
     if (request.plan->cause != cause) continue;
-    // An optional move that has started costs less to finish than to abort.
-    if (request.plan->is_optional() && request.stage == Stage::kAttempting) continue;
     request.is_cancelled = true;
     if (request.stage == Stage::kAttempting) context_.endpoint.cancel_handoff(handle);
   }
@@ -74,33 +61,30 @@ bool HandoffScheduler::has_attempts() const {
   });
 }
 
-// An admission node's handshakes pace its handoffs, and a logon that waited would only waste them.
-bool HandoffScheduler::can_start_attempt() const {
-  return !queue_.empty() &&
-         (context_.self.role == NodeRole::kAdmission || context_.endpoint.has_handoff_credit());
-}
-
 void HandoffScheduler::start_attempts() {
-  std::string last_account;
-  while (!queue_.empty()) {
-    const auto entry = requests_.find(queue_.front());
-    SessionHost* host = entry == requests_.end() ? nullptr : context_.sessions.find_host(entry->first);
-    // An account's state leaves with its first session, so the other sessions do not wait for credit.
-    if (host != nullptr && host->state.account != last_account && !can_start_attempt()) return;
-    queue_.pop_front();
-    if (host == nullptr) continue;
-    last_account = host->state.account;
-    process_request(*host, entry->second);
+  links_.collect_finished_handshakes();
+  for (int count = 0; count < kMaxStartsPerIteration; ++count) {
+    if (!handshake_queue_.empty() && links_.can_start_handshake()) {
+      process_first_request(handshake_queue_);
+    } else if (!queue_.empty()) {
+      process_first_request(queue_);
+    } else {
+      return;
+    }
   }
 }
 
 bool HandoffScheduler::probe_gateway(const ClusterNode& gateway) {
   const HandoffTarget target = gateway.to_handoff_target();
-  if (context_.endpoint.has_handoff_credit())
-    context_.endpoint.open_peer_link(target, /*sends_keepalives=*/false);
+  // With a full window of handshakes, the first attempt opens the link.
+  if (!links_.try_open_link(target)) return true;
   if (context_.endpoint.get_peer_link_state(target) != PeerLinkState::kOpen) return false;
   context_.endpoint.probe_peer_link(target);
   return true;
+}
+
+bool HandoffScheduler::can_start_attempt() const {
+  return !queue_.empty() || (!handshake_queue_.empty() && links_.can_start_handshake());
 }
 
 std::string HandoffScheduler::handle_outcome(const SessionHost& host, const HandoffFinished& event) {
@@ -141,11 +125,7 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
     // It concerns only this connection. The target may take the others.
     if (request.attempt_count > 1) request.retry_time = context_.get_time() + kRejectedStateRetryDelay;
   } else if (event.outcome == HandoffOutcome::kRefused) {
-    if (request.plan->is_optional() && event.reason_code == ReasonCode::kOverloaded) {
-      targets_.record_overload(request.target.name);
-    } else {
-      targets_.record_refusal(request.target.name, {event.reason_code, event.reason, event.retry_delay});
-    }
+    targets_.record_refusal(request.target.name, {event.reason_code, event.reason, event.retry_delay});
     queue_request(host.handle, request);
   } else if (event.outcome == HandoffOutcome::kAborted) {
     // Repeated attempts at the same target wait for the next check.
@@ -176,6 +156,12 @@ void HandoffScheduler::queue_request(ConnectionHandle handle, Request& request) 
   queue_.push_back(handle);
 }
 
+void HandoffScheduler::process_first_request(std::deque<ConnectionHandle>& queue) {
+  const auto entry = requests_.find(queue.front());
+  queue.pop_front();
+  if (entry != requests_.end()) process_request(*context_.sessions.find_host(entry->first), entry->second);
+}
+
 void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   if (is_expired(request) || (!request.plan->allows_retries() &&
                               (request.is_target_avoided || select_target(host, request) == nullptr))) {
@@ -197,24 +183,34 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   }
 }
 
+// A handshake for each connection would prolong both the drain and the overload. Handoffs over few links also
+// share their packets and commits. The PlacementReconciler completes the move when the overload has ended.
+const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
+                                                         const Request& request) const {
+  if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate()) return nullptr;
+  // Otherwise the targets may be the overloaded ones, or only distant.
+  const bool is_overloaded = context_.endpoint.get_queue_delay() > Duration{};
+  if (get_age(request) < (is_overloaded ? kMaxLinkWait : kMaxDistantLinkWait)) return nullptr;
+  return targets_.find_linked(host.state.account, *request.plan,
+                              request.is_target_avoided ? request.target.name : request.plan->avoided_target);
+}
+
 const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, const Request& request) const {
-  std::optional<MovePlan> retry_plan;
+  if (const ClusterNode* gateway = find_interim_target(host, request)) return gateway;
+  if (!request.is_target_avoided) return targets_.find_available(host.state.account, *request.plan);
   // A target that answers this node may still be unreachable for the client.
-  if (request.is_target_avoided) retry_plan.emplace(*request.plan).avoided_target = request.target.name;
-  const MovePlan& plan = retry_plan ? *retry_plan : *request.plan;
-  const ClusterNode* gateway = targets_.find_available(host.state.account, plan);
-  if (gateway == nullptr || !plan.allows_substitutes || context_.endpoint.get_queue_delay() == Duration{} ||
-      context_.endpoint.get_peer_link_state(gateway->to_handoff_target()) != PeerLinkState::kClosed) {
-    return gateway;
-  }
-  // A handshake for each connection would prolong both the moves and the overload.
-  const ClusterNode* substitute = targets_.find_substitute(host.state.account, plan);
-  return substitute != nullptr ? substitute : gateway;
+  MovePlan retry_plan = *request.plan;
+  retry_plan.avoided_target = request.target.name;
+  return targets_.find_available(host.state.account, retry_plan);
 }
 
 void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway) {
-  request.target = gateway.to_handoff_target();
-  if (request.plan->is_optional()) request.target.max_queue_delay = LoadMonitor::kMaxDelayWithRoom;
+  HandoffTarget target = gateway.to_handoff_target();
+  if (!links_.try_open_link(target)) {
+    request.stage = Stage::kQueued;
+    return handshake_queue_.push_back(host.handle);
+  }
+  request.target = std::move(target);
   if (const Status status = context_.endpoint.start_handoff(host.handle, request.target);
       status != Status::kOk) {
     request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));
@@ -227,9 +223,18 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
 }
 
 void HandoffScheduler::check_requests() {
-  for (auto& [handle, request] : requests_) {
-    if (request.stage != Stage::kQueued) check_request(*context_.sessions.find_host(handle), request);
+  bool has_waiting_logons = false;
+  for (; !handshake_queue_.empty(); handshake_queue_.pop_front()) {
+    const auto entry = requests_.find(handshake_queue_.front());
+    if (entry == requests_.end()) continue;
+    has_waiting_logons =
+        entry->second.cause == MoveCause::kAdmission && get_age(entry->second) >= kMaxLinkWait;
+    if (find_interim_target(*context_.sessions.find_host(entry->first), entry->second) == nullptr) break;
+    queue_.push_back(entry->first);
   }
+  // Further logons would wait until they time out, while other admission nodes may be idle.
+  context_.endpoint.set_busy(has_waiting_logons);
+  for (auto& [handle, request] : requests_) check_request(*context_.sessions.find_host(handle), request);
   if (!requests_.empty()) check_timer_.set_timeout(kCheckInterval);
 }
 
@@ -266,9 +271,6 @@ void HandoffScheduler::check_attempt(SessionHost& host, Request& request) {
 
 void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(host.handle).mapped());
-  // Without a target with room, an optional move is as if it had not been requested.
-  if (MovePlan{request.cause}.is_optional() && request.attempt_count == 0)
-    return run_callbacks(request.callbacks, host, result);
   const MoveReport report{
       .connection = host.connection_id,
       .account = host.state.account,

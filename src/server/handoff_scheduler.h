@@ -6,7 +6,8 @@
 #include <map>
 #include <variant>
 
-#include "server/target_selector.h"
+#include "server/link_opener.h"
+#include "server/standby_links.h"
 
 namespace hst::server {
 
@@ -22,8 +23,8 @@ struct ConnectionEnded {
 };
 using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
 
-// Turns handoff requests into attempts: waits for credit (protocol.md, "Credit"), chooses the target and
-// retries.
+// Turns handoff requests into attempts: chooses the target, opens its link and retries. The target paces
+// the attempts (protocol.md, "Credit").
 //
 //   kQueued -> kAttempting -> kCommitted -> finished on Closed
 //     ^ |          | aborted or refused
@@ -31,6 +32,10 @@ using MoveResult = std::variant<Moved, MoveFailed, ConnectionEnded>;
 //     +-kWaiting <-+         kWaiting -> finished at the plan's deadline
 class HandoffScheduler {
  public:
+  // A handoff costs its source about 50 us, so these fill one slice of the endpoint. With more, a saturated
+  // source would start attempts faster than it completes them, and each step would miss the cache.
+  static constexpr int kMaxStartsPerIteration = 64;
+
   // It must not call the HandoffScheduler.
   using Callback = std::function<void(SessionHost&, const MoveResult&)>;
   using Callbacks = absl::InlinedVector<Callback, 1>;
@@ -57,6 +62,7 @@ class HandoffScheduler {
 
   // Call it once in each loop iteration.
   void start_attempts();
+  void handle_arrival() { standby_links_.handle_arrival(); }
   void handle_freeze(const SessionHost& host) { requests_.at(host.handle).freeze_time = context_.get_time(); }
   // Returns the name of the attempt's target.
   std::string handle_outcome(const SessionHost& host, const HandoffFinished& event);
@@ -71,7 +77,7 @@ class HandoffScheduler {
     std::shared_ptr<const MovePlan> plan;
     TimePoint scheduled_time;
     Callbacks callbacks;
-    MoveCause cause = MoveCause::kConvergence;  // Of the first plan that is neither optional nor cancelled.
+    MoveCause cause = MoveCause::kConvergence;  // Of the first requested plan that is not cancelled.
     bool is_cancelled = false;
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;
@@ -90,11 +96,12 @@ class HandoffScheduler {
   void queue_request(ConnectionHandle handle, Request& request);
   // Starts an attempt for a queued request, makes the request wait, or finishes it.
   void process_request(SessionHost& host, Request& request);
-  // Returns null if no gateway is available.
+  void process_first_request(std::deque<ConnectionHandle>& queue);
+  // Both return null if no gateway is available.
+  const ClusterNode* find_interim_target(const SessionHost& host, const Request& request) const;
   const ClusterNode* select_target(const SessionHost& host, const Request& request) const;
   void start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway);
   void check_requests();
-  void open_initial_links();
   void check_request(SessionHost& host, Request& request);
   void check_attempt(SessionHost& host, Request& request);
   // Removes the request of `host`.
@@ -103,9 +110,12 @@ class HandoffScheduler {
   const Context& context_;
   TargetSelector& targets_;
   std::map<ConnectionHandle, Request> requests_;
-  std::deque<ConnectionHandle> queue_;  // It may contain requests that have finished.
+  // The queued requests. Both may contain requests that have finished.
+  std::deque<ConnectionHandle> queue_;
+  std::deque<ConnectionHandle> handshake_queue_;  // Their targets had no link.
+  LinkOpener links_{context_, targets_};
+  StandbyLinks standby_links_{context_, links_};
   Timer check_timer_;
-  Timer start_timer_{context_.timers, [this] { open_initial_links(); }};
 };
 
 }  // namespace hst::server

@@ -10,14 +10,11 @@ namespace {
 // Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
 
-MovePlan make_plan(const Context& context, const MovePolicy& policy, MoveCause cause,
-                   const std::vector<MoveStep>& steps) {
+MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_start_time) {
   return {.cause = cause,
           .targets = {policy.targets.begin(), policy.targets.end()},
           .avoided_target = policy.avoided_target,
-          .deadline = (steps.empty() ? context.get_time() : steps.back().time) + policy.timeout,
-          .allows_substitutes = cause == MoveCause::kDrain && policy.targets.empty() &&
-                                are_links_sparse(context, steps.size())};
+          .deadline = last_start_time + policy.timeout};
 }
 
 }  // namespace
@@ -38,7 +35,9 @@ MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler
     : context_(context),
       scheduler_(scheduler),
       steps_(make_move_schedule(context, hosts, policy)),
-      plan_(std::make_shared<MovePlan>(make_plan(context, policy, cause, steps_))) {
+      plan_(std::make_shared<MovePlan>(
+          make_plan(policy, cause, steps_.empty() ? context.get_time() : steps_.back().time))) {
+  if (is_burst(policy)) burst_time_ = context.get_time();
   results_->progress.selected_count = hosts.size();
   for (SessionHost* host : hosts) host->scheduled_operations.push_back(this);
   request_due_moves();
@@ -90,12 +89,13 @@ void MoveOperation::request_due_moves() {
     results->add_result(host, *plan, result);
   };
   const TimePoint now = context_.get_time();
-  while (next_step_index_ < steps_.size()) {
+  for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
     const TimePoint time = steps_[next_step_index_].time;
     if (time > now) return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
+    if (step_count == HandoffScheduler::kMaxStartsPerIteration) return timer_.set_deadline(now);
     if (const SessionHost* host = take_step()) {
       ++results_->pending_count;
-      scheduler_.request_move(*host, plan_, time, record_result);
+      scheduler_.request_move(*host, plan_, burst_time_.value_or(time), record_result);
     }
   }
 }

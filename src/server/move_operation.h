@@ -45,6 +45,7 @@ class MoveOperation {
   HandoffScheduler& scheduler_;
   std::vector<MoveStep> steps_;
   std::size_t next_step_index_ = 0;
+  std::optional<TimePoint> burst_time_;  // The moves of a burst count as requested at its start.
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
   Timer timer_{context_.timers, [this] { request_due_moves(); }};

@@ -4,18 +4,20 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <ranges>
 
 namespace hst::server {
 namespace {
 
 // Keeps the schedule of a tiny rate within the range of Duration.
 constexpr double kMaxScheduleSeconds = 1e9;
-// Handoffs to one target that start together share their packets and commits. Longer runs would gain little,
-// and load one target at a time.
-constexpr std::size_t kRunLength = 16;
+// A connection trades normally while it waits for its move, whereas handoffs delay the orders of the others.
+// This rate takes a tenth of the source's core.
+constexpr double kMinDefaultRate = 1000;
+// What is left of P5's 2 s after the six round trips of a handoff at 230 ms RTT and 30% loss.
+constexpr double kMaxDefaultSeconds = 0.6;
 
 double get_interval_seconds(const MovePolicy& policy, double connection_count) {
+  if (is_burst(policy)) return std::min(1 / kMinDefaultRate, kMaxDefaultSeconds / connection_count);
   return policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / connection_count;
 }
 
@@ -35,25 +37,6 @@ std::vector<HandleGroup> group_by_account(const std::vector<SessionHost*>& hosts
   return groups;
 }
 
-// Orders `groups` in runs with the same probable target. The targets take turns in the order of `groups`.
-void order_by_target(const Context& context, std::vector<HandleGroup>& groups) {
-  struct Target {
-    std::size_t index;
-    std::size_t group_count = 0;
-  };
-  absl::flat_hash_map<const ClusterNode*, Target> targets;
-  std::vector<std::tuple<std::size_t, std::size_t, HandleGroup>> entries;
-  for (HandleGroup& group : groups) {
-    const ClusterNode* gateway = context.directory.find_gateway(
-        context.sessions.find_host(group.front())->state.account,
-        [&](const ClusterNode& node) { return node.name != context.self.name; });
-    Target& target = targets.try_emplace(gateway, targets.size()).first->second;
-    entries.emplace_back(target.group_count++ / kRunLength, target.index, std::move(group));
-  }
-  std::ranges::sort(entries);
-  std::ranges::move(std::views::elements<2>(entries), groups.begin());
-}
-
 }  // namespace
 
 std::vector<MoveStep> make_move_schedule(const Context& context, const std::vector<SessionHost*>& hosts,
@@ -61,13 +44,13 @@ std::vector<MoveStep> make_move_schedule(const Context& context, const std::vect
   const double interval_seconds = get_interval_seconds(policy, static_cast<double>(hosts.size()));
   auto groups = group_by_account(hosts);
   std::ranges::shuffle(groups, context.random_generator);
-  order_by_target(context, groups);
   std::vector<MoveStep> steps;
   for (const HandleGroup& group : groups) {
     const double delay_seconds = static_cast<double>(steps.size()) * interval_seconds;
     const TimePoint time = context.get_time() + from_seconds(std::min(kMaxScheduleSeconds, delay_seconds));
     for (const ConnectionHandle handle : group) steps.push_back({time, handle});
   }
+  std::ranges::sort(steps, {}, &MoveStep::time);
   return steps;
 }
 

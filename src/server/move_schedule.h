@@ -12,8 +12,8 @@ struct MoveStep {
 
 inline bool is_burst(const MovePolicy& policy) { return policy.rate == 0 && policy.duration == Duration{}; }
 
-// Returns one step for each host, by time: the accounts in random runs with the same target, at the pace of
-// `policy`, and the connections of an account together. Without a pace, all are due at once.
+// Returns one step for each host, by time: the accounts in random order, at the pace of `policy`, and the
+// connections of an account together. Without a pace, it uses a default rate.
 std::vector<MoveStep> make_move_schedule(const Context& context, const std::vector<SessionHost*>& hosts,
                                          const MovePolicy& policy);
 

@@ -5,6 +5,8 @@ namespace {
 
 // No event reports that a gateway is available again. This is also how long a refusal counts.
 constexpr Duration kPlacementCheckInterval = std::chrono::milliseconds{500};
+// The sessions can trade here, so their moves wait for an overload to end, unless they may be its cause.
+constexpr int kOverloadDelayFactor = 20;
 
 }  // namespace
 
@@ -31,9 +33,12 @@ bool PlacementReconciler::probe_gateway(const ClusterNode& gateway) {
 void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
-  const Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
-  // The sessions can trade here, so their moves and handshakes wait until an overload has ended.
-  const bool may_converge = !is_gateway() || (!drainer_.is_draining() && context_.load.has_room(now));
+  Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
+  if (context_.endpoint.get_queue_delay() > Duration{}) overload_time_ = now;
+  // A move also loads its target and the members of both logs. The last of several peers reports its recovery
+  // late, so their overload counts for a shorter time.
+  if (now < overload_time_ + delay || now < context_.endpoint.get_peer_overload_time() + delay / 2)
+    delay *= kOverloadDelayFactor;
   probe_results_.clear();
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
@@ -49,9 +54,10 @@ void PlacementReconciler::move_due_sessions() {
       return !host->scheduled_operations.empty() || scheduler_.has_request(*host);
     });
     auto& [account, start_time] = *entry++;
-    const bool may_move = !hosts.empty() && may_converge;
+    const bool may_move = !hosts.empty() && !(is_gateway() && drainer_.is_draining());
     const ClusterNode* gateway = may_move ? targets_.find_available(account, plan) : nullptr;
-    if (gateway == nullptr || (is_gateway() && !probe_gateway(*gateway))) {
+    const bool is_due_soon = is_gateway() && now - start_time >= delay - context_.settings.convergence_delay;
+    if (gateway == nullptr || (is_due_soon && !probe_gateway(*gateway))) {
       start_time = now;
     } else if (now - start_time >= delay) {
       start_time = now;

@@ -33,6 +33,7 @@ class PlacementReconciler {
   MoveOperations& operations_;
   // The accounts that belong elsewhere, and since when their sessions could have moved.
   absl::btree_map<std::string, TimePoint> misplaced_accounts_;
+  TimePoint overload_time_ = TimePoint::min();        // When this node last had a queue delay.
   absl::btree_map<std::string, bool> probe_results_;  // Of the current check, by gateway name.
   Timer timer_{context_.timers, [this] { move_due_sessions(); }};
 };

@@ -83,21 +83,9 @@ class Server::Implementation {
   server::ServerMetrics metrics;
   server::SessionTable sessions;
   server::AttemptHistory attempts;
-  server::LoadMonitor load;
-  const server::Context context{self,
-                                config.settings,
-                                config.endpoint,
-                                directory,
-                                application,
-                                endpoint,
-                                timers,
-                                sessions,
-                                metrics,
-                                attempts,
-                                random_generator,
-                                load,
-                                config.replicated_log,
-                                accounts};
+  const server::Context context{
+      self,     config.settings, config.endpoint, directory,        application,           endpoint, timers,
+      sessions, metrics,         attempts,        random_generator, config.replicated_log, accounts};
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::TargetSelector targets{context};
   server::HandoffScheduler scheduler{context, targets};
@@ -221,7 +209,6 @@ void Server::run_due_work() {
   parts.accounts.run_due_work();
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
-  parts.load.add_delay(get_time(), parts.endpoint.get_queue_delay() + parts.runner.get_backlog_delay());
   parts.scheduler.start_attempts();
   parts.operations.report_finished_operations();
   parts.control.run_due_work();

@@ -29,20 +29,16 @@ void SessionRunner::serve_session(SessionHost& host) {
 
 void SessionRunner::run_queued_turns() {
   turns_.release_committed_input();
-  std::optional<TimePoint> last_request_time;
   for (std::size_t count = turns_.get_turn_count();
        count > 0 && turns_.has_ready_turn() && !context_.endpoint.is_delivery_stalled(); --count) {
     const bool is_last_turn = !has_time_left();
     const TurnQueue::Turn turn = turns_.pop_turn();
-    last_request_time = std::max(last_request_time, std::optional{turn.request_time});
     if (SessionHost* host = context_.sessions.find_host(turn.handle)) {
       host->flags.is_runnable = false;
       run_unthrottled_turn(*host, context_.get_time() - turn.request_time);
     }
     if (is_last_turn) break;
   }
-  backlog_delay_ =
-      last_request_time && turns_.has_ready_turn() ? context_.get_time() - *last_request_time : Duration{};
   iteration_deadline_.reset();
 }
 

@@ -25,8 +25,6 @@ class SessionRunner {
     return (turns_.has_ready_turn() || turns_.has_committed_input()) &&
            !context_.endpoint.is_delivery_stalled();
   }
-  // The shortest wait among the last iteration's queued turns, if it left others waiting. Otherwise zero.
-  Duration get_backlog_delay() const { return backlog_delay_; }
   // Returns the state for Endpoint::freeze(), or nothing if the session cannot save it.
   std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
@@ -68,7 +66,6 @@ class SessionRunner {
   BudgetWatchdog watchdog_{context_};
   const SessionHost* running_host_ = nullptr;
   std::optional<TimePoint> iteration_deadline_;
-  Duration backlog_delay_{};
   TurnQueue turns_{context_};
   std::deque<ConnectionHandle> throttled_;
   Bytes spare_output_;

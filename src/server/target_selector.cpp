@@ -4,17 +4,8 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kMaxPeerSilence = std::chrono::milliseconds{400};
-// Each receives an eighth of a gateway's load, which is within its reserve for a failover.
-constexpr std::size_t kSubstituteCount = 8;
-// The CPU time of a TLS handshake, in handoffs.
-constexpr std::size_t kHandshakeCost = 4;
 
 }  // namespace
-
-bool are_links_sparse(const Context& context, std::size_t move_count) {
-  const std::size_t member_count = context.directory.get_state().members.size();
-  return member_count > kSubstituteCount && move_count < kHandshakeCost * member_count;
-}
 
 const ClusterNode* TargetSelector::find_eligible(std::string_view account, const MovePlan& plan) const {
   return find_target(account, plan, [](const ClusterNode&) { return true; });
@@ -23,29 +14,23 @@ const ClusterNode* TargetSelector::find_eligible(std::string_view account, const
 const ClusterNode* TargetSelector::find_available(std::string_view account, const MovePlan& plan) const {
   if (!plan.avoided_target.empty()) {
     const auto is_preferred = [&](const ClusterNode& gateway) {
-      return gateway.name != plan.avoided_target && is_available(plan, gateway);
+      return gateway.name != plan.avoided_target && is_available(gateway);
     };
     if (const ClusterNode* gateway = find_target(account, plan, is_preferred)) return gateway;
   }
-  return find_target(account, plan, std::bind_front(&TargetSelector::is_available, this, std::cref(plan)));
+  return find_target(account, plan, std::bind_front(&TargetSelector::is_available, this));
 }
 
-const ClusterNode* TargetSelector::find_substitute(std::string_view account, const MovePlan& plan) const {
-  const std::size_t first_index = std::hash<std::string_view>{}(account) % kSubstituteCount;
-  for (std::size_t offset = 0; offset < kSubstituteCount; ++offset) {
-    const ClusterNode* gateway = find_eligible(
-        fmt::format("{}/{}", context_.self.name, (first_index + offset) % kSubstituteCount), plan);
-    if (gateway != nullptr && gateway->name != plan.avoided_target && is_available(plan, *gateway))
-      return gateway;
-  }
-  return nullptr;
+const ClusterNode* TargetSelector::find_linked(std::string_view account, const MovePlan& plan,
+                                               std::string_view excluded_name) const {
+  return find_target(account, plan, [&](const ClusterNode& gateway) {
+    return gateway.name != excluded_name &&
+           context_.endpoint.get_peer_link_state(gateway.to_handoff_target()) == PeerLinkState::kOpen &&
+           is_available(gateway);
+  });
 }
 
-bool TargetSelector::is_available(const MovePlan& plan, const ClusterNode& gateway) const {
-  if (plan.is_optional()) {
-    const auto entry = room_times_.find(gateway.name);
-    if (entry != room_times_.end() && context_.get_time() < entry->second) return false;
-  }
+bool TargetSelector::is_available(const ClusterNode& gateway) const {
   return find_refusal(gateway.name) == nullptr && !is_silent(gateway.to_handoff_target());
 }
 

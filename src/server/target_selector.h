@@ -16,25 +16,20 @@ struct MovePlan {
   bool allows_target(std::string_view name) const { return targets.empty() || targets.contains(name); }
   // If not, only the account's placement is eligible.
   bool allows_fallback() const { return cause != MoveCause::kRebalance && cause != MoveCause::kConvergence; }
-  // Whether the session is to stay on its target.
-  bool pins_session() const {
+  // Whether somebody chose the target, so that the session is to stay there.
+  bool is_deliberate() const {
     return cause == MoveCause::kRequest || (cause == MoveCause::kDrain && !targets.empty());
   }
-  // Nobody has asked for such a move, so it needs a target with room.
-  bool is_optional() const { return cause == MoveCause::kConvergence; }
-  // Otherwise the originator repeats the request at its own pace.
-  bool allows_retries() const { return !is_optional() && cause != MoveCause::kAccount; }
+  // Nobody waits for a convergence, which the PlacementReconciler repeats at its own pace, as the
+  // AccountKeeper does its moves.
+  bool allows_retries() const { return cause != MoveCause::kConvergence && cause != MoveCause::kAccount; }
 
   MoveCause cause = MoveCause::kDrain;
   NodeNames targets;           // Empty allows every gateway.
   std::string avoided_target;  // Chosen only if no other is available.
   TimePoint deadline;
   bool waits_while_frozen = false;  // At the deadline, report no result before the outcome of the vote.
-  bool allows_substitutes = false;  // See TargetSelector::find_substitute.
 };
-
-// Whether the links for `move_count` moves to all gateways would cost more than moving each connection twice.
-bool are_links_sparse(const Context& context, std::size_t move_count);
 
 // This node's knowledge of the gateways: which ones can take a connection now.
 class TargetSelector {
@@ -45,18 +40,15 @@ class TargetSelector {
   // that is not silent and has not refused recently.
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
-  // One of the few gateways that this node uses while it cannot afford a handshake for each move, or null.
-  const ClusterNode* find_substitute(std::string_view account, const MovePlan& plan) const;
+  // Like find_available, among the gateways to which a link is open.
+  const ClusterNode* find_linked(std::string_view account, const MovePlan& plan,
+                                 std::string_view excluded_name) const;
   // Whether every eligible gateway's last refusal is kShuttingDown and arrived after `start_time`.
   bool are_all_shutting_down(TimePoint start_time) const;
   bool is_silent(const HandoffTarget& target) const;
   // Why `gateway` is not available.
   std::string describe_unavailability(const ClusterNode& gateway) const;
   void record_refusal(const std::string& name, const Reason& reason);
-  // Until it can have room again, the gateway is unavailable for optional moves.
-  void record_overload(const std::string& name) {
-    room_times_[name] = context_.get_time() + LoadMonitor::kRecoveryTime;
-  }
 
  private:
   struct Refusal {
@@ -66,12 +58,11 @@ class TargetSelector {
 
   const ClusterNode* find_target(std::string_view account, const MovePlan& plan,
                                  const Directory::GatewayFilter& filter) const;
-  bool is_available(const MovePlan& plan, const ClusterNode& gateway) const;
+  bool is_available(const ClusterNode& gateway) const;
   const Refusal* find_refusal(const std::string& name) const;
 
   const Context& context_;
   std::unordered_map<std::string, Refusal> refusals_;
-  std::unordered_map<std::string, TimePoint> room_times_;
 };
 
 }  // namespace hst::server

@@ -77,7 +77,7 @@ struct AcceptMessage {
   Route target_route = 0;
   OwnerTicket target_ticket;
   LogGroup target_group;   // Without members if the target's store is not replicated.
-  Duration queue_delay{};  // The target's.
+  Duration queue_delay{};  // See HandoffCredit::get_queue_delay.
   HST_WIRE_FIELDS(target_route, target_ticket, target_group, queue_delay)
 };
 

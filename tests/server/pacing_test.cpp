@@ -1,4 +1,5 @@
 // When handoffs start, and what peer links cost.
+#include "server/handoff_scheduler.h"
 #include "tests/server/server_fixture.h"
 
 namespace hst::server {
@@ -19,6 +20,7 @@ class PacingTest : public ServerFixture {
     return count / static_cast<double>(nodes_.size());
   }
 
+  // Too many for a node to open its links in advance.
   static constexpr std::size_t kGatewayCount = 40;
 };
 
@@ -33,37 +35,22 @@ TEST_F(PacingTest, SuspendedClientsDoNotDelayLiveOnes) {
   EXPECT_EQ(get_gateway(1).server->get_connection_count(), 25);
 }
 
-TEST_F(PacingTest, DueMovesStartAsCreditReturns) {
-  constexpr std::size_t kConnectionCount = 192;
+TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
+  constexpr std::size_t kBatchSize = HandoffScheduler::kMaxStartsPerIteration;
   start_cluster(2);
-  for (std::size_t index = 0; index < kConnectionCount; ++index)
+  for (std::size_t index = 0; index < 3 * kBatchSize; ++index)
     start_logon({choose_account(0), kDefaultLogonParameters});
   run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
-  run_for(2s);
-  get_gateway(0).server->start_drain();
-  run_for(20ms);
-  EXPECT_THAT(get_statistics(get_gateway(1)).connection_count,
-              testing::AllOf(testing::Ge(30), testing::Le(64)));
-  run_for(80ms);
-  EXPECT_EQ(get_gateway(1).server->get_connection_count(), kConnectionCount);
-}
-
-TEST_F(PacingTest, SessionsOfOneAccountStartTogetherBeyondTheCredit) {
-  constexpr std::size_t kSessionsPerAccount = 25;
-  start_cluster(2);
-  for (const std::string& account : {choose_account(0), choose_account(0)}) {
-    for (std::size_t index = 0; index < kSessionsPerAccount; ++index) log_on(account);
+  Server& source = *get_gateway(0).server;
+  source.start_drain({.rate = 1e6});
+  now_ += 10ms;  // Every move is due.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    const std::size_t earlier_count = source.get_pending_move_count();
+    EXPECT_LE(source.get_next_deadline(), now_);
+    source.run_due_work();
+    EXPECT_EQ(source.get_pending_move_count(), earlier_count + kBatchSize);
   }
-  TestNode& source = get_gateway(0);
-  source.server->get_endpoint().open_peer_link(get_gateway(1).member.to_handoff_target());
-  run_for(2s);
-  source.server->start_drain();
-  run_for(1ms);
-  source.is_paused = true;
-  run_for(50ms);
-  EXPECT_EQ(get_statistics(get_gateway(1)).connection_count, kSessionsPerAccount);
-  source.is_paused = false;
-  run_until([&] { return get_gateway(1).server->get_connection_count() == 2 * kSessionsPerAccount; });
+  run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
 }
 
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
@@ -117,20 +104,35 @@ TEST_F(PacingTest, DrainToNewPeersLimitsItsHandshakesAndAvoidsDeadOnes) {
   for (std::size_t index = 1; index < kGatewayCount; ++index) get_gateway(index).is_cut_off = true;
   const std::uint64_t link_count = get_statistics(get_gateway(0)).peer_link_count;
   get_gateway(0).server->start_drain();
-  run_for(1ms);
+  run_for(300ms);
   EXPECT_EQ(get_statistics(get_gateway(0)).peer_link_count, link_count + 2);
-  run_for(20ms);
-  // Five quotas of at most 11 credits, and 5 credits for each link with its first handoff.
-  EXPECT_LE(get_statistics(get_gateway(0)).peer_link_count, link_count + 11);
-  run_for(279ms);
-  EXPECT_LT(get_statistics(get_gateway(0)).peer_link_count, link_count + kGatewayCount)
-      << "a gateway has more than one link";
 
   for (std::size_t index = 1; index < kGatewayCount; index += 2) get_gateway(index).is_cut_off = false;
   run_for(4s);
   EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
   EXPECT_TRUE(std::ranges::none_of(terminals_,
                                    [](const TestTerminal& terminal) { return terminal.closed.has_value(); }));
+}
+
+TEST_F(PacingTest, GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll) {
+  start_cluster(kGatewayCount);
+  const auto count_open_links = [&] {
+    return std::ranges::count(nodes_, PeerLinkState::kOpen, [&](const TestNode& node) {
+      return get_gateway(0).server->get_endpoint().get_peer_link_state(node.member.to_handoff_target());
+    });
+  };
+  while (terminals_.size() + 1 < 3 * nodes_.size()) log_on(choose_account(0));
+  run_for(3s);
+  EXPECT_EQ(count_open_links(), 0);
+
+  get_gateway(1).is_cut_off = true;
+  log_on(choose_account(0));
+  run_for(3s);
+  EXPECT_EQ(count_open_links(), kGatewayCount - 2);
+
+  const std::uint64_t datagram_count = get_statistics(get_gateway(2)).datagrams_received;
+  run_for(11s);
+  EXPECT_EQ(get_statistics(get_gateway(2)).datagrams_received, datagram_count);
 }
 
 }  // namespace

@@ -85,8 +85,8 @@ TEST(HeavyLossTest, ServerRepeatsALostReplyOnlyForTheClientsProbes) {
   testbed.expect_exact_streams(history);
 }
 
-// No READY arrives, so no handoff completes. Credit returns with time nevertheless.
-TEST(HeavyLossTest, BacklogOfOffersAdvancesWhileNoHandoffCompletes) {
+// No READY arrives, so each handoff holds its credit for 500 ms. Credit alone starts about 100 in a second.
+TEST(HeavyLossTest, BacklogOfOffersAdvancesWhileSlowHandoffsHoldAllCredit) {
   constexpr std::size_t kConnectionCount = 300;
   Testbed testbed({.access_link = {}});
   std::vector<ConnectionHistory*> histories;
@@ -95,9 +95,9 @@ TEST(HeavyLossTest, BacklogOfOffersAdvancesWhileNoHandoffCompletes) {
   testbed.run_for(1s);
   testbed.get_network().cut_link(testbed.client.get_index(), testbed.source.get_index(), 1s);
   for (ConnectionHistory* history : histories) testbed.start_handoff(*history, testbed.target);
-  testbed.run_for(20ms);
+  testbed.run_for(200ms);
   EXPECT_LT(testbed.target.get_endpoint().get_statistics().connection_count, kConnectionCount / 4);
-  testbed.run_for(180ms);
+  testbed.run_for(400ms);
   EXPECT_EQ(testbed.target.get_endpoint().get_statistics().connection_count, kConnectionCount);
 }
 
