@@ -5,11 +5,11 @@
 
 #define THIS nodes[node]
 #define OTHER nodes[other]
-#define FOR_EACH_OTHER for (other : 0 .. NODE_COUNT - 1)
+#define FOR_EACH_OTHER for (other : 0 .. SERVER_COUNT - 1)
 #define RANK(index) (nodes[index].accepted_term * (MAX_LENGTH + 1) + nodes[index].length)
 #define CAN_ACCEPT(index) \
-  (index < NODE_COUNT && nodes[index % NODE_COUNT].generation == THIS.generation && \
-   (!THIS.is_leader || nodes[index % NODE_COUNT].promised_term <= THIS.accepted_term))
+  (index < SERVER_COUNT && nodes[index % SERVER_COUNT].generation == THIS.generation && \
+   (!THIS.is_leader || nodes[index % SERVER_COUNT].promised_term <= THIS.accepted_term))
 #define IS_AVAILABLE(set) \
   ((set & ~SUPPORTERS(THIS.generation)) == 0 && (!HAS(set, 0) || CAN_ACCEPT(0)) && (!HAS(set, 1) || CAN_ACCEPT(1)) && \
    (!HAS(set, 2) || CAN_ACCEPT(2)) && (!HAS(set, 3) || CAN_ACCEPT(3)) && (!HAS(set, 4) || CAN_ACCEPT(4)))
@@ -196,9 +196,9 @@ init {
       THIS.is_intact = true
     }
     nodes[0].is_leader = true;
-    for (node : 0 .. NODE_COUNT - 1) {
+    for (node : 0 .. SERVER_COUNT - 1) {
       run run_node(node);
-      for (set : 1 .. BIT(NODE_COUNT) - 1) {
+      for (set : 1 .. BIT(SERVER_COUNT) - 1) {
         if
         :: (HAS(MEMBERS(1), node) && (set & ~VOTERS(1)) == 0) ||
            (GENERATION_COUNT > 1 && HAS(MEMBERS(2), node) && (set & ~SUPPORTERS(2)) == 0) -> run run_quorum(node, set)

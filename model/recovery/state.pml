@@ -36,7 +36,7 @@ mtype:variant = { Unmodified,
 
 /* Sets of nodes are bit masks. Node 0 is the owner. Generation 1 has the voters 0 to 2. Generation 2 has the voters
    2 to 4 and the owner without a vote, so node 1 leaves. */
-#define NODE_COUNT (1 + 2 * GENERATION_COUNT)
+#define SERVER_COUNT (1 + 2 * GENERATION_COUNT)
 #define BIT(node) (1 << (node))
 #define HAS(set, node) (((set) >> (node)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
@@ -63,7 +63,7 @@ typedef Node {
   bool is_intact, is_leader, is_forced;
   byte restarted_nodes  /* Since this leader's election. */
 }
-Node nodes[NODE_COUNT];
+Node nodes[SERVER_COUNT];
 
 /* For each generation, the nodes whose process or disk is not the one that it names. */
 byte new_processes[3], new_disks[3];

@@ -38,9 +38,11 @@ bool HeldLog::is_seal_due() const {
 
 std::optional<std::uint64_t> HeldLog::find_lost_seal_end_index() const {
   if (table_.is_sealed() || !consensus_->may_lack_entries()) return std::nullopt;
-  // Repair restores a log's end_index on an empty disk, but not its tombstone.
+  // Repair restores a log's end_index on an empty disk, but not its tombstone. It can also report the seal
+  // that this copy holds and has not applied yet.
   for (const storage::LogDescription& description : context_.storage.get_catalog().list_logs()) {
-    if (description.log == id_ && description.end_index > 0) return description.end_index;
+    if (description.log == id_ && description.end_index > get_replica().get_end_index())
+      return description.end_index;
   }
   return std::nullopt;
 }

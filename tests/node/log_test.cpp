@@ -149,7 +149,7 @@ TEST_F(LogTest, FeedIsIncompleteWithoutTheNodesThatTradedAlone) {
   wait_for_log_groups();
   for (const ClusterNode& node : cluster_.nodes) nodes_.at(node.name).get_process().send_signal(SIGINT);
   for (const ClusterNode& node : cluster_.nodes) wait_for_exit(node.name);
-  const auto start_nodes = [&](std::vector<std::string> names) {
+  const auto start_nodes = [&](const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       nodes_.erase(name);
       nodes_.try_emplace(name, std::vector<std::string>{"node", "--cluster", cluster_.path, "--name", name});
