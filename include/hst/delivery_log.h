@@ -27,6 +27,9 @@ struct DeliveryLogConfig {
   // Recovery reads only the newest segments that add up to this size, which bounds the restart time. For
   // find_delivery() the older ones count as expired; replay still returns them.
   std::uint64_t recovery_size = std::uint64_t{2} << 30;
+  // A segment is compacted once finished segments of this size follow it. That removes the padding of its
+  // commits, and the replies and session state that no resume can need any more.
+  std::uint64_t uncompacted_size = std::uint64_t{32} << 20;
 };
 
 struct LogStatistics {

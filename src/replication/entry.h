@@ -22,7 +22,7 @@ inline constexpr ConnectionId kAccountConnection{0};
 inline OwnershipKey make_account_key(Epoch epoch) { return {kAccountConnection, epoch}; }
 
 using storage::kRecordsEntryKind;
-inline constexpr std::uint8_t kSnapshotEntryKind = 1;
+using storage::kSnapshotEntryKind;
 inline constexpr std::uint8_t kCommandEntryKind = 2;
 
 // The owner shares a batch with its entry until that is committed.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/compacted_segment.h"
+
 namespace hst::storage {
 namespace {
 
@@ -13,8 +15,14 @@ constexpr std::size_t kMaxEmptyLogCount = 256;
 
 void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
   const BatchHeader& header = batch.header;
-  if (header.kind == BatchKind::kSegmentEnd) return;
+  if (header.kind == BatchKind::kSegmentEnd || header.kind == BatchKind::kEntries) return;
   const std::lock_guard lock(mutex_);
+  if (header.kind == BatchKind::kTable) {
+    // The next checkpoint repeats them, unless it is damaged.
+    for (const Extent& extent : decode_segment_table(batch).value_or(SegmentTable{}).closed_extents)
+      get_log(extent.generation.log).closed_extents.append_extent(extent);
+    return;
+  }
   if (is_incarnation_start(header.kind) && load_value<Predecessor>(batch.body).end_position == 0)
     history_start_time_ = header.time;
   if (!has_items(header.kind)) return add_unreplicated_batches(segment, batch, header.position + 1);
@@ -95,10 +103,15 @@ void Catalog::truncate_generation(GenerationId id, std::uint64_t end_index) {
   generation.commit_index = std::min(generation.commit_index, end_index);
 }
 
-void Catalog::discard_closed_range(Incarnation log, IndexRange range) {
+void Catalog::discard_unreadable_extent(const Extent& extent) {
   const std::lock_guard lock(mutex_);
-  get_log(log).closed_extents.erase_range(range);
-  recently_closed_extents_[log].erase_range(range);
+  const auto log = logs_.find(extent.generation.log);
+  const auto current =
+      log == logs_.end() ? std::nullopt : log->second.closed_extents.find_extent(extent.range.begin);
+  if (!current || current->location.segment_number != extent.location.segment_number) return;
+  const IndexRange range{extent.range.begin, std::min(extent.range.end, current->range.end)};
+  log->second.closed_extents.erase_range(range);
+  recently_closed_extents_[log->first].erase_range(range);
 }
 
 Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
@@ -154,6 +167,41 @@ std::optional<Extent> Catalog::find_extent(Incarnation log, std::uint64_t index)
   }
   const auto entry = logs_.find(log);
   return entry == logs_.end() ? std::nullopt : entry->second.closed_extents.find_extent(index);
+}
+
+Catalog::SegmentExtents Catalog::list_segment_extents(std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  SegmentExtents extents;
+  for (const auto& [id, log] : logs_) log.closed_extents.copy_extents(number, number, extents.closed);
+  for (const auto& [id, generation] : generations_)
+    generation.extents.copy_extents(number, number, extents.open);
+  return extents;
+}
+
+bool Catalog::is_open(GenerationId id) const {
+  const std::lock_guard lock(mutex_);
+  return generations_.contains(id);
+}
+
+Catalog::Snapshot Catalog::take_snapshot(std::uint64_t last_segment_number) const {
+  const std::lock_guard lock(mutex_);
+  Snapshot snapshot{.history_start_time = history_start_time_};
+  for (const Log* log : sort_logs()) {
+    snapshot.logs.push_back({log->facts, log->end_time});
+    log->closed_extents.copy_extents(0, last_segment_number, snapshot.logs.back().closed_extents);
+  }
+  return snapshot;
+}
+
+void Catalog::apply_snapshot(const Snapshot& snapshot) {
+  const std::lock_guard lock(mutex_);
+  history_start_time_ = snapshot.history_start_time;
+  for (const auto& [facts, end_time, closed_extents] : snapshot.logs) {
+    apply_item(facts, {});
+    Log& log = get_log(facts.log);
+    log.end_time = end_time;
+    for (const Extent& extent : closed_extents) log.closed_extents.insert_extent(extent);
+  }
 }
 
 std::map<GenerationId, Catalog::Generation> Catalog::get_open_generations() const {

@@ -62,7 +62,8 @@ class Catalog {
 
   // Forget entries that cannot be read.
   void truncate_generation(GenerationId id, std::uint64_t end_index);
-  void discard_closed_range(Incarnation log, IndexRange range);
+  // It has no effect on entries that are open, or that a copy in another segment has replaced meanwhile.
+  void discard_unreadable_extent(const Extent& extent);
 
   struct Expiry {
     bool is_expired = false;
@@ -82,6 +83,28 @@ class Catalog {
 
   // The last entry in segment `number` of each log's closed ranges, and of each open generation.
   std::vector<Extent> list_last_entries(std::uint64_t number) const;
+
+  struct SegmentExtents {
+    std::vector<Extent> closed;
+    std::vector<Extent> open;  // Committed or not.
+  };
+  SegmentExtents list_segment_extents(std::uint64_t number) const;
+  bool is_open(GenerationId id) const;
+
+  struct Snapshot {
+    struct Log {
+      LogItem facts;
+      SystemTime end_time;
+      std::vector<Extent> closed_extents;
+      HST_WIRE_FIELDS(facts, end_time, closed_extents)
+    };
+    std::vector<Log> logs;
+    SystemTime history_start_time;
+    HST_WIRE_FIELDS(logs, history_start_time)
+  };
+  // It replaces the batches of the segments up to `last_segment_number`, which is finished.
+  Snapshot take_snapshot(std::uint64_t last_segment_number) const;
+  void apply_snapshot(const Snapshot& snapshot);
 
   struct Generation {
     std::uint64_t begin_index = 0;

@@ -26,8 +26,10 @@ struct GenerationId {
 };
 
 // The data of such an entry is a sequence of the records of records.h. Once it is committed, all of them are
-// in effect. Storage does not interpret entries of other kinds.
+// in effect.
 inline constexpr std::uint8_t kRecordsEntryKind = 0;
+// The state at the start of a generation. Storage discards the data once the generation is closed.
+inline constexpr std::uint8_t kSnapshotEntryKind = 1;
 
 template <typename Data>
 struct BasicEntry {

@@ -1,5 +1,6 @@
 #include "storage/entry_reader.h"
 
+#include "storage/compacted_segment.h"
 #include "storage/records.h"
 
 namespace hst::storage {
@@ -14,6 +15,25 @@ Entry convert_unreplicated_batch(const Batch& batch) {
   return entry;
 }
 
+// The entries up to the first unreadable batch. `row` is from the segment's table.
+std::vector<Entry> read_table_row(const LogFile& file, const SegmentHeader& header, const Extent& row) {
+  std::vector<Entry> entries;
+  for (BatchReader reader(file, header, row.location.batch_offset);
+       entries.size() < row.range.end - row.range.begin;) {
+    const std::optional<Batch> batch = reader.read_batch();
+    if (!batch) break;
+    if (batch->header.kind != BatchKind::kEntries) {
+      entries.push_back(convert_unreplicated_batch(*batch));
+      continue;
+    }
+    for (core::Reader body(batch->body); !body.get_remainder().empty();) {
+      body.read(entries.emplace_back());
+      if (!body.is_valid()) return {};
+    }
+  }
+  return entries;
+}
+
 }  // namespace
 
 std::vector<Entry> EntryReader::read_entries(const Extent& extent) {
@@ -21,6 +41,7 @@ std::vector<Entry> EntryReader::read_entries(const Extent& extent) {
   const auto file = file_system_.open_file(get_segment_name(start.segment_number));
   const auto header = file ? read_segment_header(*file, start.segment_number) : std::nullopt;
   if (!header) return {};
+  if (header->is_compacted()) return read_compacted_entries(*file, *header, extent);
 
   std::vector<Entry> entries;
   std::size_t size = 0;
@@ -50,6 +71,30 @@ std::vector<Entry> EntryReader::read_entries(const Extent& extent) {
   }
   hints_.push_front(hint);
   if (hints_.size() > kMaxHintCount) hints_.pop_back();
+  return entries;
+}
+
+std::vector<Entry> EntryReader::read_compacted_entries(const LogFile& file, const SegmentHeader& header,
+                                                       const Extent& extent) const {
+  const SegmentTable table = read_segment_table(file, header).value_or(SegmentTable{});
+  const auto find_row = [&](const std::vector<Extent>& rows) {
+    const auto row = std::ranges::find_if(rows, [&](const Extent& candidate) {
+      return candidate.generation == extent.generation && candidate.is_copy == extent.is_copy &&
+             candidate.range.contains(extent.range.begin);
+    });
+    return row == rows.end() ? nullptr : &*row;
+  };
+  const Extent* whole_row = find_row(table.open_extents);
+  const Extent* row =
+      whole_row != nullptr || requires_resume_data_ ? whole_row : find_row(table.closed_extents);
+  if (row == nullptr) return {};
+
+  std::vector<Entry> entries = read_table_row(file, header, *row);
+  entries.resize(std::min<std::uint64_t>(entries.size(), extent.range.end - row->range.begin));
+  entries.erase(entries.begin(),
+                entries.begin() + std::min(std::ssize(entries), static_cast<std::ptrdiff_t>(
+                                                                    extent.range.begin - row->range.begin)));
+  if (whole_row == nullptr) std::ranges::for_each(entries, restore_record_indexes);
   return entries;
 }
 

@@ -12,7 +12,9 @@ class EntryReader {
   // It amortizes a request's round trip, and takes the caller's thread well under a millisecond to process.
   static constexpr std::size_t kMaxResultSize = 256 << 10;
 
-  explicit EntryReader(LogFileSystem& file_system) : file_system_(file_system) {}
+  // With `requires_resume_data`, an entry that compaction has shortened counts as unreadable.
+  explicit EntryReader(LogFileSystem& file_system, bool requires_resume_data = false)
+      : file_system_(file_system), requires_resume_data_(requires_resume_data) {}
 
   // The first entries of `extent`, until they reach kMaxResultSize. Empty if the first one is unreadable.
   std::vector<Entry> read_entries(const Extent& extent);
@@ -25,9 +27,12 @@ class EntryReader {
     Location location;
   };
 
+  std::vector<Entry> read_compacted_entries(const LogFile& file, const SegmentHeader& header,
+                                            const Extent& extent) const;
   Location find_start_location(const Extent& extent) const;
 
   LogFileSystem& file_system_;
+  const bool requires_resume_data_;
   std::deque<Hint> hints_;  // Newest first.
 };
 

@@ -33,7 +33,7 @@ void ExtentMap::append_extent(const Extent& extent) {
   if (tail_) {
     const Extent& last = extents_.at(tail_->begin_index);
     if (last.range.end == extent.range.begin && last.generation == extent.generation &&
-        last.location.segment_number == extent.location.segment_number &&
+        last.is_copy == extent.is_copy && last.location.segment_number == extent.location.segment_number &&
         extent.location.batch_offset - tail_->last_batch_offset <= kMaxGapSize) {
       const std::uint64_t begin_index = tail_->begin_index;
       if (extent.range.begin < get_end_index()) erase_range(extent.range);  // Invalidates `last` and tail_.
@@ -78,8 +78,16 @@ std::optional<Extent> ExtentMap::find_extent(std::uint64_t index) const {
 
 std::vector<Extent> ExtentMap::list_extents() const {
   std::vector<Extent> extents;
-  for (const auto& [begin_index, extent] : extents_) extents.push_back(extent);
+  copy_extents(0, UINT64_MAX, extents);
   return extents;
+}
+
+void ExtentMap::copy_extents(std::uint64_t first_number, std::uint64_t last_number,
+                             std::vector<Extent>& output) const {
+  for (const auto& [begin_index, extent] : extents_) {
+    const std::uint64_t number = extent.location.segment_number;
+    if (first_number <= number && number <= last_number) output.push_back(extent);
+  }
 }
 
 }  // namespace hst::storage

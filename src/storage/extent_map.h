@@ -26,6 +26,8 @@ class ExtentMap {
   // The part from `index` on of the extent that contains it.
   std::optional<Extent> find_extent(std::uint64_t index) const;
   std::vector<Extent> list_extents() const;
+  // Appends those in the segments `first_number` to `last_number` to `output`.
+  void copy_extents(std::uint64_t first_number, std::uint64_t last_number, std::vector<Extent>& output) const;
   // Requires that there is one.
   const Extent& get_last_extent() const { return extents_.rbegin()->second; }
   const IndexSet& get_indexes() const { return indexes_; }

@@ -123,6 +123,8 @@ bool is_body_valid(const BatchHeader& header, ByteView body) {
     case BatchKind::kReplicatedStart:
       return body.size() >= sizeof(Predecessor);
     case BatchKind::kItems:
+    case BatchKind::kEntries:
+    case BatchKind::kTable:
       return true;
     case BatchKind::kSegmentEnd:
     case BatchKind::kIncarnationEnd:

@@ -14,7 +14,7 @@ namespace hst::storage {
 
 static_assert(std::endian::native == std::endian::little, "the structures are stored in host byte order");
 
-// Version 2 adds the batch kinds of replicated logs, and version 3 the block size.
+// Version 2 adds the batch kinds of replicated logs, and version 3 the block size and compaction.
 inline constexpr std::uint64_t kFormatVersion = 3;
 // The unit that an interrupted write either stores or skips.
 inline constexpr std::size_t kSectorSize = 512;
@@ -33,10 +33,14 @@ struct SegmentHeader {
   FileIdentity identity;
   // Every batch starts on a multiple of it, and the header copies have their own blocks.
   std::uint64_t block_size = kSectorSize;
+  // Both are zero unless the segment is compacted.
+  std::uint64_t table_offset = 0;
+  SystemTime last_write_time;
 
-  std::uint64_t get_first_batch_offset() const { return block_size; }
+  bool is_compacted() const { return table_offset != 0; }
+  std::uint64_t get_first_batch_offset() const { return std::max<std::uint64_t>(block_size, kSectorSize); }
 };
-static_assert(sizeof(SegmentHeader) == 80);
+static_assert(sizeof(SegmentHeader) == 96);
 
 enum class BatchKind : std::uint32_t {
   kIncarnationStart = 1,  // The body is one Predecessor.
@@ -45,6 +49,9 @@ enum class BatchKind : std::uint32_t {
   kIncarnationEnd = 4,
   kReplicatedStart = 5,  // One Predecessor, and then the items of a checkpoint.
   kItems = 6,
+  // Only in a compacted segment.
+  kEntries = 7,
+  kTable = 8,  // One SegmentTable.
 };
 
 constexpr bool is_incarnation_start(BatchKind kind) {

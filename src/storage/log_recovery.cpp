@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/catalog_file.h"
 #include "storage/entry_reader.h"
 #include "storage/expiry_mark.h"
 
@@ -18,33 +19,34 @@ std::uint64_t get_next_number(const std::vector<std::uint64_t>& numbers) {
 
 SegmentSummary summarize_unread_segment(LogFileSystem& file_system, std::uint64_t number) {
   const auto file = file_system.open_file(get_segment_name(number));
-  const FileStatus status = file ? file->get_status() : FileStatus{};
-  return {.number = number, .size = status.size, .last_write_time = status.change_time};
+  if (!file) return {.number = number};
+  const FileStatus status = file->get_status();
+  const SegmentHeader header = read_segment_header(*file, number).value_or(SegmentHeader{});
+  return {.number = number,
+          .size = status.size,
+          .incarnation = header.incarnation,
+          .last_write_time = header.is_compacted() ? header.last_write_time : status.change_time,
+          .is_compacted = header.is_compacted()};
 }
 
-// The segments that precede those within recovery_size.
-std::vector<SegmentSummary> list_old_segments(LogFileSystem& file_system, const DeliveryLogConfig& config,
-                                              SegmentNumbers numbers) {
-  std::vector<SegmentSummary> segments;
-  for (const std::uint64_t number : numbers)
-    segments.push_back(summarize_unread_segment(file_system, number));
+// The segments that recovery reads whole: those within recovery_size. A replicated log takes its answers from
+// the open generations, so its compacted segments are not among them.
+std::size_t count_recent_segments(LogFileSystem& file_system, const DeliveryLogConfig& config,
+                                  SegmentNumbers numbers) {
   const std::uint64_t unwritten_size = kWritableSegmentCount * config.segment_size;  // At most.
-  for (std::uint64_t size = 0; !segments.empty(); segments.pop_back()) {
-    if (size - std::min(size, unwritten_size) >= config.recovery_size &&
-        numbers.size() - segments.size() >= kWritableSegmentCount)
-      break;
-    size += segments.back().size;
+  std::size_t count = 0;
+  for (std::uint64_t size = 0; count < numbers.size(); ++count) {
+    const SegmentSummary segment = summarize_unread_segment(file_system, numbers[numbers.size() - 1 - count]);
+    bool is_old = size - std::min(size, unwritten_size) >= config.recovery_size;
+    if (segment.is_compacted) {
+      visit_first_batch(file_system, segment.number, [&](const SegmentHeader&, const Batch& batch) {
+        is_old = is_old || has_items(batch.header.kind);
+      });
+    }
+    if (is_old && count >= kWritableSegmentCount) break;
+    size += segment.size;
   }
-  return segments;
-}
-
-// Does nothing if the batch is unreadable.
-void visit_first_batch(LogFileSystem& file_system, std::uint64_t number, const BatchCallback& callback) {
-  const auto file = file_system.open_file(get_segment_name(number));
-  const auto header = file ? read_segment_header(*file, number) : std::nullopt;
-  if (!header) return;
-  BatchReader reader(*file, *header, header->get_first_batch_offset());
-  if (const auto batch = reader.read_batch()) callback(*header, *batch);
+  return count;
 }
 
 // The first batch of the next segment tells what an old segment holds: by its checkpoint or by its position.
@@ -68,13 +70,32 @@ void catalog_old_segment(LogFileSystem& file_system, std::uint64_t number, Catal
            [&](const SegmentHeader& segment, const Batch& batch) { catalog.apply_batch(segment, batch); });
 }
 
+std::vector<SegmentSummary> catalog_old_segments(LogFileSystem& file_system, SegmentNumbers numbers,
+                                                 Catalog& catalog) {
+  std::vector<SegmentSummary> cached_segments;
+  if (auto file = read_catalog_file(file_system); file && !numbers.empty()) {
+    catalog.apply_snapshot(file->snapshot);
+    cached_segments = std::move(file->segments);
+  }
+  std::vector<SegmentSummary> segments;
+  for (const std::uint64_t number : numbers) {
+    const auto cached = std::ranges::lower_bound(cached_segments, number, {}, &SegmentSummary::number);
+    const bool is_cached = cached != cached_segments.end() && cached->number == number;
+    segments.push_back(is_cached ? *cached : summarize_unread_segment(file_system, number));
+    if (!is_cached) catalog_old_segment(file_system, number, catalog);
+  }
+  return segments;
+}
+
 LogSummary scan_recent_segments(LogFileSystem& file_system, SegmentNumbers numbers, Catalog& catalog,
                                 std::map<Incarnation, DeliveryIndex>& indexes) {
   sync_last_segments(file_system, numbers);
   LogSummary log = scan_log(
       file_system, numbers, /*is_live=*/false, [&](const SegmentHeader& segment, const Batch& batch) {
         catalog.apply_batch(segment, batch);
-        if (has_items(batch.header.kind) || batch.header.kind == BatchKind::kSegmentEnd) return;
+        if (batch.header.kind != BatchKind::kIncarnationStart && batch.header.kind != BatchKind::kRecords &&
+            batch.header.kind != BatchKind::kIncarnationEnd)
+          return;
         DeliveryIndex& index = indexes[segment.incarnation];
         visit_records(batch,
                       [&](const DeliveryRecord& record) { index.add_record(record, batch.header.position); });
@@ -90,7 +111,7 @@ LogSummary scan_recent_segments(LogFileSystem& file_system, SegmentNumbers numbe
 }
 
 void read_open_generations(LogFileSystem& file_system, Catalog& catalog, RecoveredLog& recovered) {
-  EntryReader reader(file_system);
+  EntryReader reader(file_system, /*requires_resume_data=*/true);
   for (auto& [id, generation] : catalog.get_open_generations()) {
     std::vector<Entry> entries;
     while (const auto extent = generation.extents.find_extent(generation.begin_index + entries.size())) {
@@ -115,11 +136,12 @@ void read_open_generations(LogFileSystem& file_system, Catalog& catalog, Recover
 
 RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& config, Catalog& catalog) {
   const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-  RecoveredLog recovered{.segments = list_old_segments(file_system, config, numbers)};
-  for (const SegmentSummary& segment : recovered.segments)
-    catalog_old_segment(file_system, segment.number, catalog);
+  const std::size_t old_count = numbers.size() - count_recent_segments(file_system, config, numbers);
+  RecoveredLog recovered{
+      .segments = catalog_old_segments(file_system, SegmentNumbers(numbers).first(old_count), catalog),
+      .last_unread_number = old_count == 0 ? 0 : numbers[old_count - 1]};
 
-  const SegmentNumbers recent_numbers = SegmentNumbers(numbers).subspan(recovered.segments.size());
+  const SegmentNumbers recent_numbers = SegmentNumbers(numbers).subspan(old_count);
   LogSummary log = scan_recent_segments(file_system, recent_numbers, catalog, recovered.indexes);
   // A first segment without batches is not a spare if its unread predecessor has an end marker.
   if (!recovered.segments.empty() && std::erase(log.unused_segment_numbers, recent_numbers.front()) > 0) {

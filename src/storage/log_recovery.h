@@ -20,6 +20,7 @@ struct RecoveredGeneration {
 
 struct RecoveredLog {
   std::vector<SegmentSummary> segments;  // Oldest first.
+  std::uint64_t last_unread_number = 0;  // Of the newest segment that recovery has not read whole.
   std::vector<std::uint64_t> unused_segment_numbers;
   std::uint64_t next_segment_number = 0;
   Predecessor predecessor;

@@ -54,6 +54,8 @@ class LogScanner {
       callback_(header, batch);
     }
 
+    if (header.is_compacted() && segment.has_gap)
+      report_damage(fmt::format("{} has a corrupt batch", get_segment_name(header.number)));
     const bool has_end_marker = current_->expects_next_segment || current_->is_closed;
     if (segment.is_tail_corrupt && !has_end_marker) {
       report_damage(fmt::format("{} is corrupt or truncated after its last valid batch",
@@ -65,7 +67,8 @@ class LogScanner {
         segment.status.identity != header.identity || has_late_change(segment, kMaxInterruptedWriteDelay) ||
         (current_->is_last_segment_changed && !segment.status.is_last_change_write);
     summary_.segments.push_back({header.number, segment.status.size, header.incarnation,
-                                 current_->summary.end_position, current_->last_write_time});
+                                 current_->summary.end_position, current_->last_write_time,
+                                 header.is_compacted()});
   }
 
   LogSummary finish_scan(bool is_live) {
@@ -139,6 +142,10 @@ class LogScanner {
   }
 
   void add_batch(const BatchHeader& header) {
+    if (header.kind == BatchKind::kEntries || header.kind == BatchKind::kTable) {
+      current_->summary.end_position = header.position;  // They replace all batches up to it.
+      return;
+    }
     if (header.position != current_->summary.end_position) report_gap(header.position);
     current_->summary.end_position = header.position + (header.kind == BatchKind::kSegmentEnd ? 0 : 1);
     current_->is_closed = header.kind == BatchKind::kIncarnationEnd;

@@ -12,6 +12,9 @@ struct SegmentSummary {
   Incarnation incarnation;         // Zero if the header is unreadable.
   std::uint64_t end_position = 0;  // The incarnation's position after this segment.
   SystemTime last_write_time;
+  bool is_compacted = false;
+
+  HST_WIRE_FIELDS(number, size, incarnation, end_position, last_write_time, is_compacted)
 };
 
 struct IncarnationSummary {
@@ -36,8 +39,6 @@ struct LogSummary {
 
 // The active segment and at most one spare.
 inline constexpr std::size_t kWritableSegmentCount = 2;
-
-using BatchCallback = std::function<void(const SegmentHeader&, const Batch&)>;
 
 // A killed process leaves unsynced sectors in its active segment. This makes later reads of the segments
 // `numbers` return only what the device holds.

@@ -66,7 +66,7 @@ Duration LogSource::serve_requests() {
     try {
       entries = reader_.read_entries(request.extent);
       // Once this node no longer claims the damaged range, repair copies it again.
-      if (entries.empty()) catalog_.discard_closed_range(request.extent.generation.log, request.extent.range);
+      if (entries.empty()) catalog_.discard_unreadable_extent(request.extent);
     } catch (const Error&) {
       // The failure may be temporary, like a lack of descriptors, so the range stays in the catalog.
     }

@@ -45,6 +45,7 @@ std::uint64_t select_max_segment_size(const DeliveryLogConfig& config, std::uint
 PhysicalLog::Workers::~Workers() {
   sync->stop_steps();
   maintenance->stop_steps();
+  compaction->stop_steps();
 }
 
 PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& config, const EntryCache* cache)
@@ -58,10 +59,13 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
       queue_(data_kind_, cache ? kLazyDelay : Duration::zero()),
       writer_(file_system, preparer_, catalog_, config.retention_age),
+      compactor_(file_system, catalog_, retention_, config.uncompacted_size),
       sync_durations_(kMaxSyncDurationCount),
       source_(file_system, incarnation_, catalog_, retention_, cache, [this] { report_progress(); }),
-      workers_{create_worker(&PhysicalLog::run_sync_step),
-               create_worker(&PhysicalLog::run_maintenance_step)} {
+      workers_{create_worker(&PhysicalLog::run_sync_step), create_worker(&PhysicalLog::run_maintenance_step),
+               create_worker(&PhysicalLog::run_compaction_step)} {
+  // Without replication, nothing could replace a damaged range.
+  if (cache) scrubber_.emplace(file_system, catalog_, retention_, recovered_.last_unread_number);
   start_incarnation();
 }
 
@@ -97,6 +101,8 @@ void PhysicalLog::start_incarnation() {
   workers_.maintenance->wake();
   workers_.maintenance->wait_until_idle();
   throw_if_failed();
+  file_system_.remove_file(SegmentCompaction::kFileName);
+  if (compactor_.may_have_work() || recovered_.last_unread_number > 0) workers_.compaction->wake();
 }
 
 std::uint64_t PhysicalLog::submit_batch(BatchKind kind, BatchBuffer& buffer, Urgency urgency) {
@@ -208,6 +214,7 @@ void PhysicalLog::finish_commit() {
     retention_.add_finished_segment(*segment);
     preparer_.request_spare();
     workers_.maintenance->wake();
+    if (compactor_.may_have_work()) workers_.compaction->wake();
   }
 }
 
@@ -219,6 +226,14 @@ Duration PhysicalLog::run_maintenance_step() {
   available_size_ = file_system_.get_available_size();
   if (result == SegmentPreparer::StepResult::kAhead) return kPrewritePause;
   return result == SegmentPreparer::StepResult::kSyncNeeded ? Duration::zero() : kMaintenanceInterval;
+}
+
+// Compaction pauses for as long as it has run, so it takes at most half of the disk and of one CPU.
+Duration PhysicalLog::run_compaction_step() {
+  const SystemTime start_time = file_system_.get_time();
+  if (compactor_.run_step())
+    return std::clamp(file_system_.get_time() - start_time, Duration{1}, kMaintenanceInterval);
+  return scrubber_ ? scrubber_->run_step() : Duration::max();
 }
 
 void PhysicalLog::apply_retention() {

@@ -2,14 +2,16 @@
 #pragma once
 
 #include "storage/batch_queue.h"
+#include "storage/compactor.h"
 #include "storage/log_recovery.h"
 #include "storage/log_source.h"
-#include "storage/retention.h"
+#include "storage/scrubber.h"
 
 namespace hst::storage {
 
 // One thread calls it. The sync worker commits the batches. The maintenance worker prepares segments, applies
-// retention and measures the free space, none of which may delay a commit.
+// retention and measures the free space, none of which may delay a commit. The compaction worker rewrites and
+// verifies old segments.
 class PhysicalLog {
  public:
   // Locks and recovers the directory, and commits the start of a new incarnation. That is replicated if, and
@@ -56,11 +58,12 @@ class PhysicalLog {
   LogSource& get_source() { return source_; }
 
  private:
-  // They wake each other, so both stop before either is destroyed.
+  // They wake each other, so all stop before any is destroyed.
   struct Workers {
     ~Workers();
     std::unique_ptr<LogWorker> sync;
     std::unique_ptr<LogWorker> maintenance;
+    std::unique_ptr<LogWorker> compaction;
   };
 
   std::unique_ptr<LogWorker> create_worker(Duration (PhysicalLog::*step)());
@@ -68,6 +71,7 @@ class PhysicalLog {
   Duration run_sync_step();
   void finish_commit();
   Duration run_maintenance_step();
+  Duration run_compaction_step();
   void apply_retention();
   void report_progress();
 
@@ -87,6 +91,9 @@ class PhysicalLog {
   std::optional<PendingBatch> current_batch_;
   // The maintenance worker's own.
   std::uint64_t blocked_segment_number_ = 0;
+  // The compaction worker's own.
+  Compactor compactor_;
+  std::optional<Scrubber> scrubber_;
 
   // From the workers to the caller.
   std::atomic<std::uint64_t> durable_position_ = 0;

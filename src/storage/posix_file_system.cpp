@@ -219,6 +219,8 @@ class PosixFileSystem final : public LogFileSystem {
   std::unique_ptr<LogFile> open_file(const std::string& name) override {
     auto file = open_if_exists(path_ / name, O_RDONLY, directory_.get());
     if (!file && !archive_path_.empty()) file = open_if_exists(archive_path_ / name, O_RDONLY);
+    // The readers choose their own sizes. The kernel's read-ahead of megabytes would delay the commits.
+    if (file) ::posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
     return file;
   }
 

@@ -26,8 +26,44 @@ void Retention::add_finished_segment(const SegmentSummary& segment) {
   new_segments_.add_value(segment);
 }
 
-Retention::Result Retention::expire_segments() {
+std::unique_lock<std::mutex> Retention::lock_segments() {
+  std::unique_lock lock(segments_mutex_);
   for (const SegmentSummary& segment : new_segments_.take_values()) segments_.push_back(segment);
+  return lock;
+}
+
+std::optional<SegmentSummary> Retention::find_next_segment(std::uint64_t number,
+                                                           std::uint64_t min_later_size) {
+  const auto lock = lock_segments();
+  const auto next = std::ranges::upper_bound(segments_, number, {}, &SegmentSummary::number);
+  if (next == segments_.end()) return std::nullopt;
+  std::uint64_t later_size = 0;
+  for (auto later = next + 1; later != segments_.end() && later_size < min_later_size; ++later)
+    later_size += later->size;
+  return later_size >= min_later_size ? std::optional(*next) : std::nullopt;
+}
+
+std::vector<SegmentSummary> Retention::list_segments(std::uint64_t last_number) {
+  const auto lock = lock_segments();
+  return {segments_.begin(), std::ranges::upper_bound(segments_, last_number, {}, &SegmentSummary::number)};
+}
+
+// Either file is valid, so the rename need not be durable.
+std::optional<SegmentSummary> Retention::replace_segment(std::uint64_t number, const std::string& name,
+                                                         std::uint64_t size) {
+  // Freeing its blocks is slow, so the old file stays open until the lock is released.
+  const auto old_file = file_system_.open_file(get_segment_name(number));
+  const auto lock = lock_segments();
+  const auto segment = std::ranges::lower_bound(segments_, number, {}, &SegmentSummary::number);
+  if (segment == segments_.end() || segment->number != number) return std::nullopt;
+  file_system_.rename_file(name, get_segment_name(number));
+  finished_size_ += size - std::exchange(segment->size, size);
+  segment->is_compacted = true;
+  return *segment;
+}
+
+Retention::Result Retention::expire_segments() {
+  const auto lock = lock_segments();
   Result result;
   for (; is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();

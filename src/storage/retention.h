@@ -9,7 +9,8 @@
 
 namespace hst::storage {
 
-// Removes the oldest finished segments. Only one worker calls expire_segments(); the rest is thread-safe.
+// Lists the finished segments, and removes the oldest. Only one worker calls expire_segments(); the rest is
+// thread-safe.
 class Retention {
  public:
   // Only a replicated node keeps an ExpiryMark, because only repair can restore what was lost.
@@ -24,6 +25,15 @@ class Retention {
   SystemTime get_expiry_time() const { return expiry_time_; }
   // Of the last commit in the segments that this process has removed, or zero.
   SystemTime get_removed_commit_time() const { return removed_commit_time_; }
+  std::uint64_t get_finished_size() const { return finished_size_; }
+
+  // These three wait for a running expire_segments().
+  // The first segment after `number`, if the finished ones after it have at least `min_later_size`.
+  std::optional<SegmentSummary> find_next_segment(std::uint64_t number, std::uint64_t min_later_size);
+  std::vector<SegmentSummary> list_segments(std::uint64_t last_number);
+  // Renames the compacted file `name` to segment `number`. Empty if that has expired.
+  std::optional<SegmentSummary> replace_segment(std::uint64_t number, const std::string& name,
+                                                std::uint64_t size);
 
   struct Result {
     std::vector<SegmentSummary> expired_segments;
@@ -34,6 +44,7 @@ class Retention {
 
  private:
   void raise_oldest_write_time();
+  std::unique_lock<std::mutex> lock_segments();
   bool is_too_old(const SegmentSummary& segment) const;
   bool is_oldest_segment_due();
 
@@ -46,7 +57,8 @@ class Retention {
   std::atomic<SystemTime> removed_commit_time_;
   std::uint64_t examined_segment_number_ = 0;  // The worker's own. See raise_oldest_write_time().
   Mailbox<SegmentSummary> new_segments_;
-  std::deque<SegmentSummary> segments_;  // The worker's own. Oldest first.
+  std::mutex segments_mutex_;
+  std::deque<SegmentSummary> segments_;  // Oldest first.
   std::atomic<std::uint64_t> finished_size_ = 0;
   std::atomic<std::uint64_t> active_size_ = 0;
   std::atomic<std::uint64_t> index_size_ = 0;

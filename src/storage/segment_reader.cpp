@@ -48,7 +48,7 @@ struct SectorView {
   const SegmentHeader& segment;
 
   std::optional<BatchHeader> find_header(std::uint64_t offset) const {
-    if (offset >= bytes.size()) return {};
+    if (offset + sizeof(BatchHeader) > bytes.size()) return {};
     return decode_batch_header(bytes.subspan(offset), segment.salt, offset);
   }
 
@@ -115,6 +115,7 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
   std::uint64_t tail_offset = header->get_first_batch_offset();
   for (std::uint64_t offset = tail_offset; offset < sectors.bytes.size();) {
     if (const auto batch = sectors.find_batch(offset)) {
+      segment.has_gap = segment.has_gap || offset != tail_offset;
       segment.batches.push_back(*batch);
       segment.last_write_time = batch->header.time;
       offset += get_batch_size(*header, batch->header);
@@ -124,8 +125,18 @@ std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, B
     }
   }
   if (const auto torn_header = sectors.find_header(tail_offset)) segment.last_write_time = torn_header->time;
-  segment.is_tail_corrupt = status.size != header->size || !sectors.is_unwritten_or_torn(tail_offset);
+  // A compacted segment was durable before it got its name, so only its end marker shows that it is whole.
+  segment.is_tail_corrupt =
+      status.size != header->size || header->is_compacted() || !sectors.is_unwritten_or_torn(tail_offset);
   return segment;
+}
+
+void visit_first_batch(LogFileSystem& file_system, std::uint64_t number, const BatchCallback& callback) {
+  const auto file = file_system.open_file(get_segment_name(number));
+  const auto header = file ? read_segment_header(*file, number) : std::nullopt;
+  if (!header) return;
+  BatchReader reader(*file, *header, header->get_first_batch_offset());
+  if (const auto batch = reader.read_batch()) callback(*header, *batch);
 }
 
 std::optional<Batch> BatchReader::read_batch() {

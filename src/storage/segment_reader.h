@@ -23,6 +23,7 @@ struct Segment {
   std::vector<Batch> batches;  // The valid ones. Damage between two of them is a gap in their positions.
   // What follows the last valid batch is neither filler nor a torn write, so it may have been acknowledged.
   bool is_tail_corrupt = false;
+  bool has_gap = false;                       // Bytes that are no valid batch precede one that is.
   std::optional<SystemTime> last_write_time;  // Of the last batch with a valid header, which may be torn.
 };
 
@@ -32,6 +33,10 @@ std::optional<SegmentHeader> read_segment_header(const LogFile& file, std::uint6
 // ignored.
 std::optional<Segment> read_segment(const LogFile& file, std::uint64_t number, Bytes& buffer,
                                     std::optional<std::uint64_t> committed_size = std::nullopt);
+
+using BatchCallback = std::function<void(const SegmentHeader&, const Batch&)>;
+// Does nothing if the batch is unreadable.
+void visit_first_batch(LogFileSystem& file_system, std::uint64_t number, const BatchCallback& callback);
 
 // Reads consecutive batches without reading the whole segment.
 class BatchReader {

@@ -20,8 +20,9 @@ inline std::string get_text(const std::vector<storage::Entry>& entries) {
   std::string text;
   for (const storage::Entry& entry : entries) {
     ByteView data = entry.data;
-    while (const auto record = storage::decode_record(data))
-      text += to_text(std::get<DeliveryRecord>(*record).payload);
+    while (const auto record = storage::decode_record(data)) {
+      if (const auto* delivery = std::get_if<DeliveryRecord>(&*record)) text += to_text(delivery->payload);
+    }
   }
   return text;
 }

@@ -23,6 +23,7 @@ class GroupHistory : public GroupHarness {
   explicit GroupHistory(std::uint64_t seed) : GroupHarness("a", seed), random_(seed) {
     config.segment_size = std::uint64_t{4096} << random_() % 3;
     if (random_() % 2 == 0) config.recovery_size = 1;
+    if (seed > 150) config.uncompacted_size = seed % 2 * config.segment_size;
     disk.set_sync_delay([this] { return std::chrono::microseconds(1 + random_() % 3000); });
   }
 
@@ -95,7 +96,7 @@ class GroupHistory : public GroupHarness {
 };
 
 TEST(GroupPropertyTest, CrashKeepsPrefixOfSubmissionsWithAllDurableOnes) {
-  for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     GroupHistory history(seed);
     for (int crash_count = 0; crash_count < 6 && !HasFailure(); ++crash_count) {

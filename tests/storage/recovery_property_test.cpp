@@ -21,7 +21,10 @@ struct CrashHistory : LogHarness {
     std::uint64_t appended = 0;
   };
 
-  CrashHistory() : LogHarness(draw_below(1'000'000)) { disk.set_block_size(draw_below(2) == 0 ? 512 : 4096); }
+  CrashHistory() : LogHarness(draw_below(1'000'000)) {
+    disk.set_block_size(draw_below(2) == 0 ? 512 : 4096);
+    if (draw_below(2) == 0) config.uncompacted_size = 0;
+  }
 
   void run_until_crash() {
     disk.crash_after(draw_below(81));
@@ -58,6 +61,7 @@ struct CrashHistory : LogHarness {
       ranges[make_ownership(connection, incarnation)].appended = offsets[connection];
     }
     log->flush_records();
+    advance_time(std::chrono::nanoseconds(draw_below(10)));  // Each step of a compaction takes one.
     for (const auto& [connection, offset] : offsets) {
       ranges[make_ownership(connection, incarnation)].acknowledged = offset;
     }

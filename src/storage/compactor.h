@@ -1,0 +1,44 @@
+#pragma once
+
+#include "storage/retention.h"
+#include "storage/segment_compaction.h"
+
+namespace hst::storage {
+
+// Compacts the finished segments, oldest first. One worker calls it.
+class Compactor {
+ public:
+  Compactor(LogFileSystem& file_system, const Catalog& catalog, Retention& retention,
+            std::uint64_t uncompacted_size)
+      : file_system_(file_system),
+        catalog_(catalog),
+        retention_(retention),
+        uncompacted_size_(uncompacted_size) {}
+
+  // Thread-safe. Whether the log is large enough for run_step() to have work.
+  bool may_have_work() const { return retention_.get_finished_size() > uncompacted_size_; }
+  // Returns false if there was nothing to do. A segment that it fails to compact stays as it is.
+  bool run_step();
+
+ private:
+  // A compacted segment that holds entries of generations that were open.
+  struct PartialResult {
+    SegmentSummary segment;
+    std::map<GenerationId, std::uint64_t> open_sizes;
+  };
+
+  std::optional<SegmentSummary> select_segment();
+  void start_compaction(const SegmentSummary& segment);
+  void finish_compaction();
+
+  LogFileSystem& file_system_;
+  const Catalog& catalog_;
+  Retention& retention_;
+  const std::uint64_t uncompacted_size_;
+  std::uint64_t last_number_ = 0;  // No earlier segment awaits its first compaction.
+  std::vector<PartialResult> partial_results_;
+  std::optional<SegmentCompaction> compaction_;
+  std::uint64_t snapshot_number_ = 0;  // The last segment of the catalog file that this process wrote.
+};
+
+}  // namespace hst::storage
