@@ -13,7 +13,7 @@
 namespace hst::replication_test {
 namespace {
 
-ClusterOptions make_random_options(std::uint64_t seed) {
+ClusterOptions make_random_options(std::uint64_t seed, bool is_compacted) {
   std::mt19937_64 random(seed);
   constexpr std::array<std::size_t, 6> kReplicaCounts{2, 3, 3, 3, 4, 5};
   const std::size_t replica_count = kReplicaCounts[random() % kReplicaCounts.size()];
@@ -22,13 +22,14 @@ ClusterOptions make_random_options(std::uint64_t seed) {
           .seed = random(),
           .max_extra_delay = std::array<Duration, 3>{0ms, 5ms, 100ms}[random() % 3],
           .answer_retention = 1h,
-          .segment_size = 64 << 10};
+          .segment_size = is_compacted ? 16U << 10 : 64U << 10,
+          .uncompacted_size = is_compacted ? 0 : DeliveryLogConfig{}.uncompacted_size};
 }
 
 // Any node may pause, crash, lose power or be cut off at any time. Only one may lose or roll back its disk.
 class RandomRun {
  public:
-  explicit RandomRun(std::uint64_t seed) : cluster_(make_random_options(seed)) {}
+  RandomRun(std::uint64_t seed, bool is_compacted) : cluster_(make_random_options(seed, is_compacted)) {}
 
   void inject_faults() {
     ASSERT_TRUE(cluster_.run_until([&] { return cluster_.is_fully_replicated(); }));
@@ -184,22 +185,27 @@ class RandomRun {
   Process* original_ = nullptr;  // Of the clone.
 };
 
-TEST(RandomFaultTest, KeepsEveryAcknowledgedOrderAndGivesOneAnswer) {
+void run_seeds(unsigned long end_seed, bool is_compacted) {
   unsigned long first_seed = 0;
-  unsigned long end_seed = 100;
   if (const char* seeds = std::getenv("HST_TEST_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first_seed, &end_seed), 2);
   }
   std::size_t resumed_count = 0;
-  for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    RandomRun run(seed);
+    RandomRun run(seed, is_compacted);
     run.inject_faults();
-    if (!HasFailure()) run.check_recovery();
+    if (!testing::Test::HasFailure()) run.check_recovery();
     resumed_count += run.count_resumed_ownerships();
   }
   EXPECT_GE(resumed_count, (end_seed - first_seed) / 2) << "the workload does not exercise resumes";
 }
+
+TEST(RandomFaultTest, KeepsEveryAcknowledgedOrderAndGivesOneAnswer) {
+  run_seeds(100, /*is_compacted=*/false);
+}
+
+TEST(RandomFaultTest, CompactionLosesNoOrderAndNoResumableState) { run_seeds(25, /*is_compacted=*/true); }
 
 }  // namespace
 }  // namespace hst::replication_test

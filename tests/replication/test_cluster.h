@@ -52,6 +52,7 @@ struct ClusterOptions {
   std::uint64_t segment_size = DeliveryLogConfig{}.segment_size;
   // One character for each node. By default each node has a domain of its own.
   std::string failure_domains{};
+  std::uint64_t uncompacted_size = DeliveryLogConfig{}.uncompacted_size;
 };
 
 class TestCluster {
