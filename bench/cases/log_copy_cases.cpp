@@ -78,7 +78,83 @@ class FeedConsumer {
   Feed feed_;
 };
 
+double get_log_size(const ClusterNode& node) {
+  std::uintmax_t size = 0;
+  for (const auto& file : std::filesystem::directory_iterator(node.log_directory)) {
+    std::error_code error;  // The node may have renamed the file.
+    if (const std::uintmax_t file_size = file.file_size(error); !error) size += file_size;
+  }
+  return static_cast<double>(size);
+}
+
+// Returns the size of all nodes' logs once compaction has stopped changing it.
+double wait_for_compaction(Testbed& testbed) {
+  for (double previous_size = 0;; testbed.run_until(read_clock() + 500ms)) {
+    double size = 0;
+    for (const ClusterNode& node : testbed.get_cluster().nodes) size += get_log_size(node);
+    if (std::exchange(previous_size, size) == size) return size;
+  }
+}
+
+// Appends the time of `action`, and the p99 latency of a gateway's usual orders meanwhile.
+void measure_under_load(const std::string& name, Testbed& testbed, const RunOptions& options,
+                        const std::function<void()>& action, std::vector<Metric>& metrics) {
+  testbed.run_until(
+      testbed.start_load({1h, compute_skewed_rates(options.connection_count, kVenueGatewayRate)}));
+  const TimePoint start_time = read_clock();
+  action();
+  metrics.push_back(make_elapsed_metric(name, start_time));
+  testbed.set_rate_factor(0);
+  metrics.push_back({name + "_p99_latency", get_p99_ms(testbed.finish_load().latency), "ms"});
+}
+
 }  // namespace
+
+Measurement measure_log_growth(const RunOptions& options) {
+  constexpr Duration kRepairTimeout = 10min;
+  return measure_both_sizes([&](std::uint32_t scale) {
+    Testbed testbed(
+        {.admission_count = 3, .is_log_enabled = true, .failover_timeout = 10s, .pinned_node = ""}, options);
+    testbed.connect_terminals(options.connection_count);
+    fill_log(testbed, scale, options);
+    const auto order_count = static_cast<double>(testbed.get_sent_order_count());
+    std::vector<Metric> metrics{{"retained_per_order", wait_for_compaction(testbed) / order_count, "B"}};
+    const ClusterNode member =
+        std::ranges::max(testbed.get_cluster().get_nodes(NodeRole::kAdmission), {}, get_log_size);
+    metrics.push_back({"member_log_size", get_log_size(member), "B"});
+    const auto run_command = [&](const std::string& name, std::vector<std::string> arguments) {
+      arguments.insert(arguments.begin(), options.hst_program);
+      arguments.insert(arguments.end(), {"--cluster", testbed.get_cluster().path});
+      return time_command(name, {arguments});
+    };
+
+    const TemporaryDirectory directory;
+    for (const char* name : {"feed", "feed_from_cursor"})
+      metrics.push_back(
+          run_command(name, {"log", "--raw", "--cursor-file", directory.get_path() / "cursor"}));
+    const TimePoint start_time = read_clock();
+    testbed.recover_node(member.name);
+    metrics.push_back(make_elapsed_metric("restart", start_time));
+    testbed.wait_for_replication();
+    metrics.push_back(make_elapsed_metric("restart_until_replicated", start_time));
+
+    const auto measure = [&](const std::string& name, const std::function<void()>& action) {
+      measure_under_load(name, testbed, options, action, metrics);
+    };
+    measure("idle", [&] { testbed.run_until(read_clock() + std::min<Duration>(options.duration, 3s)); });
+    measure("repair", [&] {
+      testbed.send_signal(member.name, SIGKILL);
+      testbed.recover_node(member.name);
+      testbed.wait_for_replication(kRepairTimeout);
+    });
+    measure("drain_keeping_logs",
+            [&] { run_command("drain", {"ctl", "drain", member.name, "--keep-logs"}); });
+    measure("drain", [&] { run_command("drain", {"ctl", "drain", member.name}); });
+    testbed.send_signal(member.name, SIGKILL);
+    testbed.verify_logs();
+    return metrics;
+  });
+}
 
 Measurement measure_repair(const RunOptions& options) {
   return measure_both_sizes([&](std::uint32_t scale) {

@@ -121,6 +121,7 @@ Measurement measure_interface(ClientInterface interface, const RunOptions& optio
 
 // log_copy_cases.cpp
 Measurement measure_repair(const RunOptions& options);
+Measurement measure_log_growth(const RunOptions& options);
 Measurement measure_feed(const RunOptions& options);
 
 // tcp_repair.cpp

@@ -50,6 +50,11 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
                                                : Arguments{get_program_path(), "relay", node.name, rtt});
   }
 
+  wait_until_ready();
+  if (layout.veth_pair != nullptr) layout.veth_pair->enter_side(VethPair::Side::kClient);
+}
+
+void ServerGroup::wait_until_ready() {
   const TimePoint deadline = read_clock() + std::chrono::seconds{60};
   for (const auto& [name, process] : processes_) {
     while (!read_file(get_output_path(name, "stdout")).starts_with("ready")) {
@@ -58,7 +63,6 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
       std::this_thread::sleep_for(std::chrono::milliseconds{2});
     }
   }
-  if (layout.veth_pair != nullptr) layout.veth_pair->enter_side(VethPair::Side::kClient);
 }
 
 void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& options) {
@@ -106,6 +110,13 @@ void ServerGroup::send_signal(const std::string& node_name, int signal) {
   if (signal != SIGKILL) return;
   processes_.erase(node_name);
   std::filesystem::remove_all(cluster_.get_node(node_name).log_directory);
+}
+
+void ServerGroup::recover_node(const std::string& node_name) {
+  processes_.erase(node_name);
+  std::filesystem::remove(get_output_path(node_name, "stdout"));
+  restart_node(node_name);
+  wait_until_ready();
 }
 
 void ServerGroup::check_processes() {

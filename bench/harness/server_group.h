@@ -58,12 +58,15 @@ class ServerGroup {
   Duration read_total_cpu_time() const;
   // SIGKILL also deletes the node's log.
   void send_signal(const std::string& node_name, int signal);
+  // Kills the node, starts it with its log, and returns when it is ready.
+  void recover_node(const std::string& node_name);
   // Starts a killed node again, and returns at once.
   void restart_node(const std::string& node_name) { start_process(node_name, commands_.at(node_name)); }
   // Throws if a process has exited.
   void check_processes();
 
  private:
+  void wait_until_ready();
   void write_cluster(const ServerLayout& layout, const RunOptions& options);
   void start_process(const std::string& name, std::vector<std::string> arguments);
   std::filesystem::path get_output_path(const std::string& name, std::string_view extension) const;

@@ -207,7 +207,7 @@ void Testbed::verify_logs() {
                   "the number of logged orders differs from the number sent");
 }
 
-void Testbed::wait_for_replication() {
+void Testbed::wait_for_replication(Duration timeout) {
   const auto count_unready_nodes = [&] {
     std::optional<OperationResult> result;
     controller_->send_request(controller_->get_node_names(), StatusRequest{},
@@ -219,7 +219,7 @@ void Testbed::wait_for_replication() {
                     (!status.can_commit || !status.under_replicated_logs.empty());
            });
   };
-  check_condition(wait_for_zero(count_unready_nodes, kProgressTimeout), "a log lacked copies for 30 s");
+  check_condition(wait_for_zero(count_unready_nodes, timeout), "a log lacked copies until the timeout");
 }
 
 void Testbed::run_until(TimePoint deadline) {

@@ -47,8 +47,9 @@ class Testbed {
   static std::uint64_t count_logged_orders(const std::vector<ClusterNode>& nodes);
   std::uint64_t get_sent_order_count() const { return sent_order_count_; }
   // Returns when every log has all its copies.
-  void wait_for_replication();
+  void wait_for_replication(Duration timeout = std::chrono::seconds{30});
   void send_signal(const std::string& node_name, int signal) { servers_.send_signal(node_name, signal); }
+  void recover_node(const std::string& node_name) { servers_.recover_node(node_name); }
   void restart_node(const std::string& node_name) { servers_.restart_node(node_name); }
 
   // Throws if a process or a terminal fails meanwhile.
