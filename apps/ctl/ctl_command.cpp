@@ -36,6 +36,8 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
            "The nodes refuse connections until \"undrain\", also after a restart.",
        .options = {nodes,
                    {"--targets", &options->policy.targets, "Gateways to move to (default: all)"},
+                   {"--keep-logs", &options->keeps_logs,
+                    "The nodes will return with their disks, so copy no history"},
                    rate,
                    duration,
                    timeout},

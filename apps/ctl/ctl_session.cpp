@@ -22,7 +22,9 @@ DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<st
   DirectoryChange change;
   for (const std::string& name : nodes) {
     if (directory.find_node(name) != nullptr) continue;
-    if (directory.has_drain_mark(name)) change.drain_marks[name] = false;
+    for (const std::string& mark : {name, make_keep_logs_mark(name)}) {
+      if (directory.has_drain_mark(mark)) change.drain_marks[mark] = false;
+    }
     for (const auto& [account, gateway] : directory.get_state().overrides) {
       if (gateway != name) continue;
       change.drain_marks[name] = false;
@@ -61,7 +63,7 @@ int CtlSession::locate_account() {
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
   return finish_moves(run_operation([&](const Callback& callback) {
-                        controller_.drain_nodes(nodes, options_.policy, callback);
+                        controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
                       }),
                       nodes);
 }

@@ -17,6 +17,7 @@ struct CtlOptions {
   std::filesystem::path certificate_path;
   MovePolicy policy;  // Its targets may be ranges.
   bool is_dry_run = false;
+  bool keeps_logs = false;
   bool is_by_load = false;
   double load_tolerance = 0.1;
   bool should_clear_all = false;

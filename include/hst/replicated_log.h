@@ -22,6 +22,7 @@ struct LogNode {
   SocketAddress public_address;
   std::string failure_domain;  // No domain commits alone while the cluster has another.
   bool is_draining = false;    // It is a member only where no other node can be.
+  bool keeps_logs = false;     // Its closed generations are not copied elsewhere while it drains.
 
   bool operator==(const LogNode&) const = default;
 };

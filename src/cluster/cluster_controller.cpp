@@ -12,9 +12,13 @@
 namespace hst {
 namespace {
 
-DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked) {
+DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked,
+                                 bool keeps_logs = false) {
   DirectoryChange change;
-  for (const std::string& name : nodes) change.drain_marks[name] = is_marked;
+  for (const std::string& name : nodes) {
+    change.drain_marks[name] = is_marked;
+    change.drain_marks[make_keep_logs_mark(name)] = keeps_logs;
+  }
   return change;
 }
 
@@ -242,10 +246,10 @@ ClusterController::NodeNames ClusterController::mark_certificate_users(const Pee
 // A node that saw its own mark first would drain without `policy`, so the marks are saved only after every
 // node has the request. Until then each node needs the others' marks, or it would choose them as targets.
 void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& policy,
-                                    const Callback& callback) {
+                                    const Callback& callback, bool keeps_logs) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
-  DirectoryChange change = make_mark_change(nodes, true);
+  DirectoryChange change = make_mark_change(nodes, true, keeps_logs);
   for (const std::string& name : nodes) {
     auto own_mark = change.drain_marks.extract(name);
     send_change(name, change);

@@ -18,7 +18,8 @@ storage::Membership RepairAdapter::get_membership(const std::string& node_name) 
   const LogNode* node = find_node(node_name);
   if (!node) return storage::Membership::kRemoved;
   // A node that only stops keeps its closed generations, or each rolling restart would copy all of them.
-  return node->is_draining ? storage::Membership::kDraining : storage::Membership::kServing;
+  return node->is_draining && !node->keeps_logs ? storage::Membership::kDraining
+                                                : storage::Membership::kServing;
 }
 
 std::vector<std::string> RepairAdapter::list_serving_nodes() const {

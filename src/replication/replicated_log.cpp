@@ -235,7 +235,9 @@ bool ReplicatedLog::is_drained() const {
   const Implementation& self = *implementation_;
   return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
          self.owner.is_vote_settled() &&
-         (!self.selector.get_local_node().is_draining || self.repairer->list_under_replicated_logs().empty());
+         (self.repair_adapter.get_membership(self.context.config.node_name) ==
+              storage::Membership::kServing ||
+          self.repairer->list_under_replicated_logs().empty());
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {

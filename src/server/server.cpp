@@ -109,7 +109,8 @@ std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {
                      .peer_address = node.peer_address,
                      .public_address = node.public_address,
                      .failure_domain = node.failure_domain.empty() ? to_string(host) : node.failure_domain,
-                     .is_draining = directory.drain_marks.contains(node.name)});
+                     .is_draining = directory.drain_marks.contains(node.name),
+                     .keeps_logs = directory.drain_marks.contains(make_keep_logs_mark(node.name))});
   }
   return nodes;
 }

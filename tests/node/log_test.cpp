@@ -1,5 +1,6 @@
 // The log directory of a running node, and `hst log`.
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "support/files.h"
 #include "tests/node/node_fixture.h"
@@ -74,6 +75,34 @@ TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
   stop_node("gateway-0", SIGTERM);
   remove_all(cluster_.get_node("gateway-0").log_directory);
   EXPECT_EQ(read_feed(), to_text(terminal.order_bytes));
+}
+
+TEST_F(LogTest, DrainThatKeepsLogsCopiesNoHistoryUntilAnOrdinaryDrain) {
+  start_cluster(4);
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  exchange_order(terminal);
+  const auto count_other_copies = [&] {
+    return std::ranges::count_if(cluster_.nodes, [&](const ClusterNode& node) {
+      bool has_order = false;
+      replay_cluster_logs({node.log_directory}, [&](const ReplayedRecord& record) {
+        has_order = has_order || to_text(record.payload).ends_with(to_text(terminal.order_bytes));
+      });
+      return has_order && node.name != "gateway-0";
+    });
+  };
+  ASSERT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
+  EXPECT_EQ(get_status("gateway-0").connection_count, 0);
+  EXPECT_EQ(get_status("gateway-0").replication.membership_count, 0);
+  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  start_node("gateway-0");
+  run_loop_until([&] {
+    const std::string status = run_command({"ctl", "--json", "status"}).output;
+    return nlohmann::json::parse(status)["under_replicated_count"] == 0;
+  });
+  EXPECT_EQ(count_other_copies(), 2);
+
+  ASSERT_EQ(run_command({"ctl", "drain", "gateway-0"}).exit_status, 0);
+  EXPECT_EQ(count_other_copies(), 3);
 }
 
 TEST_F(LogTest, SingleCopyAcknowledgesNothingAfterDirectoryIsReplaced) {
