@@ -99,6 +99,9 @@ void Catalog::encode_checkpoint(BatchBuffer& batch) const {
 void Catalog::truncate_generation(GenerationId id, std::uint64_t end_index) {
   const std::lock_guard lock(mutex_);
   Generation& generation = generations_.at(id);
+  for (const Extent& extent : generation.extents.list_extents()) {
+    if (extent.range.end > end_index) damaged_segment_numbers_.insert(extent.location.segment_number);
+  }
   generation.extents.erase_range({end_index, UINT64_MAX});
   generation.commit_index = std::min(generation.commit_index, end_index);
 }
@@ -110,6 +113,7 @@ void Catalog::discard_unreadable_extent(const Extent& extent) {
       log == logs_.end() ? std::nullopt : log->second.closed_extents.find_extent(extent.range.begin);
   if (!current || current->location.segment_number != extent.location.segment_number) return;
   const IndexRange range{extent.range.begin, std::min(extent.range.end, current->range.end)};
+  damaged_segment_numbers_.insert(extent.location.segment_number);
   log->second.closed_extents.erase_range(range);
   recently_closed_extents_[log->first].erase_range(range);
 }
@@ -171,7 +175,7 @@ std::optional<Extent> Catalog::find_extent(Incarnation log, std::uint64_t index)
 
 Catalog::SegmentExtents Catalog::list_segment_extents(std::uint64_t number) const {
   const std::lock_guard lock(mutex_);
-  SegmentExtents extents;
+  SegmentExtents extents{.has_discarded_entries = damaged_segment_numbers_.contains(number)};
   for (const auto& [id, log] : logs_) log.closed_extents.copy_extents(number, number, extents.closed);
   for (const auto& [id, generation] : generations_)
     generation.extents.copy_extents(number, number, extents.open);

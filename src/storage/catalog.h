@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "storage/extent_map.h"
 
@@ -86,7 +87,8 @@ class Catalog {
 
   struct SegmentExtents {
     std::vector<Extent> closed;
-    std::vector<Extent> open;  // Committed or not.
+    std::vector<Extent> open;            // Committed or not.
+    bool has_discarded_entries = false;  // After a failed read, which may have been temporary.
   };
   SegmentExtents list_segment_extents(std::uint64_t number) const;
   bool is_open(GenerationId id) const;
@@ -150,6 +152,7 @@ class Catalog {
   std::atomic<std::uint64_t> closing_count_ = 0;
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
+  std::set<std::uint64_t> damaged_segment_numbers_;           // This process has discarded entries of them.
   std::uint64_t checkpoint_segment_number_ = 0;
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.

@@ -5,6 +5,17 @@
 #include "hst/error.h"
 
 namespace hst::storage {
+namespace {
+
+bool is_segment_intact(const LogFile& file, const SegmentHeader& header) {
+  BatchReader reader(file, header, header.get_first_batch_offset());
+  while (const std::optional<Batch> batch = reader.read_batch()) {
+    if (batch->header.kind == BatchKind::kSegmentEnd) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 SegmentCompaction::SegmentCompaction(LogFileSystem& file_system, const Catalog& catalog,
                                      const SegmentSummary& segment, std::uint64_t end_position)
@@ -30,8 +41,10 @@ SegmentCompaction::SegmentCompaction(LogFileSystem& file_system, const Catalog& 
     batch_reader_.emplace(*source_, *source_header, first_batch->offset);
     return;
   }
-  append_checkpoint(*first_batch);
+  // The output has only the catalog's entries. After damage, the source may have others that are readable.
   extents_ = catalog.list_segment_extents(segment.number);
+  if (extents_.has_discarded_entries || !is_segment_intact(*source_, *source_header)) throw_damage_error();
+  append_checkpoint(*first_batch);
   std::ranges::reverse(extents_.closed);
   std::ranges::reverse(extents_.open);
 }

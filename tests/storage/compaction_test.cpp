@@ -166,6 +166,21 @@ TEST_F(CompactionTest, DamageIsReportedAndLeavesTheCatalogWithoutAReader) {
   EXPECT_GT(ranges[1].begin, 100);
 }
 
+TEST_F(CompactionTest, DamagedSegmentKeepsItsReadableOrders) {
+  config.uncompacted_size = UINT64_MAX;
+  restart_storage();
+  trade({kLog, 1}, {0, 200});
+  compact_segments();
+  group.reset();
+  corrupt_order("100oo");
+  config.uncompacted_size = 0;
+  restart_storage();
+  EXPECT_THAT(get_source().start_read(kLog, 100)->get(), IsEmpty());
+  advance_time(1s);
+  EXPECT_LT(group->get_statistics().retained_size, 4 * config.segment_size);
+  for (int index = 101; index < 200; ++index) EXPECT_TRUE(has_text_on_disk(std::to_string(index) + "oo"));
+}
+
 TEST_F(CompactionTest, CompactionDoesNotPostponeExpiry) {
   config.retention_age = 1h;
   config.uncompacted_size = UINT64_MAX;

@@ -14,6 +14,9 @@ std::uint64_t draw_below(std::uint64_t limit) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::uint64_t>(0, limit));
 }
 
+// The block size, and whether finished segments are compacted.
+using Layout = std::tuple<std::uint64_t, bool>;
+
 // Runs processes that crash at random disk operations, and keeps the range of correct final offsets.
 struct CrashHistory : LogHarness {
   struct OffsetRange {
@@ -21,9 +24,9 @@ struct CrashHistory : LogHarness {
     std::uint64_t appended = 0;
   };
 
-  CrashHistory() : LogHarness(draw_below(1'000'000)) {
-    disk.set_block_size(draw_below(2) == 0 ? 512 : 4096);
-    if (draw_below(2) == 0) config.uncompacted_size = 0;
+  explicit CrashHistory(const Layout& layout) : LogHarness(draw_below(1'000'000)) {
+    disk.set_block_size(std::get<0>(layout));
+    if (std::get<1>(layout)) config.uncompacted_size = 0;
   }
 
   void run_until_crash() {
@@ -61,7 +64,8 @@ struct CrashHistory : LogHarness {
       ranges[make_ownership(connection, incarnation)].appended = offsets[connection];
     }
     log->flush_records();
-    advance_time(std::chrono::nanoseconds(draw_below(10)));  // Each step of a compaction takes one.
+    // Each step of a compaction takes one nanosecond.
+    if (config.uncompacted_size == 0) advance_time(std::chrono::nanoseconds(draw_below(10)));
     for (const auto& [connection, offset] : offsets) {
       ranges[make_ownership(connection, incarnation)].acknowledged = offset;
     }
@@ -98,8 +102,8 @@ struct CrashHistory : LogHarness {
   MemoryDisk::Snapshot snapshot;
 };
 
-RC_GTEST_PROP(RecoveryProperty, CrashesResolveAndAgreeWithReplay, ()) {
-  CrashHistory history;
+void check_crashes(const Layout& layout) {
+  CrashHistory history(layout);
   for (int crash_count = 0; crash_count < 12; ++crash_count) {
     history.run_until_crash();
     if (draw_below(2) == 0) RC_ASSERT(history.check_answers() == 0U);
@@ -116,8 +120,8 @@ RC_GTEST_PROP(RecoveryProperty, CrashesResolveAndAgreeWithReplay, ()) {
   for (const auto& entry : history.ranges) RC_ASSERT(end_offsets[entry.first] == entry.second.acknowledged);
 }
 
-RC_GTEST_PROP(RecoveryProperty, DamageAndRetentionNeverGiveWrongAnswer, ()) {
-  CrashHistory history;
+void check_damage_and_retention(const Layout& layout) {
+  CrashHistory history(layout);
   history.config.retention_size = std::uint64_t{4096} << draw_below(8);
   for (int crash_count = 0; crash_count < 12; ++crash_count) {
     history.run_until_crash();
@@ -132,6 +136,19 @@ RC_GTEST_PROP(RecoveryProperty, DamageAndRetentionNeverGiveWrongAnswer, ()) {
     if (draw_below(4) != 0) history.check_answers();
   }
 }
+
+using RecoveryProperty = testing::TestWithParam<Layout>;
+
+TEST_P(RecoveryProperty, CrashesResolveAndAgreeWithReplay) {
+  EXPECT_TRUE(rc::check([] { check_crashes(GetParam()); }));
+}
+
+TEST_P(RecoveryProperty, DamageAndRetentionNeverGiveWrongAnswer) {
+  EXPECT_TRUE(rc::check([] { check_damage_and_retention(GetParam()); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, RecoveryProperty,
+                         testing::Combine(testing::Values<std::uint64_t>(512, 4096), testing::Bool()));
 
 }  // namespace
 }  // namespace hst
