@@ -32,12 +32,17 @@ void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
     for (auto& [id, generation] : generations_)
       generation.extents.erase_range({generation.commit_index, UINT64_MAX});
   }
+  // A checkpoint repeats the seals of unread or compacted batches. The feed needs a lower bound of their
+  // time.
+  const bool follows_gap = next_batch_.first == segment.incarnation && next_batch_.second != header.position;
+  const SystemTime seal_time = follows_gap ? last_batch_time_ : header.time;
+  last_batch_time_ = header.time;
   next_batch_ = {segment.incarnation, header.position + 1};
   visit_items(batch, [&](const Item& item, std::uint64_t item_offset) {
     std::visit([&](const auto& details) { apply_item(details, {segment.number, batch.offset, item_offset}); },
                item);
     if (const auto* facts = std::get_if<LogItem>(&item); facts && facts->end_index > 0) {
-      if (Log& log = get_log(facts->log); log.end_time == SystemTime{}) log.end_time = header.time;
+      if (Log& log = get_log(facts->log); log.end_time == SystemTime{}) log.end_time = seal_time;
     }
   });
 }

@@ -156,6 +156,7 @@ class Catalog {
   std::uint64_t checkpoint_segment_number_ = 0;
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.
+  SystemTime last_batch_time_;
 };
 
 }  // namespace hst::storage

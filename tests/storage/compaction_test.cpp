@@ -181,6 +181,20 @@ TEST_F(CompactionTest, DamagedSegmentKeepsItsReadableOrders) {
   for (int index = 101; index < 200; ++index) EXPECT_TRUE(has_text_on_disk(std::to_string(index) + "oo"));
 }
 
+TEST_F(CompactionTest, CompactionDoesNotPostponeEndTime) {
+  restart_storage();
+  trade({kLog, 1}, {0, 20});
+  group->mark_sealed(kLog, 20);
+  group->flush_changes();
+  const SystemTime end_time = get_source().list_logs().at(0).end_time;
+  advance_time(1h);
+  compact_segments();
+  ASSERT_FALSE(has_text_on_disk("reply"));
+  restart_storage();
+  EXPECT_GT(get_source().list_logs().at(0).end_time, SystemTime{});
+  EXPECT_LE(get_source().list_logs().at(0).end_time, end_time);
+}
+
 TEST_F(CompactionTest, CompactionDoesNotPostponeExpiry) {
   config.retention_age = 1h;
   config.uncompacted_size = UINT64_MAX;
