@@ -29,22 +29,16 @@ SegmentSummary summarize_unread_segment(LogFileSystem& file_system, std::uint64_
           .is_compacted = header.is_compacted()};
 }
 
-// The segments that recovery reads whole: those within recovery_size. A replicated log takes its answers from
-// the open generations, so its compacted segments are not among them.
+// The segments that recovery reads whole: those within recovery_size. That includes compacted ones, because
+// a member can vouch only for the processes in its DiskHistory.
 std::size_t count_recent_segments(LogFileSystem& file_system, const DeliveryLogConfig& config,
                                   SegmentNumbers numbers) {
   const std::uint64_t unwritten_size = kWritableSegmentCount * config.segment_size;  // At most.
   std::size_t count = 0;
   for (std::uint64_t size = 0; count < numbers.size(); ++count) {
-    const SegmentSummary segment = summarize_unread_segment(file_system, numbers[numbers.size() - 1 - count]);
-    bool is_old = size - std::min(size, unwritten_size) >= config.recovery_size;
-    if (segment.is_compacted) {
-      visit_first_batch(file_system, segment.number, [&](const SegmentHeader&, const Batch& batch) {
-        is_old = is_old || has_items(batch.header.kind);
-      });
-    }
+    const bool is_old = size - std::min(size, unwritten_size) >= config.recovery_size;
     if (is_old && count >= kWritableSegmentCount) break;
-    size += segment.size;
+    size += summarize_unread_segment(file_system, numbers[numbers.size() - 1 - count]).size;
   }
   return count;
 }
@@ -146,6 +140,10 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
   // A first segment without batches is not a spare if its unread predecessor has an end marker.
   if (!recovered.segments.empty() && std::erase(log.unused_segment_numbers, recent_numbers.front()) > 0) {
     recovered.segments.push_back(summarize_unread_segment(file_system, recent_numbers.front()));
+  }
+  // The scan takes a compacted segment's extents from its table, without regard to corrupt batches.
+  for (const SegmentSummary& segment : log.segments) {
+    if (segment.is_compacted && !log.damage.empty()) recovered.last_unread_number = segment.number;
   }
   std::ranges::copy(log.segments, std::back_inserter(recovered.segments));
   recovered.unused_segment_numbers = std::move(log.unused_segment_numbers);

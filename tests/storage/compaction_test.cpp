@@ -195,6 +195,17 @@ TEST_F(CompactionTest, CompactionDoesNotPostponeEndTime) {
   EXPECT_LE(get_source().list_logs().at(0).end_time, end_time);
 }
 
+TEST_F(CompactionTest, DiskHistoryIncludesProcessesBeforeCompactedSegments) {
+  restart_storage();
+  const Incarnation first_process = group->get_incarnation();
+  restart_storage();
+  trade({kLog, 1}, {0, 200});
+  compact_segments();
+  ASSERT_FALSE(has_text_on_disk("reply"));
+  restart_storage();
+  EXPECT_TRUE(group->get_disk_history().is_intact_since(first_process));
+}
+
 TEST_F(CompactionTest, CompactionDoesNotPostponeExpiry) {
   config.retention_age = 1h;
   config.uncompacted_size = UINT64_MAX;
@@ -223,6 +234,7 @@ class OpenCountingFileSystem final : public storage::ForwardingFileSystem {
 
 TEST_F(CompactionTest, RestartDoesNotOpenMoreFilesAsTheLogGrows) {
   config.segment_size = 32 << 10;
+  config.recovery_size = config.segment_size;
   auto memory_disk = std::make_unique<sim::MemoryDisk>(2, [this] { return now; });
   sim::MemoryDisk& other_disk = *memory_disk;
   OpenCountingFileSystem file_system(std::move(memory_disk));
