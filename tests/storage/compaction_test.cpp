@@ -47,7 +47,8 @@ struct CompactionTest : testing::Test, GroupHarness {
 
   // Finishes the active segment, and waits for the compactions.
   void compact_segments() {
-    write_closed_generation({kOtherLog, ++filler_generation}, filler_generation * 70, std::string(70, 'x'),
+    ++filler_generation;
+    write_closed_generation({kOtherLog, filler_generation}, filler_generation * 70, std::string(70, 'x'),
                             {"b", "a"});
     advance_time(1s);
   }
