@@ -49,7 +49,7 @@ The goal was 10%. Failover meets it with one terminal for each account. The rest
 - **`order_rate_log`.** The search is bound by p99 latency, and was too noisy to give a ratio. All runs with state were lower, probably for the same reason.
 - **Several terminals, failover.** A client picks its member by its connection ID, so half of an account's terminals resume at the wrong one and need a handoff. The owner could tell them one member.
 - **Several terminals, moves.** The account leaves with its nearest terminal, and the others stall for twice the difference of their RTTs. Starting the nearer ones later by that time cut the p99 of
-  a clean drain from 49.9 to 4.8 ms (4 seeds). It did not help a move of a single session, whose partners follow only after a refused claim.
+  a clean drain from 49.9 to 4.8 ms (4 seeds). It did not help a move of a single session, whose partners follow only after a refused claim. That change was not finished, and is not in the code.
 
 ## Checks that fail
 
