@@ -5,7 +5,7 @@ All verdicts here are model-labelled, by a model that wrote none of the code or 
 ## Method
 
 Three questions were asked of each fix: does its test perform the fault and assert the expected result, does it fail with the program of e07677a, and does a
-neighboring fault still give a wrong result? The last one found every defect below. None of the existing tests did.
+neighboring fault still give a wrong result? The last one found the wrong results below, which no existing test did.
 
 The reproductions ran real nodes on loopback, with 100 orders of the `echo` application. Wall clocks were shifted with libfaketime. Nothing was built for the review, so C++ tests
 were read and not run against e07677a.
@@ -14,9 +14,10 @@ were read and not run against e07677a.
 
 | Steps | Result | State |
 |---|---|---|
-| Seven days of retention. A node starts with an empty disk and a clock 8 days **behind**, gets its copies, and has its clock corrected. Replace the other two disks in turn, each after a healthy status | All records are lost, and the feed exits with status 0; 2 of 2 runs. Without the offset, nothing is lost. The node expires the segments at once with a due time in the past, which the others accept | Fixed by "Expire a segment by age only if its entries are too old" |
-| Copy one of three disks. Restart all nodes in turn, wait for `answer_retention`, and replace the other two disks in turn. The first node returns with the copy | The feed exits with status 1 after 2,000 of 4,000 bytes, also after a restart; 2 of 2 runs. Repair restores no tombstones, so ended generations are revived and get a seal that records a loss. `--skip-missing` prints every byte. The feed of e07677a ignored that seal and exited with status 0 | Open |
-| Start a node on another cluster's directory that e07677a wrote last | It has no `owner-*` file yet, so the node adopts it, and the feed delivers the other cluster's orders | Open |
+| Seven days of retention. A node starts with an empty disk and a clock 8 days **behind**, gets its copies, and has its clock corrected. Replace the other two disks in turn, each after a healthy status | All records are lost, and the feed exits with status 0; 2 of 2 runs. Without the offset, nothing is lost. The node expires the segments at once with a due time in the past, which the others accept | Fixed by "Expire a segment by age only if its entries are too old"; 3 of 3 runs lost nothing with it |
+| Copy one of three disks. Restart all nodes in turn, wait for `answer_retention`, and replace the other two disks in turn. The first node returns with the copy | The feed exits with status 1 after 2,000 of 4,000 bytes, also after a restart; 2 of 2 runs. Repair restores no tombstones, so ended generations are revived and get a seal that records a loss. `--skip-missing` prints every byte. The feed of e07677a ignored that seal and exited with status 0 | Fixed by "Retire a revived generation instead of sealing its log twice"; 2 of 2 runs. Not repeated after the next fix |
+| The audit case `sealed_log_two_empty_disks`, with that fix | A log stayed under-replicated in the full audit. Of 21 further runs 2 timed out, against 0 of 24 before the fix | Fixed by "Keep a copy whose seal repair reports before its commit"; 60 of 60 runs passed |
+| Start a node on another cluster's directory that e07677a wrote last | It has no `owner-*` file yet, so the node adopts it, and the feed delivers the other cluster's orders | Open, and [documented](../docs/delivery-log.md#recovery) |
 | One machine trades with a drained node as its second failure domain, and both stop. Another machine starts | The feed exited with status 0 and no order | Fixed |
 | Two nodes trade alone and die. `hst ctl drain` of one fails, but leaves its mark | The same | Fixed |
 | A cluster that once had three copies runs with one. Drain and stop a gateway | The same | Fixed |
@@ -25,6 +26,9 @@ were read and not run against e07677a.
 
 "Trust only a drain that a member has heard, and no unseen node" fixes the four feed cases, and each was reproduced again with it. All four came from exemptions that let the feed
 finish sooner. The price: the drain exemption ends when its witnesses restart, and one drained node together with one dead node makes the feed exit with status 1 in a small cluster.
+
+Two fixes leave a remainder, by reasoning and untested. A segment still expires early if all its entries are from owners whose clocks were behind. A generation is still revived
+if no member knows the log's end any more, or if the old disk's uncommitted entries reach that end.
 
 ## Fixes that held
 
@@ -49,8 +53,8 @@ file has a target in `scripts/build.sh`; no fresh build was run.
 | Scripted audit cases | Restored: CTest runs all but the one that takes over five minutes |
 | A missing `fdatasync` on loop devices | Restored. A test shows that the device discards an unsynced direct write; it is skipped without root |
 | The soak's memory limit | It is 1 MiB again, but the soak [exceeds it](node-memory.md#with-three-copies) |
-| Forced recovery | The simulator has it |
-| Forced recovery, copy integrity, tombstones and non-voting owners in the Spin model | Missing |
+| Forced recovery | The simulator has it, but no mutant shows that it can find a defect there |
+| Forced recovery, copy integrity, tombstones and non-voting owners in the Spin model | The model `recovery` has them. No complete search combines lost disks with a second generation |
 | Blocks of 4 KiB | Only the storage tests use them. The simulator's seeds run with 512 bytes |
 
 ## Changed tests
@@ -59,7 +63,11 @@ file has a target in `scripts/build.sh`; no fresh build was run.
 |---|---|
 | `unheard_member_is_down_*` expect status 1 instead of 0 from the feed | Accepted. Every byte is still required, and status 0 was unsound in that state |
 | `sealed_log_two_empty_disks` expects status 1 | Stricter: the feed must report the loss |
-| The audit's log reader waits for more kinds of errors | Stricter overall: a killed node with an intact disk is no longer excused |
+| The audit's log reader waits for more kinds of errors | Stricter overall: a killed node with an intact disk is no longer excused, and a write failure only where one was injected |
+| `check_move_target` ignores a resumed connection after its client's long pause | Accepted: it may resume at any member. A later move of that account is unchecked too |
+| `PausedOwnerSurvivesTheStopOfBothMembers` | Stricter: both members now really stop |
+| `RecoveryProperty` | Stricter: all its runs for each block size, with and without compaction |
+| The simulator's new fault | It changes what each replicated seed runs, and no limit |
 | `CallOrderTest` expects `kFrozen` instead of `kOk` | As strict: the effects are asserted as before |
 | The simulator justifies timeouts by failed machines instead of failed servers | As strict in the earlier suites, where each server is a machine |
 | The `accounts` suite accepts a failed connection whenever a failover is possible | It applies only to that new suite. It would not notice an unnecessary fence |
@@ -67,6 +75,11 @@ file has a target in `scripts/build.sh`; no fresh build was run.
 | `OrdersCollapseAfterAPauseOnlyWithoutTheIngressQueue` | The recovery keeps its workload and limit. Its negative control is gone |
 | `RepeatedFalseSuspicionsCostOneHandshake` | Stricter: no handshake with an active owner, and one with an idle owner |
 | The exchange's history checker | As strict, for credit that fills release |
+
+## Compaction
+
+Reading it found no loss within P6. Three runs each wrote 98 MiB and killed all nodes seven times: with three copies, with one, and starting from e07677a. The feed was exact in each, also from a cursor
+file, and with three copies also after two disks were replaced in turn. The review and these runs cover only "Compact finished segments, and bound what a restart reads", not its later changes.
 
 ## Accounts
 
