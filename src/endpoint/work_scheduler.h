@@ -2,6 +2,8 @@
 
 #include <array>
 #include <functional>
+#include <optional>
+#include <utility>
 
 #include "base/timers.h"
 
