@@ -59,3 +59,8 @@ A gap is found up to seconds after its loss, so the prior outlasts the loss: in 
 |---|---|
 | `OverflowDetector` | `RedundancyDoesNotSustainAFullQueue` has 162 overflows where 60 are allowed, and `hst_study` at 4 Mbit/s has 1,009 against 663. It now ignores reported queue delays, and no longer changes the shared estimate |
 | The recovery window of commit 55e4eac | It was suspected of the `tcp_fairness` miss. Three alternating runs of 15 s on real sockets gave 1.69, 1.57 and 2.29 against CUBIC with it, and 1.45, 1.98 and 2.43 without. Against BBR: 1.28, 1.53 and 1.65, and 2.62, 2.02 and 1.43. It is not the cause |
+
+## On 26 machines
+
+One run of a tenth of `coldwater.toml` at 7cde405 had a p99 handoff delay of 940 ms in the lossy drain, and a median of 168 ms. That is no better than the release's full-size run, although the simulator predicts 88 ms.
+In the same 2.5 s, the p99 of all orders was 336 ms. One sampled server machine was about 65% busy outside the loss. The cause of the gap was not traced. The simulator's CPU costs are estimates, and the drain still starts within 0.6 s whatever its size.
