@@ -10,7 +10,7 @@ namespace {
 
 struct OverloadConfig {
   bool queues_datagrams = true;
-  int cpu_slowdown = 1;  // Relative to the roofline in performance.md.
+  int cpu_slowdown = 1;  // Relative to the roofline in journal/order-path.md.
   Duration order_cpu_time = 1us;
   std::optional<Duration> failover_timeout;
   std::size_t gateway_count = 2;
