@@ -48,6 +48,9 @@ struct ConnectOptions {
   // If set, an owner with a replicated log also records what a resume needs. The connection fails, and can
   // be resumed, once its owner has been silent for this long and a member of the log group confirms that.
   std::optional<Duration> failover_timeout;
+  // Other servers of the cluster. If a log group gives no final offset within 1 s, the client also asks the
+  // server that it connected to and these, in turn, for the group's present members.
+  std::vector<SocketAddress> lookup_addresses;
 };
 
 struct ConnectionInfo {

@@ -131,7 +131,7 @@ using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
 // when either restarts. No call here calls the store.
 class PeerNetwork {
  public:
-  static constexpr std::uint32_t kStoreVersion = 2;
+  static constexpr std::uint32_t kStoreVersion = 3;
   static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
   static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
 
@@ -180,6 +180,10 @@ class ReplicatedStore : public DeliveryStore {
   // for this incarnation.
   virtual const LogGroup* find_group(Incarnation incarnation) const = 0;
   virtual const Secret* find_log_secret(Incarnation incarnation) const = 0;
+  // A client that knows `group_version` has asked about `log`, possibly without a valid MAC. Unless this node
+  // holds the log or knows a later version, it asks other nodes, and the two functions above return the
+  // result.
+  virtual void locate_log(Incarnation /*log*/, std::uint64_t /*group_version*/) {}
   // kPending until a fence of `ownership` is committed, which an OwnershipNotice reports. Then kDelivered if
   // its activation precedes the fence, and otherwise kNothing. `query` is authentic, and
   // `failover_timeout` is its client's, or zero for kFence. Idempotent.

@@ -100,6 +100,9 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
                               Duration failover_timeout) override {
     return store_.answer_query(ownership, positions, query, failover_timeout);
   }
+  void locate_log(Incarnation log, std::uint64_t group_version) override {
+    store_.locate_log(log, group_version);
+  }
   bool is_owner_active(Incarnation log, Duration failover_timeout) const override {
     return store_.is_owner_active(log, failover_timeout);
   }

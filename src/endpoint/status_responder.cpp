@@ -48,6 +48,8 @@ void StatusResponder::handle_query(const SocketAddress& source, const StatusQuer
 void StatusResponder::handle_query(const SocketAddress& source, const GroupQueryPacket& query) {
   if (context_.recorder.get_replicated_store() == nullptr)
     return context_.count_drop(DropReason::kUnknownRoute);
+  if (query.kind == QueryKind::kFence)
+    context_.use_replicated_store().locate_log(query.question.incarnation, query.group_version);
   const std::optional<Secret> key = authenticate_query(query);
   if (!key) return;
   const PendingQuery pending{source, query, *key};

@@ -204,8 +204,10 @@ Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
 
 std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
   const PeerLink* peer_link = find_link(link);
-  return peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kStoreVersion2) ? 2
-                                                                                                         : 1;
+  if (peer_link == nullptr) return 1;
+  const Capabilities capabilities = peer_link->get_peer_capabilities();
+  if (capabilities.contains(Capability::kStoreVersion3)) return 3;
+  return capabilities.contains(Capability::kStoreVersion2) ? 2 : 1;
 }
 
 // --- Routing ---

@@ -77,6 +77,20 @@ struct SessionQuery {
   HST_WIRE_FIELDS(query)
 };
 
+// Asks for the groups of all logs that the receiver holds.
+struct LocationQuery {
+  static constexpr std::uint8_t kType = 41;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  HST_WIRE_FIELDS()
+};
+
+// One for each log that the sender holds.
+struct LocationReply {
+  static constexpr std::uint8_t kType = 42;
+  Generation generation;
+  HST_WIRE_FIELDS(generation)
+};
+
 // --- Within a log group ---
 
 // The sender's generation.
@@ -227,9 +241,10 @@ struct SealReply {
   HST_WIRE_FIELDS(log, progress)
 };
 
-using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
-                             Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
-                             Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery>;
+using Message =
+    std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
+                 GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
+                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -11,6 +11,7 @@
 #include "replication/account_service.h"
 #include "replication/departure.h"
 #include "replication/drain_witness.h"
+#include "replication/log_locator.h"
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
@@ -81,6 +82,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         publish_health();
         drain_witness.observe_peers(context.peers);
         serve_rewrite_requests();
+        locator.run_tick();
       }
       if (is_tick) sessions.run_tick();
       owner.run_update(is_tick);
@@ -97,6 +99,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   Context context;
   DrainWitness drain_witness;
   LogRegistry registry{context};
+  LogLocator locator{context, registry};
   MemberSelector selector{context};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
@@ -143,6 +146,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
             [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
             [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
+            [&](const LocationQuery&) { locator.handle_query(sender); },
+            [&](const LocationReply& reply) { locator.handle_reply(reply); },
             [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
             [&](const SuccessorReply& reply) {
               resumes.handle_reply(reply);
@@ -160,6 +165,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
 
   void handle_reconnection(Peer& peer) override {
     for (auto& [id, log] : registry.get_logs()) log.handle_reconnection(peer);
+    locator.handle_reconnection(peer);
     repairer->handle_cluster_change(context.schedule.get_time());
   }
 
@@ -409,11 +415,15 @@ std::optional<OwnershipNotice> ReplicatedLog::poll_notice() {
 const LogGroup* ReplicatedLog::find_group(Incarnation incarnation) const {
   const Implementation& self = *implementation_;
   if (incarnation == self.context.incarnation && !self.owner.is_established()) return &self.initial_group;
-  return self.registry.find_group(incarnation);
+  return self.locator.find_group(incarnation);
 }
 
 const Secret* ReplicatedLog::find_log_secret(Incarnation incarnation) const {
-  return implementation_->registry.find_log_secret(incarnation);
+  return implementation_->locator.find_log_secret(incarnation);
+}
+
+void ReplicatedLog::locate_log(Incarnation log, std::uint64_t group_version) {
+  implementation_->locator.locate_log(log, group_version);
 }
 
 DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, ObservedPositions positions,

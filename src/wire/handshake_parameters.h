@@ -14,6 +14,7 @@ enum class Capability : std::uint32_t {
   kFec = 1 << 4,            // FecFrame.
   kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
   kLossRate = 1 << 6,       // LossRateFrame.
+  kStoreVersion3 = 1 << 7,
 };
 
 struct Capabilities {
@@ -22,7 +23,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b1111111};
+inline constexpr Capabilities kLocalCapabilities{0b11111111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {
