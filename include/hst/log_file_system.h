@@ -92,6 +92,9 @@ class LogFileSystem {
   virtual void remove_file(const std::string& name) = 0;
   // Removes a file that retention no longer needs, or moves it to an archive.
   virtual void expire_file(const std::string& name) { remove_file(name); }
+  // If there is an archive, durably adds a file whose replacement lacks expired entries. The file keeps its
+  // name.
+  virtual void archive_file(const std::string& /*name*/) {}
   virtual std::vector<std::string> list_archived_files() const { return {}; }
   // Makes every earlier creation, rename and removal durable.
   virtual void sync_directory() = 0;

@@ -22,6 +22,12 @@ storage::Membership RepairAdapter::get_membership(const std::string& node_name) 
                                                 : storage::Membership::kServing;
 }
 
+Incarnation RepairAdapter::get_process(const std::string& node_name) const {
+  const Peer& peer = context_.peers.get_peer(node_name);
+  const bool is_usable = context_.peers.is_connected(peer) && !peer.get_health().is_disk_failed;
+  return is_usable ? peer.get_incarnation() : Incarnation{};
+}
+
 std::vector<std::string> RepairAdapter::list_serving_nodes() const {
   std::vector<std::string> names;
   for (const LogNode& node : selector_.get_candidates()) {

@@ -12,6 +12,7 @@ class RepairAdapter final : public storage::RepairHost {
 
   void send_repair_message(const std::string& node_name, ByteView message) override;
   storage::Membership get_membership(const std::string& node_name) const override;
+  Incarnation get_process(const std::string& node_name) const override;
   const storage::FailureDomains& get_failure_domains() const override { return context_.domains; }
   std::vector<std::string> list_serving_nodes() const override;
 

@@ -121,6 +121,24 @@ void Catalog::discard_unreadable_extent(const Extent& extent) {
   damaged_segment_numbers_.insert(extent.location.segment_number);
   log->second.closed_extents.erase_range(range);
   recently_closed_extents_[log->first].erase_range(range);
+  ++discard_count_;
+}
+
+std::vector<GenerationId> Catalog::discard_segments(const std::set<std::uint64_t>& numbers) {
+  const std::lock_guard lock(mutex_);
+  const auto is_discarded = [&](std::uint64_t number) { return numbers.contains(number); };
+  for (auto& [id, log] : logs_) {
+    if (log.closed_extents.erase_segments(is_discarded) > 0) ++discard_count_;
+  }
+  for (auto& [id, extents] : recently_closed_extents_) extents.erase_segments(is_discarded);
+  std::vector<GenerationId> affected_generations;
+  for (const auto& [id, generation] : generations_) {
+    if (std::ranges::any_of(generation.extents.list_extents(), [&](const Extent& extent) {
+          return is_discarded(extent.location.segment_number);
+        }))
+      affected_generations.push_back(id);
+  }
+  return affected_generations;
 }
 
 Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
@@ -134,8 +152,48 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
   expiry.is_expired = expiry.blocking_generations.empty();
   if (!expiry.is_expired) return expiry;
   expired_segment_number_ = number;
+  partly_expired_segment_numbers_.erase(number);
   remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
   return expiry;
+}
+
+LogItem Catalog::expire_prefix(const ExtentRun& run) {
+  const Incarnation log = run.back().generation.log;
+  const std::uint64_t end_index = run.back().range.end;
+  const std::lock_guard lock(mutex_);
+  partly_expired_segment_numbers_.insert(run.back().location.segment_number);
+  Log& state = get_log(log);
+  state.facts.expired_index = std::max(state.facts.expired_index, end_index);
+  state.removed_index = end_index;
+  state.closed_extents.erase_range({0, end_index});
+  recently_closed_extents_[log].erase_range({0, end_index});
+  return state.facts;
+}
+
+void Catalog::remove_expired_range(Incarnation log, IndexRange range) {
+  const std::lock_guard lock(mutex_);
+  get_log(log).closed_extents.erase_range(range);
+}
+
+std::vector<Extent> Catalog::list_expired_extents() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Extent> extents;
+  for (const auto& [id, log] : logs_) {
+    for (const Extent& extent : log.closed_extents.list_extents()) {
+      if (extent.range.begin < log.facts.expired_index) extents.push_back(extent);
+    }
+  }
+  return extents;
+}
+
+std::vector<ExtentRun> Catalog::list_first_runs(std::uint64_t min_segment_number) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ExtentRun> runs;
+  for (const auto& [id, log] : logs_) {
+    if (ExtentRun run = log.closed_extents.find_first_run(min_segment_number); !run.empty())
+      runs.push_back(std::move(run));
+  }
+  return runs;
 }
 
 std::vector<Extent> Catalog::list_last_entries(std::uint64_t number) const {
@@ -180,7 +238,8 @@ std::optional<Extent> Catalog::find_extent(Incarnation log, std::uint64_t index)
 
 Catalog::SegmentExtents Catalog::list_segment_extents(std::uint64_t number) const {
   const std::lock_guard lock(mutex_);
-  SegmentExtents extents{.has_discarded_entries = damaged_segment_numbers_.contains(number)};
+  SegmentExtents extents{.has_discarded_entries = damaged_segment_numbers_.contains(number),
+                         .has_expired_entries = partly_expired_segment_numbers_.contains(number)};
   for (const auto& [id, log] : logs_) log.closed_extents.copy_extents(number, number, extents.closed);
   for (const auto& [id, generation] : generations_)
     generation.extents.copy_extents(number, number, extents.open);
@@ -274,9 +333,11 @@ void Catalog::apply_item(const CheckpointItem& item, Location location) {
   checkpoint_segment_number_ = location.segment_number;
   generations_.clear();
   recently_closed_extents_.clear();
-  for (const Extent& extent : item.closed_extents) {
-    if (extent.location.segment_number > expired_segment_number_)
-      get_log(extent.generation.log).closed_extents.insert_extent(extent);
+  for (Extent extent : item.closed_extents) {
+    if (extent.location.segment_number <= expired_segment_number_) continue;
+    Log& log = get_log(extent.generation.log);
+    extent.range.begin = std::max(extent.range.begin, log.removed_index);
+    log.closed_extents.insert_extent(extent);
   }
 }
 

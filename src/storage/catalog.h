@@ -65,6 +65,10 @@ class Catalog {
   void truncate_generation(GenerationId id, std::uint64_t end_index);
   // It has no effect on entries that are open, or that a copy in another segment has replaced meanwhile.
   void discard_unreadable_extent(const Extent& extent);
+  // Forgets the closed entries of these segments. Returns the open generations that have entries in them.
+  std::vector<GenerationId> discard_segments(const std::set<std::uint64_t>& numbers);
+  // Changes whenever one of those two has forgotten entries.
+  std::uint64_t get_discard_count() const { return discard_count_; }
 
   struct Expiry {
     bool is_expired = false;
@@ -72,6 +76,15 @@ class Catalog {
   };
   // Forgets the oldest segment, unless an open generation needs it.
   Expiry expire_segment(std::uint64_t number);
+  // Forgets the first run of a log, whose segment remains. The result must be durable before compaction
+  // removes those entries.
+  LogItem expire_prefix(const ExtentRun& run);
+  // Forgets a `range` that compaction has removed after such an expiry, and that a checkpoint has restated.
+  void remove_expired_range(Incarnation log, IndexRange range);
+  // The closed extents that begin before the expired index of their log.
+  std::vector<Extent> list_expired_extents() const;
+  // For each log that has one, its ExtentMap::find_first_run().
+  std::vector<ExtentRun> list_first_runs(std::uint64_t min_segment_number) const;
 
   // Changes whenever a release or a copy adds to the closed ranges.
   std::uint64_t get_closing_count() const { return closing_count_; }
@@ -89,6 +102,7 @@ class Catalog {
     std::vector<Extent> closed;
     std::vector<Extent> open;            // Committed or not.
     bool has_discarded_entries = false;  // After a failed read, which may have been temporary.
+    bool has_expired_entries = false;    // After expire_prefix().
   };
   SegmentExtents list_segment_extents(std::uint64_t number) const;
   bool is_open(GenerationId id) const;
@@ -122,6 +136,8 @@ class Catalog {
     std::uint64_t sequence_number = 0;
     ExtentMap closed_extents;
     SystemTime end_time;
+    std::uint64_t removed_index =
+        0;  // Of expire_prefix(). A checkpoint in progress may have earlier entries.
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 
@@ -150,9 +166,11 @@ class Catalog {
   std::uint64_t log_count_ = 0;
   SystemTime history_start_time_;
   std::atomic<std::uint64_t> closing_count_ = 0;
+  std::atomic<std::uint64_t> discard_count_ = 0;
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
   std::set<std::uint64_t> damaged_segment_numbers_;           // This process has discarded entries of them.
+  std::set<std::uint64_t> partly_expired_segment_numbers_;
   std::uint64_t checkpoint_segment_number_ = 0;
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.

@@ -20,6 +20,11 @@ void write_catalog_file(LogFileSystem& file_system, const CatalogFile& content) 
   file_system.rename_file(kNewCatalogFileName, kCatalogFileName);
 }
 
+void remove_catalog_file(LogFileSystem& file_system) {
+  file_system.remove_file(kCatalogFileName);
+  file_system.sync_directory();
+}
+
 std::optional<CatalogFile> read_catalog_file(LogFileSystem& file_system) try {
   const auto file = file_system.open_file(kCatalogFileName);
   Bytes bytes(file ? file->get_status().size : 0);

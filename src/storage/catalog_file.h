@@ -14,6 +14,8 @@ struct CatalogFile {
 };
 
 void write_catalog_file(LogFileSystem& file_system, const CatalogFile& content);
+// The removal is durable when this returns.
+void remove_catalog_file(LogFileSystem& file_system);
 // Empty if the file is missing or damaged, or its last segment is not the directory's.
 std::optional<CatalogFile> read_catalog_file(LogFileSystem& file_system);
 

@@ -19,7 +19,18 @@ std::uint64_t sum_sizes(const std::map<GenerationId, std::uint64_t>& sizes, cons
 
 }  // namespace
 
-bool Compactor::run_step() try {
+void Compactor::request_shrink(const SegmentSummary& segment) {
+  ++shrink_request_count_;
+  new_shrink_requests_.add_value(segment);
+}
+
+bool Compactor::run_step() {
+  const bool has_worked = advance_compaction();
+  if (!compaction_ && std::exchange(is_shrinking_, false)) --shrink_request_count_;
+  return has_worked;
+}
+
+bool Compactor::advance_compaction() try {
   if (!compaction_) {
     const std::optional<SegmentSummary> segment = select_segment();
     if (segment) start_compaction(*segment);
@@ -34,6 +45,13 @@ bool Compactor::run_step() try {
 }
 
 std::optional<SegmentSummary> Compactor::select_segment() {
+  if (shrink_requests_.empty()) shrink_requests_ = new_shrink_requests_.take_values();
+  if (!shrink_requests_.empty()) {
+    const SegmentSummary segment = shrink_requests_.back();
+    shrink_requests_.pop_back();
+    is_shrinking_ = true;
+    return segment;
+  }
   while (const auto segment = retention_.find_next_segment(last_number_, uncompacted_size_)) {
     last_number_ = segment->number;
     if (!segment->is_compacted) return segment;
@@ -61,12 +79,23 @@ void Compactor::finish_compaction() {
   const SegmentHeader header = compaction_->get_header();
   const std::map<GenerationId, std::uint64_t> open_sizes = compaction_->get_open_sizes();
   compaction_.reset();
+  // Their expiry may not be durable yet. A shrink follows once it is.
+  if (!is_shrinking_ && catalog_.list_segment_extents(header.number).has_expired_entries)
+    return file_system_.remove_file(SegmentCompaction::kFileName);
+  if (is_shrinking_) {
+    file_system_.archive_file(get_segment_name(header.number));
+    // It has the segment's previous size.
+    remove_catalog_file(file_system_);
+    snapshot_number_ = 0;
+  }
   const auto segment = retention_.replace_segment(header.number, SegmentCompaction::kFileName, header.size);
   if (!segment) return file_system_.remove_file(SegmentCompaction::kFileName);
   if (sum_sizes(open_sizes, [](GenerationId) { return true; }) >= segment->size / kClosedSizeDivisor)
     partial_results_.push_back({*segment, open_sizes});
 
-  if (header.number < snapshot_number_ + kSegmentsPerSnapshot) return;
+  if (is_shrinking_ || header.number > last_number_ ||
+      header.number < snapshot_number_ + kSegmentsPerSnapshot)
+    return;
   snapshot_number_ = header.number;
   write_catalog_file(file_system_, {header.salt, retention_.list_segments(header.number),
                                     catalog_.take_snapshot(header.number)});

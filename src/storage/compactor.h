@@ -17,6 +17,9 @@ class Compactor {
 
   // Thread-safe. Whether the log is large enough for run_step() to have work.
   bool may_have_work() const { return retention_.get_finished_size() > uncompacted_size_; }
+  // Both are thread-safe. A segment from which retention has expired entries is compacted before any other.
+  void request_shrink(const SegmentSummary& segment);
+  bool has_shrink_requests() const { return shrink_request_count_ > 0; }
   // Returns false if there was nothing to do. A segment that it fails to compact stays as it is.
   bool run_step();
 
@@ -27,6 +30,7 @@ class Compactor {
     std::map<GenerationId, std::uint64_t> open_sizes;
   };
 
+  bool advance_compaction();
   std::optional<SegmentSummary> select_segment();
   void start_compaction(const SegmentSummary& segment);
   void finish_compaction();
@@ -39,6 +43,10 @@ class Compactor {
   std::vector<PartialResult> partial_results_;
   std::optional<SegmentCompaction> compaction_;
   std::uint64_t snapshot_number_ = 0;  // The last segment of the catalog file that this process wrote.
+  Mailbox<SegmentSummary> new_shrink_requests_;
+  std::vector<SegmentSummary> shrink_requests_;
+  std::atomic<std::size_t> shrink_request_count_ = 0;  // Including the one in progress.
+  bool is_shrinking_ = false;
 };
 
 }  // namespace hst::storage

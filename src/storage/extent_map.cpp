@@ -82,6 +82,16 @@ std::vector<Extent> ExtentMap::list_extents() const {
   return extents;
 }
 
+ExtentRun ExtentMap::find_first_run(std::uint64_t min_segment_number) const {
+  ExtentRun run;
+  for (const auto& [begin_index, extent] : extents_) {
+    const std::uint64_t number = extent.location.segment_number;
+    if (!run.empty() && number != run.front().location.segment_number) break;
+    if (number >= min_segment_number) run.push_back(extent);
+  }
+  return run;
+}
+
 void ExtentMap::copy_extents(std::uint64_t first_number, std::uint64_t last_number,
                              std::vector<Extent>& output) const {
   for (const auto& [begin_index, extent] : extents_) {

@@ -12,6 +12,9 @@ using IndexSet = core::RangeSet<std::uint64_t>;
 IndexSet make_index_set(const std::vector<IndexRange>& ranges);
 std::vector<IndexRange> list_ranges(const IndexSet& indexes);
 
+// Consecutive extents of one log in one segment, in ascending order.
+using ExtentRun = std::vector<Extent>;
+
 // Extents of one log that do not overlap.
 class ExtentMap {
  public:
@@ -26,6 +29,8 @@ class ExtentMap {
   // The part from `index` on of the extent that contains it.
   std::optional<Extent> find_extent(std::uint64_t index) const;
   std::vector<Extent> list_extents() const;
+  // The longest run from the first extent in a segment of at least `min_segment_number`. It may be empty.
+  ExtentRun find_first_run(std::uint64_t min_segment_number) const;
   // Appends those in the segments `first_number` to `last_number` to `output`.
   void copy_extents(std::uint64_t first_number, std::uint64_t last_number, std::vector<Extent>& output) const;
   // Requires that there is one.

@@ -72,6 +72,7 @@ void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
 
 void GroupStorage::release_generation(GenerationId id) {
   member_names_.erase(id);
+  release_position_ = UINT64_MAX;
   append_lazy_item(ReleaseItem{id});
 }
 
@@ -121,9 +122,13 @@ std::uint64_t GroupStorage::submit_open_batch(Urgency urgency) {
     log_.record_failure(fmt::format("delivery log: more than {} bytes are waiting for a sync in {}",
                                     kMaxQueuedSize, file_system_.get_path()));
   }
-  if (!log_.has_failed()) return log_.submit_batch(BatchKind::kItems, open_batch_, urgency);
-  open_batch_.clear();
-  return UINT64_MAX;
+  if (log_.has_failed()) {
+    open_batch_.clear();
+    return UINT64_MAX;
+  }
+  const std::uint64_t position = log_.submit_batch(BatchKind::kItems, open_batch_, urgency);
+  release_position_ = std::min(release_position_, position);
+  return position;
 }
 
 }  // namespace hst::storage

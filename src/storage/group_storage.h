@@ -55,6 +55,12 @@ class GroupStorage {
   void append_copy(GenerationId id, std::uint64_t index, const EntryView& entry);
   // For repair. Whether a log was sealed or got other members since the previous call.
   bool take_group_change() { return std::exchange(has_group_changed_, false); }
+  // For repair. Whether the log exceeds retention_size.
+  bool has_excess_segments() const { return log_.has_excess_segments(); }
+  // For a drain. Whether the entries of a released generation are not among the closed ranges yet.
+  bool has_pending_release() const {
+    return !log_.has_failed() && get_durable_position() < release_position_;
+  }
   const Catalog& get_catalog() { return log_.get_catalog(); }
   // For repair. See ExpiryMark::due_time.
   SystemTime get_expiry_time() const { return log_.get_expiry_time(); }
@@ -92,6 +98,7 @@ class GroupStorage {
   PhysicalLog log_;
   BatchBuffer open_batch_;
   std::uint64_t submitted_position_;
+  std::uint64_t release_position_ = 0;  // Of the last release. UINT64_MAX until that is submitted.
   std::vector<GenerationId> rewrite_requests_;
   std::map<GenerationId, std::vector<std::string>>
       member_names_;  // Of the generations opened and not released.

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "storage/catalog_file.h"
+#include "storage/compacted_segment.h"
 #include "storage/entry_reader.h"
 #include "storage/expiry_mark.h"
+#include "storage/scrubber.h"
 
 namespace hst::storage {
 namespace {
@@ -81,12 +83,30 @@ std::vector<SegmentSummary> catalog_old_segments(LogFileSystem& file_system, Seg
   return segments;
 }
 
+// A checkpoint restates the extents of earlier segments, whether or not their batches are still valid.
+void discard_unreadable_extents(LogFileSystem& file_system, std::uint64_t number, Catalog& catalog) {
+  EntryReader reader(file_system);
+  for (Extent extent : catalog.list_segment_extents(number).closed) {
+    // The end of a log without replication is that of its last extent.
+    if (extent.generation.number == 0 && !extent.is_copy) continue;
+    while (extent.range.begin < extent.range.end) verify_next_entries(reader, extent, catalog);
+  }
+}
+
 LogSummary scan_recent_segments(LogFileSystem& file_system, SegmentNumbers numbers, Catalog& catalog,
                                 std::map<Incarnation, DeliveryIndex>& indexes) {
   sync_last_segments(file_system, numbers);
+  std::set<std::uint64_t> incomplete_numbers(numbers.begin(), numbers.end());
+  std::map<std::uint64_t, std::uint64_t> valid_sizes;  // By segment number, up to the first invalid batch.
   LogSummary log = scan_log(
       file_system, numbers, /*is_live=*/false, [&](const SegmentHeader& segment, const Batch& batch) {
         catalog.apply_batch(segment, batch);
+        auto& valid_size =
+            valid_sizes.try_emplace(segment.number, segment.get_first_batch_offset()).first->second;
+        if (batch.offset == valid_size) {
+          valid_size += get_batch_size(segment, batch.header);
+          if (batch.header.kind == BatchKind::kSegmentEnd) incomplete_numbers.erase(segment.number);
+        }
         if (batch.header.kind != BatchKind::kIncarnationStart && batch.header.kind != BatchKind::kRecords &&
             batch.header.kind != BatchKind::kIncarnationEnd)
           return;
@@ -101,7 +121,34 @@ LogSummary scan_recent_segments(LogFileSystem& file_system, SegmentNumbers numbe
     entry->second.remove_prefix(summary.first_position);
     if (!summary.is_complete) indexes.erase(entry);
   }
+  if (!log.damage.empty()) {
+    for (const std::uint64_t number : incomplete_numbers)
+      discard_unreadable_extents(file_system, number, catalog);
+  }
   return log;
+}
+
+// Retention can remove entries by compacting their segment, which later checkpoints do not reflect.
+void remove_compacted_expired_entries(LogFileSystem& file_system, Catalog& catalog) {
+  std::map<std::uint64_t, std::vector<Extent>> extents_by_segment;
+  for (const Extent& extent : catalog.list_expired_extents())
+    extents_by_segment[extent.location.segment_number].push_back(extent);
+  for (const auto& [number, extents] : extents_by_segment) {
+    const auto file = file_system.open_file(get_segment_name(number));
+    const auto header = file ? read_segment_header(*file, number) : std::nullopt;
+    auto table = header && header->is_compacted() ? read_segment_table(*file, *header) : std::nullopt;
+    if (!table) continue;
+    std::vector<Extent>& rows = table->closed_extents;
+    std::ranges::copy(table->open_extents, std::back_inserter(rows));
+    for (const Extent& extent : extents) {
+      IndexSet removed_indexes = make_index_set({extent.range});
+      for (const Extent& row : rows) {
+        if (row.generation == extent.generation) removed_indexes.erase({row.range.begin, row.range.end});
+      }
+      for (const IndexRange& range : list_ranges(removed_indexes))
+        catalog.remove_expired_range(extent.generation.log, range);
+    }
+  }
 }
 
 void read_open_generations(LogFileSystem& file_system, Catalog& catalog, RecoveredLog& recovered) {
@@ -160,6 +207,7 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
 
   const std::optional<ExpiryMark> expiry_mark = find_expiry_mark(file_system);
   catalog.remove_missing_segments(numbers, expiry_mark ? expiry_mark->segment_number : UINT64_MAX);
+  remove_compacted_expired_entries(file_system, catalog);
   catalog.end_unreplicated_logs();
   read_open_generations(file_system, catalog, recovered);
   return recovered;

@@ -66,6 +66,7 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
                create_worker(&PhysicalLog::run_compaction_step)} {
   // Without replication, nothing could replace a damaged range.
   if (cache) scrubber_.emplace(file_system, catalog_, retention_, recovered_.last_unread_number);
+  if (cache) first_scrub_time_ = file_system.get_time() + Scrubber::kPassInterval;
   start_incarnation();
 }
 
@@ -83,6 +84,7 @@ std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*st
 // Retention runs before the first segment is written, so lowering its settings lets a node start on a full
 // disk.
 void PhysicalLog::start_incarnation() {
+  file_system_.remove_file(SegmentCompaction::kFileName);  // Retention can start the next compaction.
   recovered_.history.add_process(incarnation_);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
@@ -101,7 +103,6 @@ void PhysicalLog::start_incarnation() {
   workers_.maintenance->wake();
   workers_.maintenance->wait_until_idle();
   throw_if_failed();
-  file_system_.remove_file(SegmentCompaction::kFileName);
   if (compactor_.may_have_work() || recovered_.last_unread_number > 0) workers_.compaction->wake();
 }
 
@@ -207,7 +208,7 @@ Duration PhysicalLog::run_sync_step() {
 void PhysicalLog::finish_commit() {
   const Duration duration = file_system_.get_time() - commit_start_time_.exchange(SystemTime::max());
   sync_durations_.add_value(std::max(duration, Duration::zero()));
-  ++durable_position_;
+  if (++durable_position_ == expiry_position_) workers_.maintenance->wake();
   report_progress();
   if (const std::optional<SegmentSummary> segment = writer_.take_finished_segment()) {
     retention_.set_active_size(writer_.get_segment_size());
@@ -221,6 +222,11 @@ void PhysicalLog::finish_commit() {
 Duration PhysicalLog::run_maintenance_step() {
   preparer_.accept_request();
   apply_retention();
+  // A small log has not started the compaction worker yet.
+  if (first_scrub_time_ && file_system_.get_time() >= *first_scrub_time_) {
+    first_scrub_time_.reset();
+    workers_.compaction->wake();
+  }
   const SegmentPreparer::StepResult result = preparer_.run_step();
   if (result == SegmentPreparer::StepResult::kWaitEnded) workers_.sync->wake();
   available_size_ = file_system_.get_available_size();
@@ -231,13 +237,38 @@ Duration PhysicalLog::run_maintenance_step() {
 // Compaction pauses for as long as it has run, so it takes at most half of the disk and of one CPU.
 Duration PhysicalLog::run_compaction_step() {
   const SystemTime start_time = file_system_.get_time();
+  // Retention waits for these requests, so they get no pause.
+  if (compactor_.has_shrink_requests()) {
+    compactor_.run_step();
+    if (!compactor_.has_shrink_requests()) workers_.maintenance->wake();
+    return Duration{1};
+  }
   if (compactor_.run_step())
     return std::clamp(file_system_.get_time() - start_time, Duration{1}, kMaintenanceInterval);
   return scrubber_ ? scrubber_->run_step() : Duration::max();
 }
 
+// Returns whether the space of the expired entries is free.
+bool PhysicalLog::advance_shrinking() {
+  if (!shrinkable_segments_.empty() && durable_position_ >= expiry_position_) {
+    for (const SegmentSummary& segment : std::exchange(shrinkable_segments_, {}))
+      compactor_.request_shrink(segment);
+    workers_.compaction->wake();
+  }
+  return shrinkable_segments_.empty() && !compactor_.has_shrink_requests();
+}
+
 void PhysicalLog::apply_retention() {
+  for (const GenerationId id : retention_.discard_deleted_segments()) rewrite_requests_.add_value(id);
+  if (!advance_shrinking()) return;
   const Retention::Result result = retention_.expire_segments();
+  if (!result.expired_prefixes.empty()) {
+    BatchBuffer buffer;
+    for (const LogItem& facts : result.expired_prefixes) buffer.append_item(facts);
+    expiry_position_ = submit_batch(BatchKind::kItems, buffer, Urgency::kNormal);
+  }
+  shrinkable_segments_ = result.shrinkable_segments;
+  advance_shrinking();
   for (const SegmentSummary& segment : result.expired_segments) expired_segments_.add_value(segment);
   if (result.blocking_generations.empty() ||
       std::exchange(blocked_segment_number_, result.blocked_segment_number) == result.blocked_segment_number)

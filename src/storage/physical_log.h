@@ -48,7 +48,10 @@ class PhysicalLog {
   DeliveryAnswer find_delivery(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions);
   // Counts `size` bytes against retention_size. Returns whether retention has freed them.
   bool reserve_index_space(std::uint64_t size);
-  // The open generations that keep retention from removing a segment, once for each segment.
+  // Whether the log exceeds retention_size.
+  bool has_excess_segments() const { return retention_.has_excess_segments(); }
+  // The open generations that keep retention from removing a segment, once for each segment, and those that
+  // have entries in a deleted segment.
   std::vector<GenerationId> take_rewrite_requests() { return rewrite_requests_.take_values(); }
 
   LogStatistics get_statistics() const;
@@ -73,6 +76,7 @@ class PhysicalLog {
   Duration run_maintenance_step();
   Duration run_compaction_step();
   void apply_retention();
+  bool advance_shrinking();
   void report_progress();
 
   LogFileSystem& file_system_;
@@ -91,6 +95,9 @@ class PhysicalLog {
   std::optional<PendingBatch> current_batch_;
   // The maintenance worker's own.
   std::uint64_t blocked_segment_number_ = 0;
+  std::vector<SegmentSummary> shrinkable_segments_;  // They wait until `expiry_position_` is durable.
+  std::atomic<std::uint64_t> expiry_position_ = 0;   // The sync worker reads it.
+  std::optional<SystemTime> first_scrub_time_;
   // The compaction worker's own.
   Compactor compactor_;
   std::optional<Scrubber> scrubber_;

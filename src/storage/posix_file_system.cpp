@@ -218,7 +218,11 @@ class PosixFileSystem final : public LogFileSystem {
 
   std::unique_ptr<LogFile> open_file(const std::string& name) override {
     auto file = open_if_exists(path_ / name, O_RDONLY, directory_.get());
-    if (!file && !archive_path_.empty()) file = open_if_exists(archive_path_ / name, O_RDONLY);
+    // After archive_file(), replay needs the archived version, and the log's writer the current one.
+    if (!archive_path_.empty() && !(file && directory_)) {
+      if (auto archived_file = open_if_exists(archive_path_ / name, O_RDONLY))
+        file = std::move(archived_file);
+    }
     // The readers choose their own sizes. The kernel's read-ahead of megabytes would delay the commits.
     if (file) ::posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
     return file;
@@ -245,6 +249,16 @@ class PosixFileSystem final : public LogFileSystem {
     Path destination = archive_path_ / name;
     while (::access(destination.c_str(), F_OK) == 0) destination += ".duplicate";
     if (::renameat(get_directory().get_descriptor(), name.c_str(), AT_FDCWD, destination.c_str()) != 0)
+      throw_storage_error("archive", path_ / name);
+    sync_directory_at(archive_path_);
+  }
+
+  // An archived file of that name is an earlier version, which has every entry of this one.
+  void archive_file(const std::string& name) override {
+    if (archive_path_.empty()) return;
+    const Path destination = archive_path_ / name;
+    if (::linkat(get_directory().get_descriptor(), name.c_str(), AT_FDCWD, destination.c_str(), 0) != 0 &&
+        errno != EEXIST)
       throw_storage_error("archive", path_ / name);
     sync_directory_at(archive_path_);
   }

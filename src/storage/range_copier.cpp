@@ -88,7 +88,12 @@ void CopyReceiver::store_copy(const std::string& sender_name, const CopyRequest&
 }
 
 void CopyReceiver::confirm_durable_copies(TimePoint now) {
+  deadline_ = kNever;
   std::erase_if(stored_copies_, [&](const auto& entry) {
+    if (storage_.has_excess_segments() && now < entry.second.arrival_time + kMaxRetentionDelay) {
+      deadline_ = now + kRetentionPollInterval;
+      return false;
+    }
     const bool is_durable = storage_.get_durable_position() >= entry.second.durable_position;
     if (is_durable)
       send_message(host_, entry.first,

@@ -63,9 +63,15 @@ class CopyReceiver {
   CopyReceiver(GroupStorage& storage, RepairHost& host) : storage_(storage), host_(host) {}
 
   void store_copy(const std::string& sender_name, const CopyRequest& request, TimePoint now);
+  // While the log exceeds retention_size it delays the confirmations, and thereby the next copies.
   void confirm_durable_copies(TimePoint now);
+  TimePoint get_next_deadline() const { return deadline_; }
 
  private:
+  // Repair must continue even if open generations keep the log above retention_size.
+  static constexpr Duration kMaxRetentionDelay = std::chrono::milliseconds{500};
+  static constexpr Duration kRetentionPollInterval = std::chrono::milliseconds{10};
+
   struct StoredCopy {
     std::uint64_t copy_id = 0;
     std::uint64_t durable_position = 0;
@@ -76,6 +82,7 @@ class CopyReceiver {
   RepairHost& host_;
   // By sender, which has at most one copy here.
   std::map<std::string, StoredCopy> stored_copies_;
+  TimePoint deadline_ = kNever;
 };
 
 }  // namespace hst::storage

@@ -23,6 +23,10 @@ bool has_missing_prefix(const LogDescription& log) {
   return log.expired_index < (log.ranges.empty() ? log.end_index : log.ranges.front().begin);
 }
 
+bool is_request(const RepairMessage& message) {
+  return std::holds_alternative<InventoryRequest>(message) || std::holds_alternative<CopyRequest>(message);
+}
+
 }  // namespace
 
 RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const RepairConfig& config,
@@ -37,14 +41,16 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
       round_start_(now),
       deadline_(now + kMinRoundInterval) {}
 
-// A node whose disk has failed is silent, so the others replace its copies after repair_delay.
+// A node whose disk has failed answers no request, so the others replace its copies after repair_delay.
 void RangeRepairer::handle_message(const std::string& node_name, ByteView message, TimePoint now) {
   auto decoded = core::decode_tagged_message<RepairMessage>(message);
-  if (!decoded || storage_.get_failure()) return;
+  if (!decoded || (storage_.get_failure() && is_request(*decoded))) return;
   const auto trailer = core::decode_tagged_message<std::variant<InventoryTrailer>>(message);
   const SystemTime expiry_time = trailer ? std::get<InventoryTrailer>(*trailer).expiry_time : SystemTime{};
   std::visit(Overloaded{[&](InventoryRequest& request) {
                           discard_early_expiry(request.logs, expiry_time, storage_.get_time());
+                          for (const LogDescription& log : request.logs)
+                            detect_lost_copy(node_name, log, now);
                           answer_request(node_name, request);
                         },
                         [&](InventoryReply& reply) {
@@ -61,6 +67,9 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
 
 void RangeRepairer::advance_time(TimePoint now) {
   if (storage_.take_group_change()) handle_cluster_change(now);
+  // The requests of a round tell the other holders what this node has lost.
+  const std::uint64_t discard_count = storage_.get_catalog().get_discard_count();
+  if (std::exchange(discard_count_, discard_count) != discard_count) schedule_round(now);
   const std::uint64_t closing_count = storage_.get_catalog().get_closing_count();
   // The delay lets the other members sync the same release.
   if (std::exchange(closing_count_, closing_count) != closing_count && has_cluster_changed_recently())
@@ -72,7 +81,7 @@ void RangeRepairer::advance_time(TimePoint now) {
 }
 
 TimePoint RangeRepairer::get_next_deadline() const {
-  return std::min(deadline_, sender_.get_next_deadline());
+  return std::min({deadline_, sender_.get_next_deadline(), receiver_.get_next_deadline()});
 }
 
 void RangeRepairer::handle_cluster_change(TimePoint now) {
@@ -80,6 +89,13 @@ void RangeRepairer::handle_cluster_change(TimePoint now) {
   // A restarted node never answers the current round. Its replacement runs to its end, whatever changes.
   if (round_logs_ && !std::exchange(is_round_restarted_, true)) round_logs_.reset();
   schedule_round(now);
+}
+
+void RangeRepairer::check_holder_processes(TimePoint now) {
+  for (auto& [name, peer] : peers_) {
+    if (peer.process == Incarnation{} || host_.get_process(name) == peer.process) continue;
+    if (!std::exchange(peer.is_process_lost, true)) handle_cluster_change(now);
+  }
 }
 
 void RangeRepairer::schedule_round(TimePoint time) {
@@ -95,9 +111,25 @@ std::vector<Incarnation> RangeRepairer::list_under_replicated_logs() const {
     const LogState state = entry == log_states_.end() ? LogState{} : entry->second;
     IndexSet unexamined = make_index_set(log.closed_ranges);
     for (const auto& range : state.examined_indexes) unexamined.erase(range);
-    const bool is_uncertain = !unexamined.empty() && (is_leaving() || has_cluster_changed_recently());
+    const bool is_uncertain = has_stale_confirmation(state) ||
+                              (!unexamined.empty() && (is_leaving() || has_cluster_changed_recently()));
     if (is_uncertain || (is_leaving() ? !state.is_drained : state.is_under_replicated))
       logs.push_back(log.log);
+  }
+  return logs;
+}
+
+bool RangeRepairer::has_stale_confirmation(const LogState& state) const {
+  return std::ranges::any_of(state.confirming_processes, [&](const auto& holder) {
+    return host_.get_process(holder.first) != holder.second ||
+           host_.get_membership(holder.first) != Membership::kServing;
+  });
+}
+
+std::map<std::pair<std::string, Incarnation>, Incarnation> RangeRepairer::list_confirmations() const {
+  std::map<std::pair<std::string, Incarnation>, Incarnation> logs;
+  for (const auto& [log, state] : log_states_) {
+    for (const auto& holder : state.confirming_processes) logs.try_emplace(holder, log);
   }
   return logs;
 }
@@ -148,6 +180,8 @@ void RangeRepairer::handle_reply(const std::string& node_name, const InventoryRe
   --pending_reply_count_;
   if (--peer.pending_reply_count > 0) return;
   peer.silence_start.reset();
+  peer.process = host_.get_process(node_name);
+  peer.is_process_lost = false;
   peer.logs = std::exchange(peer.reply, {});
   peer.examined_indexes.clear();
   for (const LogDescription& own : *round_logs_) {
@@ -167,13 +201,32 @@ void RangeRepairer::learn_facts(const LogDescription& own, const LogDescription&
   if (has_new_holder) outdated_logs_.insert(own.log);
 }
 
+// `log` is from a request of that node, and thus newer than its last reply.
+void RangeRepairer::detect_lost_copy(const std::string& node_name, const LogDescription& log, TimePoint now) {
+  const auto peer = peers_.find(node_name);
+  if (peer == peers_.end() || !peer->second.logs.contains(log.log)) return;
+  IndexSet lost_indexes = make_index_set(peer->second.logs.at(log.log).ranges);
+  lost_indexes.erase({0, log.expired_index});
+  for (const IndexRange& range : log.ranges) lost_indexes.erase({range.begin, range.end});
+  if (lost_indexes.empty()) return;
+  log_states_[log.log].is_under_replicated = true;
+  log_states_[log.log].is_drained = false;
+  handle_cluster_change(now);
+}
+
 bool RangeRepairer::is_leaving() const {
   return host_.get_membership(storage_.get_node_name()) != Membership::kServing;
 }
 
 std::vector<LogDescription> RangeRepairer::list_inventory_logs() const {
-  if (storage_.get_failure()) return {};
+  // A disk that has failed a write may still have the last readable copy, which a drain must preserve.
+  const bool has_disk_failed = storage_.get_failure().has_value();
+  if (has_disk_failed && !is_leaving()) return {};
   std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
+  // It records no more releases.
+  if (has_disk_failed) {
+    for (LogDescription& log : logs) log.closed_ranges = log.ranges;
+  }
   discard_early_expiry(logs, storage_.get_expiry_time(), storage_.get_time());
   std::erase_if(logs, [](const LogDescription& log) {
     return !log.is_replicated() || (log.closed_ranges.empty() && !has_missing_prefix(log));
@@ -253,14 +306,21 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
     if (const auto other = peer.logs.find(log.log); other != peer.logs.end())
       begin_index = std::max(begin_index, other->second.expired_index);
   }
-  const RepairPlan plan = plan_repair(list_holders(log, now), begin_index, host_.get_failure_domains());
+  const std::vector<Holder> holders = list_holders(log, now);
+  const RepairPlan plan = plan_repair(holders, begin_index, host_.get_failure_domains());
 
   LogState& state = log_states_[log.log];
   state.is_under_replicated = false;
   state.is_drained = is_leaving();
   state.examined_indexes = make_index_set(log.closed_ranges);
   state.spreading_copy_count = plan.spreading_copy_count;
+  state.confirming_processes.clear();
+  for (const Holder& holder : std::span(holders).subspan(1)) {
+    if (holder.state == Holder::State::kServing && !holder.indexes.empty())
+      state.confirming_processes.emplace_back(holder.name, peers_.at(holder.name).process);
+  }
   for (const RepairPlan::Shortage& shortage : plan.shortages) {
+    if (shortage.serving_names.empty()) state.is_drained = false;
     if (!select_holder(shortage.serving_names, {})) continue;
     state.is_under_replicated = true;
     if (shortage.needs_own_copy) state.is_drained = false;
@@ -295,7 +355,10 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
       Holder& holder = holders.emplace_back(Holder{name, Holder::State::kAbsent});
       if (reply != peer.logs.end()) holder.indexes = make_index_set(reply->second.ranges);
       const auto examined = peer.examined_indexes.find(log.log);
-      holder.indexes.insert({examined == peer.examined_indexes.end() ? 0 : examined->second, UINT64_MAX});
+      holder.presumed_indexes.insert(
+          {examined == peer.examined_indexes.end() ? 0 : examined->second, UINT64_MAX});
+      for (const auto& range : holder.indexes) holder.presumed_indexes.erase(range);
+      for (const auto& range : holder.presumed_indexes) holder.indexes.insert(range);
     }
   }
   return holders;

@@ -18,17 +18,23 @@ class RangeRepairer {
   // Also call it after the storage's progress callback. It is cheap while nothing is due.
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
-  // Call it when RepairHost::get_membership() has a new result, or a link to a node has failed.
+  // Call it when RepairHost::get_membership() has a new result, or messages to a node may have been lost.
   void handle_cluster_change(TimePoint now);
+  // Call it periodically. Starts a round if RepairHost::get_process() has a new result for a holder.
+  void check_holder_processes(TimePoint now);
 
   // The logs of which this node holds a closed range with fewer reachable, serving holders or failure domains
   // than the cluster allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
+  // For each holder's process whose copies that function counts, one of the logs that it has confirmed.
+  std::map<std::pair<std::string, Incarnation>, Incarnation> list_confirmations() const;
   // How many copies of this node's closed entries the serving holders lack.
   std::uint64_t count_missing_copies() const;
 
  private:
   struct Peer {
+    Incarnation process;                     // The sender of `logs`.
+    bool is_process_lost = false;            // check_holder_processes() has reported that.
     std::optional<TimePoint> silence_start;  // Of the first request since its last reply.
     std::size_t pending_reply_count = 0;     // In the current round.
     std::map<Incarnation, LogDescription> reply;
@@ -43,12 +49,15 @@ class RangeRepairer {
     bool is_drained = false;                 // It has enough copies without this node.
     IndexSet examined_indexes;               // To which the two flags apply.
     std::uint64_t spreading_copy_count = 0;  // As in RepairPlan.
+    std::vector<std::pair<std::string, Incarnation>> confirming_processes;  // Whose copies the flags count.
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
   void handle_reply(const std::string& node_name, const InventoryReply& reply);
   void learn_facts(const LogDescription& own, const LogDescription& other);
+  void detect_lost_copy(const std::string& node_name, const LogDescription& log, TimePoint now);
 
+  bool has_stale_confirmation(const LogState& state) const;
   bool is_leaving() const;
   std::vector<LogDescription> list_inventory_logs() const;
   std::vector<std::string> list_peer_names(const LogDescription& log);
@@ -77,6 +86,7 @@ class RangeRepairer {
   bool needs_next_round_ = false;        // Something has changed since the start of the round.
   std::set<Incarnation> outdated_logs_;  // Have a holder that the round has not asked.
   std::uint64_t closing_count_ = 0;
+  std::uint64_t discard_count_ = 0;
   TimePoint cluster_change_time_;
   TimePoint round_start_;
   TimePoint deadline_;  // To finish the current round, or to start the next.

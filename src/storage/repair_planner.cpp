@@ -18,13 +18,17 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
                 const FailureDomains& domains, RepairPlan& plan) {
   std::vector<std::string> serving_names;
   std::vector<std::string> counted_names;
+  std::vector<std::string> confirmed_names;  // The counted holders that have reported the range.
   std::vector<std::string> target_names;
   bool is_sender = true;  // The holder with the lowest name sends.
   for (const Holder& holder : holders) {
     const bool has_range = holder.indexes.contains(range.begin);
     if (holder.state == Holder::State::kServing)
       (has_range ? serving_names : target_names).push_back(holder.name);
-    if (has_range && holder.state != Holder::State::kLeaving) counted_names.push_back(holder.name);
+    if (has_range && holder.state != Holder::State::kLeaving) {
+      counted_names.push_back(holder.name);
+      if (!holder.presumed_indexes.contains(range.begin)) confirmed_names.push_back(holder.name);
+    }
     if (holder.state != Holder::State::kAbsent && holder.closed_indexes.contains(range.begin) &&
         holder.name < own.name)
       is_sender = false;
@@ -36,16 +40,17 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
     plan.spreading_copy_count += (copy_count - domains.get_replica_count()) * (range.end - range.begin);
   }
   if (!is_sender) return;
-  const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
-  if (owner != holders.end() && std::erase(target_names, owner->name) > 0) {
-    plan.copies.emplace_back(owner->name, range);
-    counted_names.push_back(owner->name);
-  }
-  while (const std::optional<std::size_t> index = domains.select_holder(counted_names, target_names)) {
-    plan.copies.emplace_back(target_names[*index], range);
-    counted_names.push_back(target_names[*index]);
+  const auto add_copy = [&](const std::string& target_name) {
+    plan.copies.emplace_back(target_name, range);
+    counted_names.push_back(target_name);
+    confirmed_names.push_back(target_name);
     std::erase(target_names, counted_names.back());
-  }
+  };
+  const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
+  if (owner != holders.end() && std::ranges::count(target_names, owner->name) > 0) add_copy(owner->name);
+  // A presumed copy may not exist, so it delays only the selection of a new holder.
+  while (const std::optional<std::size_t> index = domains.select_holder(confirmed_names, target_names))
+    add_copy(target_names[*index]);
   if (domains.count_missing_copies(counted_names) == 0) return;
   // A domain that is down must not keep other ranges from getting a target.
   const auto get_safety = [&](NodeNames names) {
@@ -61,7 +66,7 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
                        const FailureDomains& domains) {
   std::set<std::uint64_t> boundaries;
   for (const Holder& holder : holders) {
-    for (const IndexSet* indexes : {&holder.indexes, &holder.closed_indexes}) {
+    for (const IndexSet* indexes : {&holder.indexes, &holder.closed_indexes, &holder.presumed_indexes}) {
       for (const auto& range : *indexes) boundaries.insert({range.begin, range.end});
     }
   }

@@ -17,6 +17,8 @@ struct Holder {
   IndexSet indexes;
   IndexSet closed_indexes;
   bool is_owner = false;  // It gets every entry of its log, also those that have enough copies.
+  // The part of an absent holder's `indexes` that it has never reported.
+  IndexSet presumed_indexes;
 };
 
 struct RepairPlan {

@@ -15,6 +15,8 @@ class RepairHost {
   virtual void send_repair_message(const std::string& node_name, ByteView message) = 0;
   // Also for this node. Whether a node is reachable does not matter.
   virtual Membership get_membership(const std::string& node_name) const = 0;
+  // The process that sends that node's messages. Zero while none is connected, or if its disk has failed.
+  virtual Incarnation get_process(const std::string& node_name) const = 0;
   virtual const FailureDomains& get_failure_domains() const = 0;
   // The other serving nodes that may become holders, in order of preference.
   virtual std::vector<std::string> list_serving_nodes() const = 0;

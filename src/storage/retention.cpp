@@ -4,6 +4,14 @@
 #include "storage/entry_reader.h"
 
 namespace hst::storage {
+namespace {
+
+// A directory of 1 TiB has 65,536 segments, and listing it takes about 1% of this.
+constexpr Duration kListingInterval = std::chrono::seconds{5};
+// A quarter of a default segment, which compaction writes again to free this space.
+constexpr std::uint64_t kMinShrinkSize = 4 << 20;
+
+}  // namespace
 
 Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
                      bool is_replicated)
@@ -11,7 +19,9 @@ Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const Deliver
       catalog_(catalog),
       max_size_(config.retention_size),
       max_age_(config.retention_age),
-      mark_(is_replicated ? find_expiry_mark(file_system) : std::nullopt) {
+      mark_(is_replicated ? find_expiry_mark(file_system) : std::nullopt),
+      expiry_order_(file_system, catalog),
+      listing_time_(file_system.get_time()) {
   remove_expiry_marks(file_system, mark_);
   if (is_replicated && !mark_) {
     const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
@@ -67,6 +77,10 @@ Retention::Result Retention::expire_segments() {
   Result result;
   for (; is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();
+    if (mark_ && has_excess_segments()) {
+      expire_older_entries(result);
+      if (!result.shrinkable_segments.empty()) break;
+    }
     // Before the catalog reports the expiry.
     if (mark_ && is_too_old(segment))
       expiry_time_ = std::max(expiry_time_.load(), segment.last_write_time + max_age_);
@@ -80,13 +94,60 @@ Retention::Result Retention::expire_segments() {
       store_expiry_mark(file_system_, *mark_, previous_mark);
     }
     // Each removal is durable before the next, so that a power loss leaves no gap.
-    file_system_.expire_file(get_segment_name(segment.number));
+    if (const std::string name = get_segment_name(segment.number); file_system_.find_inode(name))
+      file_system_.expire_file(name);
     file_system_.sync_directory();
     finished_size_ -= segment.size;
     removed_commit_time_ = segment.last_write_time;
     result.expired_segments.push_back(segment);
   }
   return result;
+}
+
+// Expires the oldest entries until compaction can free space, or until the first segment has the oldest.
+void Retention::expire_older_entries(Result& result) {
+  std::uint64_t expired_size = 0;
+  const auto has_finished_shrinkable_segment = [&] {
+    return !shrinkable_numbers_.empty() && *shrinkable_numbers_.begin() <= segments_.back().number;
+  };
+  // Space that is already unused comes first. Otherwise many small logs share one compaction.
+  const std::uint64_t min_size =
+      has_finished_shrinkable_segment() ? 0 : std::min(max_size_ / 32, kMinShrinkSize);
+  while (!has_finished_shrinkable_segment() || expired_size < min_size) {
+    const std::optional<ExpiryOrder::Prefix> prefix =
+        expiry_order_.find_next_prefix(segments_.front().number);
+    if (!prefix) break;
+    expired_size += expiry_order_.measure_size(prefix->run, min_size);
+    result.expired_prefixes.push_back(catalog_.expire_prefix(prefix->run));
+    shrinkable_numbers_.insert(prefix->run.back().location.segment_number);
+    removed_commit_time_ = std::max(removed_commit_time_.load(), prefix->time);
+  }
+  for (; has_finished_shrinkable_segment(); shrinkable_numbers_.erase(shrinkable_numbers_.begin())) {
+    const auto matches =
+        std::ranges::equal_range(segments_, *shrinkable_numbers_.begin(), {}, &SegmentSummary::number);
+    std::ranges::copy(matches, std::back_inserter(result.shrinkable_segments));
+  }
+}
+
+std::vector<GenerationId> Retention::discard_deleted_segments() try {
+  const SystemTime now = file_system_.get_time();
+  if (!mark_ || std::chrono::abs(now - listing_time_) < kListingInterval) return {};
+  listing_time_ = now;
+  const auto lock = lock_segments();
+  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system_.list_files());
+  std::erase_if(segments_, [&](const SegmentSummary& segment) {
+    // The path may lead to another directory by now, while this log's is still open.
+    if (std::ranges::binary_search(numbers, segment.number) ||
+        file_system_.open_file(get_segment_name(segment.number)))
+      return false;
+    deleted_numbers_.insert(segment.number);
+    finished_size_ -= segment.size;
+    return true;
+  });
+  if (deleted_numbers_.empty()) return {};
+  return catalog_.discard_segments(deleted_numbers_);
+} catch (const Error&) {
+  return {};  // The failure may be temporary, like a lack of descriptors.
 }
 
 // This node's clock may have been behind when it wrote the segment. The other holders accept what it reports

@@ -4,13 +4,14 @@
 #include <deque>
 
 #include "storage/expiry_mark.h"
+#include "storage/expiry_order.h"
 #include "storage/log_scanner.h"
 #include "storage/mailbox.h"
 
 namespace hst::storage {
 
-// Lists the finished segments, and removes the oldest. Only one worker calls expire_segments(); the rest is
-// thread-safe.
+// Lists the finished segments, and removes the oldest. Only one worker calls expire_segments() and
+// discard_deleted_segments(); the rest is thread-safe.
 class Retention {
  public:
   // Only a replicated node keeps an ExpiryMark, because only repair can restore what was lost.
@@ -39,14 +40,22 @@ class Retention {
     std::vector<SegmentSummary> expired_segments;
     std::vector<GenerationId> blocking_generations;
     std::uint64_t blocked_segment_number = 0;
+    // Entries that have expired ahead of their segments. Before its next call, the caller makes these facts
+    // durable, and then has those segments compacted.
+    std::vector<LogItem> expired_prefixes;
+    std::vector<SegmentSummary> shrinkable_segments;
   };
   Result expire_segments();
+  // Makes the catalog forget the segments whose files were deleted, so that repair restores their entries.
+  // Returns the open generations that must be written again. It lists the directory only every few seconds.
+  std::vector<GenerationId> discard_deleted_segments();
 
  private:
   void raise_oldest_write_time();
   std::unique_lock<std::mutex> lock_segments();
   bool is_too_old(const SegmentSummary& segment) const;
   bool is_oldest_segment_due();
+  void expire_older_entries(Result& result);
 
   LogFileSystem& file_system_;
   Catalog& catalog_;
@@ -56,6 +65,12 @@ class Retention {
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   std::atomic<SystemTime> removed_commit_time_;
   std::uint64_t examined_segment_number_ = 0;  // The worker's own. See raise_oldest_write_time().
+  // The next four are the worker's own.
+  ExpiryOrder expiry_order_;
+  std::set<std::uint64_t>
+      shrinkable_numbers_;                   // Of the segments with expired entries, until they are finished.
+  std::set<std::uint64_t> deleted_numbers_;  // A release or a checkpoint can refer to them again.
+  SystemTime listing_time_;
   Mailbox<SegmentSummary> new_segments_;
   std::mutex segments_mutex_;
   std::deque<SegmentSummary> segments_;  // Oldest first.

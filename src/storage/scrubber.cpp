@@ -7,9 +7,14 @@ namespace {
 
 // 25 MB/s: a few percent of a disk, and ten times the rate at which a gateway's compacted log grows.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds{10};
-constexpr Duration kScrubPassInterval = std::chrono::hours{24};
 
 }  // namespace
+
+void verify_next_entries(EntryReader& reader, Extent& extent, Catalog& catalog) {
+  const std::size_t entry_count = reader.read_entries(extent).size();
+  if (entry_count == 0) catalog.discard_unreadable_extent(extent);
+  extent.range.begin = entry_count == 0 ? extent.range.end : extent.range.begin + entry_count;
+}
 
 Scrubber::Scrubber(LogFileSystem& file_system, Catalog& catalog, Retention& retention,
                    std::uint64_t last_unread_number)
@@ -22,9 +27,9 @@ Scrubber::Scrubber(LogFileSystem& file_system, Catalog& catalog, Retention& rete
 Duration Scrubber::run_step() {
   const SystemTime now = file_system_.get_time();
   // A longer delay means that the clock was set back.
-  const Duration max_delay = number_ == 0 ? kScrubPassInterval : kScrubStepInterval;
+  const Duration max_delay = number_ == 0 ? kPassInterval : kScrubStepInterval;
   if (now >= due_time_ || due_time_ - now > max_delay)
-    due_time_ = now + (read_next_entries() ? kScrubStepInterval : kScrubPassInterval);
+    due_time_ = now + (read_next_entries() ? kScrubStepInterval : kPassInterval);
   return due_time_ - now;
 }
 
@@ -41,10 +46,8 @@ bool Scrubber::read_next_entries() try {
     return true;
   }
   Extent& extent = extents_.back();
-  const std::size_t entry_count = reader_.read_entries(extent).size();
-  if (entry_count == 0) catalog_.discard_unreadable_extent(extent);
-  extent.range.begin += entry_count;
-  if (entry_count == 0 || extent.range.begin == extent.range.end) extents_.pop_back();
+  verify_next_entries(reader_, extent, catalog_);
+  if (extent.range.begin == extent.range.end) extents_.pop_back();
   return true;
 } catch (const Error&) {
   return true;  // The failure may be temporary, like a lack of descriptors.

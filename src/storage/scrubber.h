@@ -5,6 +5,9 @@
 
 namespace hst::storage {
 
+// Removes the first entries from `extent`. If they are unreadable, it removes all, also from `catalog`.
+void verify_next_entries(EntryReader& reader, Extent& extent, Catalog& catalog);
+
 // Reads the closed ranges of the finished segments, and removes the unreadable ones from the catalog, so that
 // repair replaces them before a second copy fails. One worker calls it.
 class Scrubber {
@@ -13,6 +16,8 @@ class Scrubber {
   // ones.
   Scrubber(LogFileSystem& file_system, Catalog& catalog, Retention& retention,
            std::uint64_t last_unread_number);
+
+  static constexpr Duration kPassInterval = std::chrono::hours{24};
 
   // Returns the time until the next step is due. An earlier call does nothing.
   Duration run_step();

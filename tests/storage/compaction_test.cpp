@@ -176,7 +176,7 @@ TEST_F(CompactionTest, DamagedSegmentKeepsItsReadableOrders) {
   corrupt_order("100oo");
   config.uncompacted_size = 0;
   restart_storage();
-  EXPECT_THAT(get_source().start_read(kLog, 100)->get(), IsEmpty());
+  EXPECT_FALSE(get_source().start_read(kLog, 100)) << "recovery must discard the damaged entry";
   advance_time(1s);
   EXPECT_LT(group->get_statistics().retained_size, 4 * config.segment_size);
   for (int index = 101; index < 200; ++index) EXPECT_TRUE(has_text_on_disk(std::to_string(index) + "oo"));

@@ -22,6 +22,10 @@ struct RepairTest : testing::Test {
     Membership get_membership(const std::string& node_name) const override {
       return test.nodes.at(node_name).membership;
     }
+    // As if no link ever reported its failure.
+    Incarnation get_process(const std::string& node_name) const override {
+      return test.nodes.at(node_name).process;
+    }
     const storage::FailureDomains& get_failure_domains() const override { return test.domains; }
     std::vector<std::string> list_serving_nodes() const override {
       std::vector<std::string> names;
@@ -37,10 +41,12 @@ struct RepairTest : testing::Test {
     }
     void start_process() {
       restart_storage();
+      process = group->get_incarnation();
       repairer.emplace(*group, *this, storage::RepairConfig{kRepairDelay}, now);
     }
 
     RepairTest& test;
+    Incarnation process;
     Membership membership = Membership::kServing;
     std::optional<storage::RangeRepairer> repairer;
   };
@@ -77,6 +83,13 @@ struct RepairTest : testing::Test {
     nodes.at(name).kill_process();
     nodes.at(name).disk.erase_files();
     nodes.at(name).start_process();
+  }
+
+  void drain_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      nodes.at(name).membership = Membership::kDraining;
+      nodes.at(name).repairer->handle_cluster_change(nodes.at(name).now);
+    }
   }
 
   // Node c gets three more entries, each a part of its own. Returns the text of the whole log.
@@ -181,11 +194,8 @@ TEST_F(RepairTest, RemovedHolderIsReplacedByReachableNode) {
 }
 
 TEST_F(RepairTest, DrainEndsWhenOtherNodesHaveEnoughCopies) {
-  for (const char* name : {"a", "b"}) {
-    nodes.at(name).membership = Membership::kDraining;
-    nodes.at(name).repairer->handle_cluster_change(nodes.at(name).now);
-  }
-  EXPECT_EQ(list_reporters(), "ab");
+  drain_nodes({"a", "b"});
+  EXPECT_EQ(list_reporters(), "abc");
   run_for(3s);
   EXPECT_EQ(list_holders(), "abcde");
   EXPECT_EQ(list_reporters(), "");
@@ -215,6 +225,87 @@ TEST_F(RepairTest, DrainEndsIfNoNodeCanTakeCopy) {
   nodes.at("a").repairer->handle_cluster_change(nodes.at("a").now);
   run_for(200ms);
   EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, DrainDoesNotEndWhileNoServingNodeHasCopy) {
+  nodes.at("d").membership = nodes.at("e").membership = Membership::kRemoved;
+  drain_nodes({"a", "b", "c"});
+  run_for(15s);
+  EXPECT_EQ(list_reporters(), "abc");
+}
+
+TEST_F(RepairTest, DrainCopiesFromDisksThatHaveFailedAWrite) {
+  for (const char* name : {"a", "b", "c"}) {
+    Node& node = nodes.at(name);
+    node.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
+    node.append_each_byte({kLog, 2}, kText.size(), "xyz");
+    node.group->mark_committed({kLog, 2}, kText.size() + 3);
+    node.group->flush_changes();
+    node.disk.fail_next_sync();
+    node.group->release_generation({kLog, 2});
+    node.group->flush_changes();
+    node.disk.clear_faults();
+    ASSERT_TRUE(node.group->get_failure());
+  }
+  drain_nodes({"a", "b", "c"});
+  EXPECT_EQ(list_reporters(), "abc");
+  run_for(20s);
+  EXPECT_EQ(list_holders("abcdefghxyz"), "abcde");
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, ReleaseIsPendingUntilItsEntriesAreClosed) {
+  Node& node = nodes.at("a");
+  node.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
+  node.append_each_byte({kLog, 2}, kText.size(), "x");
+  node.group->mark_committed({kLog, 2}, kText.size() + 1);
+  node.group->release_generation({kLog, 2});
+  EXPECT_TRUE(node.group->has_pending_release());
+  run_for(10ms);
+  EXPECT_FALSE(node.group->has_pending_release());
+}
+
+TEST_F(RepairTest, CopyThatAnEarlierProcessHasConfirmedDoesNotCount) {
+  run_for(31s);
+  restart_with_empty_disk("c");
+  EXPECT_EQ(list_reporters(), "ab");
+  for (const char* name : {"a", "b"}) nodes.at(name).repairer->check_holder_processes(nodes.at(name).now);
+  run_for(1s);
+  EXPECT_EQ(list_holders(), "abc");
+  EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, AbsentFormerMemberDoesNotDelayRepairOfEmptyDisk) {
+  nodes.at("c").kill_process();
+  for (const char* name : {"a", "b", "d"})
+    nodes.at(name).write_closed_generation({kLog, 2}, kText.size(), "xyz", {"a", "b", "d"});
+  restart_with_empty_disk("d");
+  run_for(15s);
+  EXPECT_EQ(nodes.at("d").read_text(kLog, kText.size()), "xyz");
+  EXPECT_EQ(nodes.at("d").read_text(kLog), "")
+      << "c has confirmed these entries, so they wait for repair_delay";
+}
+
+TEST_F(RepairTest, SegmentsDeletedFromRunningNodeAreRestored) {
+  Node& node = nodes.at("a");
+  node.write_closed_generation({kOtherLog, 1}, 0, "12345678", {"a"});
+  run_for(31s);
+  node.disk.remove_file(storage::get_segment_name(1));
+  run_for(7s);
+  EXPECT_EQ(list_holders(), "abc");
+}
+
+TEST_F(RepairTest, DamageThatRecoveryFindsIsRepaired) {
+  Node& node = nodes.at("a");
+  node.write_closed_generation({kOtherLog, 1}, 0, "12345678", {"a"});
+  const storage::Location location = node.group->get_catalog().find_extent(kLog, 0)->location;
+  node.kill_process();
+  node.disk.fail_reads_at(storage::get_segment_name(location.segment_number), location.batch_offset);
+  node.start_process();
+  ASSERT_THAT(node.group->get_recovery_warnings(), testing::Not(testing::IsEmpty()));
+  EXPECT_FALSE(node.group->get_catalog().find_extent(kLog, 0));
+  run_for(3s);
+  EXPECT_EQ(list_holders(), "abc");
 }
 
 TEST_F(RepairTest, LargeEntriesAreCopiedDespiteLoss) {
