@@ -45,6 +45,7 @@ Bridge::Bridge(VenueClient& client, OwnedDescriptor socket, Callbacks callbacks)
 
 Bridge::~Bridge() {
   loop_.cancel_timer(address_timer_);
+  loop_.cancel_timer(progress_timer_);
   loop_.cancel_timer(end_timer_);
   loop_.unwatch_descriptor(socket_.get());
 }
@@ -59,6 +60,18 @@ void Bridge::abort(const std::string& reason) {
 void Bridge::discard_output() {
   closer_.reset();
   report_end_if_due();
+}
+
+void Bridge::report_result() {
+  result_ = get_result();
+  if (!std::exchange(has_result_, true)) callbacks_.handle_result(result_);
+}
+
+BridgeResult Bridge::get_result() const {
+  BridgeResult result = result_;
+  if (!has_result_ && !result.failure)
+    result.failure = connection_failure_.empty() ? "the connection has not completed" : connection_failure_;
+  return result;
 }
 
 // --- The connection ---
@@ -104,6 +117,8 @@ void Bridge::handle_event(const ConnectorEvent& event) {
 }
 
 void Bridge::handle_close(const Closed& closed) {
+  loop_.cancel_timer(progress_timer_);
+  progress_offset_.reset();
   result_.saved_offset = closed.saved_offset;
   result_.sent_offset = closed.sent_offset;
   if (closed.cause == CloseCause::kCompleted) {
@@ -143,6 +158,7 @@ void Bridge::copy_bytes(Flow awaited) {
   if (!is_copying()) return;
   if (input_ == awaited) input_ = copy_input();
   if (output_ == awaited || output_ == Flow::kAwaitingConnection) output_ = copy_output();
+  if (result_.failure && input_ == Flow::kFinished) close_if_input_is_saved();
   update_watch();
 }
 
@@ -162,11 +178,16 @@ Bridge::Flow Bridge::copy_input() {
   if (size < 0 && errno == EAGAIN) return Flow::kAwaitingSocket;
   if (size < 0) record_socket_error("read from");
   // After an error the input may be truncated. The venue gets all that was read, but no end of stream.
-  result_.failure ? connector_.close(*result_.failure) : connector_.finish();
+  if (!result_.failure) connector_.finish();
   return Flow::kFinished;
 }
 
 Bridge::Flow Bridge::copy_output() {
+  if (result_.failure) {
+    // The local peer is gone. A gateway whose output is blocked would not read the rest of the input.
+    connector_.consume(connector_.peek().size());
+    return Flow::kAwaitingConnection;
+  }
   // A byte for a closed socket makes its kernel reset the connection, and discard the input that it still
   // has.
   if (should_read_input_first_ && input_ == Flow::kAwaitingSocket) return Flow::kAwaitingConnection;
@@ -174,8 +195,7 @@ Bridge::Flow Bridge::copy_output() {
     const ssize_t size = send(socket_.get(), unread.data(), unread.size(), MSG_NOSIGNAL);
     if (size < 0 && errno != EAGAIN) {
       record_socket_error("write to");
-      if (input_ == Flow::kFinished) connector_.close(*result_.failure);
-      return Flow::kFinished;
+      return copy_output();
     }
     if (size > 0) connector_.consume(size);
     if (size < std::ssize(unread)) return Flow::kAwaitingSocket;
@@ -189,6 +209,22 @@ Bridge::Flow Bridge::copy_output() {
 void Bridge::record_socket_error(const char* operation) {
   if (!result_.failure)
     result_.failure = fmt::format("cannot {} the local socket: {}", operation, std::strerror(errno));
+}
+
+// Connector::close() stops the delivery of replies and has a fixed timeout, so it must not precede the last
+// saved byte. The timer ends the wait for input that the gateway never consumes, such as a truncated order.
+void Bridge::close_if_input_is_saved() {
+  const std::optional<ConnectionInfo> info = connector_.get_info();
+  if (!info) return;
+  if (info->saved_offset == written_offset_) {
+    connector_.close(*result_.failure);
+  } else {
+    connector_.request_writable();
+  }
+  if (std::exchange(progress_offset_, info->saved_offset) == info->saved_offset) return;
+  loop_.cancel_timer(progress_timer_);
+  progress_timer_ =
+      loop_.add_timer(loop_.get_time() + client_.get_liveness_timeout(), [this] { abort(*result_.failure); });
 }
 
 void Bridge::update_watch() {

@@ -21,7 +21,7 @@ std::string format_failure(const BridgeResult& result);
 // no input before the logon reply, so a logon can be retried at another admission node.
 class Bridge {
  public:
-  // None runs inside a call of the Bridge.
+  // None runs inside a call of the Bridge other than report_result().
   struct Callbacks {
     // Receives a line with "resumed" and "final_offset=N".
     std::function<void(const std::string&)> handle_resume;
@@ -40,8 +40,10 @@ class Bridge {
   void abort(const std::string& reason);
   // After abort(): resets the socket without waiting for its peer to read.
   void discard_output();
-  // What is known so far.
-  const BridgeResult& get_result() const { return result_; }
+  // Ends the wait for the final offset: calls handle_result now, unless that has run.
+  void report_result();
+  // Before handle_result, it is a failure with the offsets that are known so far.
+  BridgeResult get_result() const;
 
  private:
   // What one direction waits for.
@@ -57,6 +59,7 @@ class Bridge {
   Flow copy_input();
   Flow copy_output();
   void record_socket_error(const char* operation);
+  void close_if_input_is_saved();
   void update_watch();
   void close_socket(SocketCloser::Ending ending);
   void report_end_if_due();
@@ -75,9 +78,11 @@ class Bridge {
   bool has_result_ = false;
   std::string connection_failure_;  // Why the last connection ended, until a resume succeeds.
   StreamOffset written_offset_;
+  std::optional<StreamOffset> progress_offset_;  // The saved offset at the start of progress_timer_.
   BridgeResult result_;
   std::optional<SocketCloser> closer_;
   TimerId address_timer_;
+  TimerId progress_timer_;
   TimerId end_timer_;
 };
 

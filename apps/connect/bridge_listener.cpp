@@ -57,6 +57,12 @@ void BridgeListener::shut_down(const std::string& reason) {
   stop_loop_if_finished();
 }
 
+void BridgeListener::abandon_bridges() {
+  for (auto& [bridge_id, bridge] : bridges_) bridge.report_result();
+  bridges_.clear();
+  if (!unprinted_lines_.empty()) client_.get_loop().run();
+}
+
 void BridgeListener::watch_socket() {
   client_.get_loop().watch_descriptor(socket_.get(), {.is_readable = true},
                                       [this](Readiness) { accept_connection(); });

@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "apps/connect/bridge_listener.h"
@@ -10,6 +12,7 @@
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/files.h"
+#include "support/line_writer.h"
 #include "support/logging.h"
 #include "support/signal_watcher.h"
 
@@ -86,12 +89,14 @@ class TerminationHandler {
 int run_on_standard_streams(VenueClient& client) {
   EventLoop& loop = client.get_loop();
   std::function<void(const std::string&)> abort_bridge;
+  std::signal(SIGXFSZ, SIG_IGN);           // A write beyond RLIMIT_FSIZE then fails like any other.
   set_termination_signal_mask(SIG_BLOCK);  // The threads of `streams` inherit the mask.
   StandardStreams streams(client.get_logon_options().initial_offset.get_value(),
                           [&](const std::string& error) { loop.post([&, error] { abort_bridge(error); }); });
-  // fmt::print would throw on a write error.
-  const auto print_line = [](const std::string& text) {
-    std::fprintf(stderr, "hst connect: %s\n", text.c_str());
+  // Stderr may share a blocked pipe or terminal with stdout, and the loop must keep running.
+  std::optional<LineWriter> error_writer{OwnedDescriptor{fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)}};
+  const auto print_line = [&](const std::string& text) {
+    if (error_writer) error_writer->write_line("hst connect: " + text);
   };
   bool has_bridge_ended = false;
   Bridge bridge(client, streams.take_socket(),
@@ -105,7 +110,10 @@ int run_on_standard_streams(VenueClient& client) {
   const auto report_first_failure = [&](const std::optional<std::string>& failure) {
     if (result.failure || !failure) return;
     result.failure = failure;
-    print_line(format_failure(result));
+    set_log_level(LogLevel::kOff);  // The offsets must be the last line of stderr.
+    error_writer.reset();
+    // fmt::print would throw on a write error.
+    std::fprintf(stderr, "hst connect: %s\n", format_failure(result).c_str());
   };
   report_first_failure(std::exchange(result.failure, std::nullopt));
   const int earlier_signal_count = termination.get_signal_count();
@@ -116,6 +124,7 @@ int run_on_standard_streams(VenueClient& client) {
     std::_Exit(kExitFailure);  // The output thread cannot be joined while it is blocked.
   }
   report_first_failure(streams.take_output_error());
+  error_writer.reset();  // Its thread does not block the termination signals.
   return result.failure ? kExitFailure : kExitSuccess;
 }
 
@@ -127,6 +136,7 @@ int run_listener(VenueClient& client, const SocketAddress& address, bool allows_
   std::fflush(stdout);
   client.get_loop().run();
   client.flush_packets();
+  listener.abandon_bridges();
   return kExitSuccess;
 }
 

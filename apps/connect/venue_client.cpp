@@ -28,6 +28,7 @@ VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOpt
     : loop_(loop),
       admission_nodes_(cluster.get_nodes(NodeRole::kAdmission)),
       logon_options_(std::move(logon_options)),
+      liveness_timeout_(cluster.settings.endpoint.liveness_timeout),
       get_token_(std::move(get_token)),
       endpoint_(create_endpoint_config(cluster), read_clock()),
       driver_(loop, client_,

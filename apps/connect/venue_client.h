@@ -18,6 +18,7 @@ class VenueClient {
 
   EventLoop& get_loop() { return loop_; }
   const LogonOptions& get_logon_options() const { return logon_options_; }
+  Duration get_liveness_timeout() const { return liveness_timeout_; }
   // The admission nodes' current addresses.
   std::vector<ServerAddress> list_servers();
   // Updates the servers of get_logon_options() to the admission nodes' current addresses. Throws Error.
@@ -30,6 +31,7 @@ class VenueClient {
   std::vector<ClusterNode> admission_nodes_;
   AddressWatcher addresses_;
   LogonOptions logon_options_;
+  Duration liveness_timeout_;
   TokenSource get_token_;
   Endpoint endpoint_;
   Client client_{endpoint_};

@@ -136,6 +136,8 @@ std::string Session::handle_sequence_reset(const Message& reset) try {
 }
 
 Response Session::handle_next_message(const Message& message, const ReportContext& context) {
+  if (next_incoming_number_ == UINT32_MAX)
+    throw ProtocolError(fmt::format("MsgSeqNum={} exceeds the maximum of {}", UINT32_MAX, UINT32_MAX - 1));
   ++next_incoming_number_;
   if (phase_ == Phase::kAwaitingLogon) return {.reply = handle_logon(message)};
   const std::string& type = message.get_text(Tag::kMsgType);

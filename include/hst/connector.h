@@ -96,6 +96,7 @@ class Connector {
   // The bytes that had arrived before a failure stay readable after Closed.
   ByteView peek() const;
   Status consume(std::size_t size);
+  Status acknowledge(StreamOffset offset);
   bool is_peer_finished() const;
   // finish() and close() also apply to the connection of a later resume(). abort() prevents that.
   Status finish();
@@ -131,6 +132,7 @@ class Connector {
   bool has_stream() const { return phase_ == Phase::kOpen || phase_ == Phase::kResuming; }
   bool awaits_stream() const { return phase_ == Phase::kLoggingOn || phase_ == Phase::kDelayingResume; }
   StreamOffset to_application_offset(StreamOffset offset) const;
+  std::size_t get_logon_reply_size() const { return logon_request_size_ > 0 ? kLogonHeaderSize : 0; }
   void handle_event(Event& event);
   void handle_timer();
   void emit_event(ConnectorEvent event);
@@ -138,6 +140,7 @@ class Connector {
 
   // connector_logon.cpp
   void send_logon_request(ConnectionHandle handle);
+  void consume_logon_reply();
   // Returns the number of bytes to consume.
   std::size_t read_logon_reply(ByteView input);
   void handle_attempt_close(ConnectionHandle handle, Closed& closed);
@@ -150,6 +153,8 @@ class Connector {
   void end_without_stream(Closed closed);
   void start_resume();
   void finish_resume();
+  // Consumes the bytes of a resumed connection that the application has read from retained_input_.
+  void consume_duplicates();
 
   Client& client_;
   EventHandler handler_;

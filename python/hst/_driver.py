@@ -3,6 +3,8 @@
 import asyncio
 import ctypes
 import os
+import sys
+import threading
 from collections.abc import Callable
 
 from . import _native
@@ -55,9 +57,32 @@ class Driver:
         self, _endpoint: int, event: "ctypes._Pointer[_native.Event]", _context: None
     ) -> None:
         try:
-            self._event_callback(event[0])
+            if self._callback_exception is None:
+                self._event_callback(event[0])
         except BaseException as exception:  # ctypes would discard it, even a KeyboardInterrupt.
             self._callback_exception = exception
+
+    def _run_endpoint(self) -> int:
+        """Call hst_run_once(), and keep an exception that a signal handler raises inside that call.
+
+        The main thread runs such a handler on entry to _dispatch_event(), where no `try` applies yet. ctypes
+        passes the exception to sys.unraisablehook.
+        """
+        if threading.current_thread() is not threading.main_thread():
+            return int(_native.run_once(self.endpoint, 0))
+        reports: list[sys.UnraisableHookArgs] = []
+        previous_hook = sys.unraisablehook
+        try:
+            sys.unraisablehook = reports.append  # A built-in method cannot run a further signal handler.
+            return int(_native.run_once(self.endpoint, 0))
+        finally:
+            sys.unraisablehook = previous_hook
+            for report in reports:
+                traceback = report.exc_traceback
+                if traceback is not None and traceback.tb_frame.f_code is Driver._dispatch_event.__code__:
+                    self._callback_exception = report.exc_value
+                else:
+                    previous_hook(report)
 
     def _handle_request(self) -> None:
         self._requested_run = None
@@ -77,7 +102,7 @@ class Driver:
             return
         try:
             self._flush_callback()
-            _native.check_status(_native.run_once(self.endpoint, 0))
+            _native.check_status(self._run_endpoint())
             if self._callback_exception is not None:
                 raise self._callback_exception
         except BaseException as exception:

@@ -44,7 +44,7 @@ async def log_on(
     With `failover_timeout`, an owner that is silent for that many seconds is lost. `resume_callback` then
     receives an Interruption, and unless it returns False, both streams continue at another node.
 
-    Raises LogonRejectedError, or the last node's ConnectionFailedError if none completes the logon.
+    A failed logon raises LogonRejectedError if a node rejected it, or the last node's ConnectionFailedError.
     """
     if not addresses:
         raise ValueError("addresses must contain an admission node")
@@ -73,4 +73,5 @@ async def log_on(
         lambda endpoint, connection: _native.log_on(endpoint, options, connection),
         limit,
         resume_callback,
+        initial_offset,
     )

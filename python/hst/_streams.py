@@ -1,6 +1,7 @@
 """open_connection() and the types that it takes and returns."""
 
 import asyncio
+import contextlib
 import dataclasses
 import os
 import socket
@@ -71,6 +72,9 @@ class _StreamReader(asyncio.StreamReader):
     """
 
     _failure: Exception | None = None
+    # Both belong to the base class.
+    _buffer: bytearray
+    _transport: Transport
 
     def set_exception(self, exc: Exception) -> None:
         self._failure = exc
@@ -80,7 +84,7 @@ class _StreamReader(asyncio.StreamReader):
         return self._failure
 
     def at_eof(self) -> bool:
-        return self._failure is None and super().at_eof()
+        return self._failure is None and super().at_eof() and not self._is_close_pending()
 
     async def read(self, n: int = -1) -> bytes:
         if n < 0:
@@ -88,26 +92,37 @@ class _StreamReader(asyncio.StreamReader):
             while chunk := await super().read(sys.maxsize):
                 chunks.append(chunk)
             data = b"".join(chunks)
-            self._raise_if_failed(data)
+            await self._confirm_eof(data)
         elif not (data := await super().read(n)) and n > 0:
-            self._raise_if_failed(data)
+            await self._confirm_eof(data)
         return data
 
     async def readexactly(self, n: int) -> bytes:
         try:
             return await super().readexactly(n)
         except asyncio.IncompleteReadError as error:
-            self._raise_if_failed(error.partial)
+            await self._confirm_eof(error.partial)
             raise
 
     async def readuntil(self, separator: Any = b"\n") -> bytes:
         try:
             return await super().readuntil(separator)
         except asyncio.IncompleteReadError as error:
-            self._raise_if_failed(error.partial)
+            await self._confirm_eof(error.partial)
             raise
 
-    def _raise_if_failed(self, partial: bytes) -> None:
+    def _is_close_pending(self) -> bool:
+        return self._transport.is_eof_requested() and not self._transport.is_closed()
+
+    async def _confirm_eof(self, partial: bytes) -> None:
+        """Raise the failure, if any. After write_eof(), even an EOF that arrived earlier awaits the close."""
+        if self._is_close_pending():
+            try:
+                with contextlib.suppress(ConnectionFailedError):
+                    await self._transport.wait_closed()
+            except asyncio.CancelledError:
+                self._buffer[:0] = partial
+                raise
         if isinstance(self._failure, ConnectionFailedError):
             self._failure.partial += partial
         if self._failure is not None:
@@ -121,6 +136,16 @@ class StreamWriter(asyncio.StreamWriter):
         """Count reported offsets from the next written byte, for example after a logon message."""
         assert isinstance(self.transport, Transport)
         self.transport.reset_offsets()
+
+    async def drain(self) -> None:
+        assert isinstance(self.transport, Transport)
+        try:
+            await super().drain()
+        except ConnectionResetError:  # The base class's error for a lost connection has no offsets.
+            await self.wait_closed()
+            raise
+        if self.transport.is_aborted():
+            await self.wait_closed()
 
     async def wait_closed(self) -> None:
         assert isinstance(self.transport, Transport)
@@ -156,10 +181,11 @@ async def open_streams(
     start_connection: ConnectionStarter,
     limit: int,
     resume_callback: ResumeCallback | None = None,
+    initial_offset: int = 0,
 ) -> tuple[asyncio.StreamReader, StreamWriter]:
     reader = _StreamReader(limit)
     protocol = asyncio.StreamReaderProtocol(reader)
-    transport = Transport(_to_native_config(config), protocol, resume_callback)
+    transport = Transport(_to_native_config(config), protocol, resume_callback, initial_offset)
     await transport.connect(start_connection)
     return reader, StreamWriter(transport, protocol, reader, asyncio.get_running_loop())
 

@@ -22,7 +22,11 @@ class Transport(asyncio.Transport):
     """Has its own endpoint and UDP socket. The native send buffer corresponds to a TCP socket's."""
 
     def __init__(
-        self, config: _native.Config, protocol: asyncio.Protocol, resume_callback: ResumeCallback | None
+        self,
+        config: _native.Config,
+        protocol: asyncio.Protocol,
+        resume_callback: ResumeCallback | None,
+        initial_offset: int,
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
@@ -40,7 +44,8 @@ class Transport(asyncio.Transport):
         self._connection = ctypes.c_uint64()
         self._accepted_size = ctypes.c_size_t()
         self._backlog = bytearray()  # Written bytes that are not yet in the native send buffer.
-        self._written_offset = 0
+        self._written_offset = initial_offset
+        self._unconsumed_size = 0  # Of the bytes that the protocol has received.
         self._base_offset = 0
         self._is_connected = False
         self._is_reading = True
@@ -81,6 +86,16 @@ class Transport(asyncio.Transport):
     def reset_offsets(self) -> None:
         """Count reported offsets from the next written byte."""
         self._base_offset = self._written_offset
+
+    def is_eof_requested(self) -> bool:
+        """Return whether write_eof(), close() or abort() has been called."""
+        return self._is_eof_requested
+
+    def is_aborted(self) -> bool:
+        return self._is_aborted
+
+    def is_closed(self) -> bool:
+        return self._closed.is_set()
 
     async def wait_closed(self) -> None:
         """Cancelling one call does not affect another."""
@@ -184,7 +199,6 @@ class Transport(asyncio.Transport):
                 self._write_backlog()
             case _native.HST_EVENT_CONNECTED:
                 self._is_connected = True
-                self._written_offset = info.written_offset if (info := self._get_info()) else 0
                 self._update_extra_info()
                 self._protocol.connection_made(self)
                 self._handshake_ended.set()
@@ -206,10 +220,13 @@ class Transport(asyncio.Transport):
         if not self._is_reading:
             return
         unread = _native.peek(self._endpoint, self._connection)
-        if unread.size:
-            if not self._is_close_requested:
-                self._protocol.data_received(ctypes.string_at(unread.data, unread.size))
-            _native.consume(self._endpoint, self._connection, unread.size, None, 0)
+        if (new_size := unread.size - self._unconsumed_size) > 0:
+            data = ctypes.string_at(unread.data + self._unconsumed_size, new_size)
+            self._unconsumed_size = unread.size
+            self._protocol.data_received(data)
+            # It fails if the protocol has called close() or abort(). HST_EVENT_CLOSED has the bytes again.
+            if _native.consume(self._endpoint, self._connection, unread.size, None, 0) == _native.HST_OK:
+                self._unconsumed_size = 0
         # After write_eof(), an EOF implies that every written byte is saved, so it awaits HST_EVENT_CLOSED.
         if unread.is_finished and not self._is_eof_requested and not self._has_delivered_eof:
             self._has_delivered_eof = True

@@ -6,6 +6,7 @@ import os
 import pathlib
 import struct
 import tomllib
+import weakref
 from collections.abc import Sequence
 
 from . import _logon
@@ -17,6 +18,8 @@ from ._transport import ResumeCallback
 _HEADER = struct.Struct("<IHHQII")
 _VERSION = 1
 _ORDER, _REPLY, _REPORT = range(3, 6)
+# The header of the message whose body each reader awaits. It outlasts a cancelled read_message().
+_pending_headers: weakref.WeakKeyDictionary[asyncio.StreamReader, bytes] = weakref.WeakKeyDictionary()
 
 Address = tuple[str, int]
 Streams = tuple[asyncio.StreamReader, StreamWriter]
@@ -81,7 +84,7 @@ def encode_order(sequence: int, body: bytes = b"", *, reply_size: int = 24, repl
 async def read_message(reader: asyncio.StreamReader) -> Reply | Report | None:
     """Return the next message, or None if the gateway has ended its direction."""
     try:
-        header = await reader.readexactly(_HEADER.size)
+        header = _pending_headers.get(reader) or await reader.readexactly(_HEADER.size)
     except asyncio.IncompleteReadError as error:
         if error.partial:
             raise
@@ -89,7 +92,9 @@ async def read_message(reader: asyncio.StreamReader) -> Reply | Report | None:
     size, version, message_type, sequence, order_index, reply_index = _HEADER.unpack(header)
     if version != _VERSION or message_type not in (_REPLY, _REPORT) or size < _HEADER.size:
         raise ValueError(f"expected a reply or a report, but got {size=} {version=} {message_type=}")
+    _pending_headers[reader] = header
     body = await reader.readexactly(size - _HEADER.size)
+    del _pending_headers[reader]
     return (
         Reply(sequence, order_index, reply_index, body) if message_type == _REPLY else Report(sequence, body)
     )

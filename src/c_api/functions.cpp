@@ -141,7 +141,10 @@ hst_status hst_consume(hst_endpoint* endpoint, hst_connection connection, size_t
 }
 
 hst_status hst_acknowledge(hst_endpoint* endpoint, hst_connection connection, uint64_t offset) {
-  return call_method(endpoint, connection, &Endpoint::acknowledge, StreamOffset{offset});
+  return endpoint->call_endpoint([&](Endpoint& core) {
+    return invoke_stream_method(endpoint, core, connection, &Connector::acknowledge, &Endpoint::acknowledge,
+                                StreamOffset{offset});
+  });
 }
 
 hst_status hst_finish(hst_endpoint* endpoint, hst_connection connection) {

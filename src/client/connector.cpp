@@ -48,7 +48,19 @@ ByteView Connector::peek() const {
 Status Connector::consume(std::size_t size) {
   if (!retained_input_ && !logon_) return get_endpoint().consume(handle_, size);
   if (size > peek().size()) return Status::kInvalidArgument;
-  if (retained_input_) retained_input_->consume(size);
+  if (retained_input_) {
+    retained_input_->consume(size);
+    consume_duplicates();
+  }
+  return Status::kOk;
+}
+
+Status Connector::acknowledge(StreamOffset offset) {
+  if (const auto info = get_info(); info && offset > info->consumed_offset) return Status::kInvalidArgument;
+  if (logon_) return offset == StreamOffset{} ? Status::kOk : Status::kInvalidArgument;
+  if (!retained_input_) return get_endpoint().acknowledge(handle_, offset + get_logon_reply_size());
+  retained_input_->acknowledge(offset + get_logon_reply_size());
+  consume_duplicates();
   return Status::kOk;
 }
 
@@ -82,7 +94,8 @@ std::optional<ConnectionInfo> Connector::get_info() const {
   for (StreamOffset* offset : {&info->saved_offset, &info->sent_offset, &info->written_offset}) {
     *offset = to_application_offset(*offset);
   }
-  const StreamOffset reply_end{logon_request_size_ > 0 ? kLogonHeaderSize : 0};
+  if (retained_input_) info->consumed_offset += retained_input_->get_duplicate_size();
+  const StreamOffset reply_end{get_logon_reply_size()};
   for (StreamOffset* offset : {&info->acknowledged_offset, &info->consumed_offset}) {
     *offset = StreamOffset{std::max(*offset, reply_end) - reply_end};
   }
@@ -104,12 +117,10 @@ void Connector::handle_event(Event& event) {
   };
   const auto handle_readable = [&](Readable& readable) {
     if (event.handle != handle_) return;
-    if (logon_) get_endpoint().consume(handle_, read_logon_reply(get_endpoint().peek(handle_)));
+    if (logon_) consume_logon_reply();
     if (retained_input_) {
-      const ByteView input = get_endpoint().peek(handle_);
-      const bool has_caught_up = retained_input_->is_covered_by(input);
-      get_endpoint().consume(handle_, retained_input_->skip_duplicates(input));
-      if (has_caught_up) retained_input_.reset();
+      consume_duplicates();
+      if (retained_input_->is_covered_by(get_endpoint().peek(handle_))) retained_input_.reset();
     }
     if (!logon_ && !retained_input_) emit_event(readable);
   };
@@ -126,6 +137,7 @@ void Connector::handle_event(Event& event) {
 
 void Connector::handle_timer() {
   if (phase_ == Phase::kDelayingResume) return start_resume();
+  if (phase_ == Phase::kEnded) return outage_->resume_state.reset();
   logon_->attempts.start_due_attempt(client_.now_);
   client_.set_timer(*this, logon_->attempts.get_deadline());
 }

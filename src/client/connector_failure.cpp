@@ -54,6 +54,7 @@ void Connector::handle_final_offset(FinalOffsetResolved resolved) {
   const bool is_resumable = resolved.final_offset && outage.is_transient &&
                             client_.now_ + outage.get_resume_delay() <= outage.resume_deadline;
   outage.resume_state = is_resumable ? std::move(resolved.resume_state) : nullptr;
+  if (can_resume()) client_.set_timer(*this, outage.resume_deadline);
   FinalOffsetResolved event;
   if (resolved.final_offset) event.final_offset = to_application_offset(*resolved.final_offset);
   emit_event(std::move(event));
@@ -69,6 +70,7 @@ void Connector::end_without_stream(Closed closed) {
 }
 
 void Connector::start_resume() {
+  client_.set_timer(*this, kNever);
   ++outage_->resume_count;
   handle_ = get_endpoint().resume(*std::exchange(outage_->resume_state, nullptr));
   client_.add_route(handle_, *this);
@@ -79,6 +81,14 @@ void Connector::finish_resume() {
   phase_ = Phase::kOpen;
   emit_event(Resumed{to_application_offset(outage_->offsets.final_offset.value())});
   outage_.reset();
+}
+
+void Connector::consume_duplicates() {
+  Endpoint& endpoint = get_endpoint();
+  endpoint.consume(handle_, retained_input_->skip_duplicates(endpoint.peek(handle_)));
+  if (const std::optional<ConnectionInfo> info = endpoint.get_info(handle_))
+    endpoint.acknowledge(handle_,
+                         std::min(info->consumed_offset, retained_input_->get_acknowledged_offset()));
 }
 
 }  // namespace hst

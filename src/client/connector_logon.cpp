@@ -86,17 +86,31 @@ void Connector::send_logon_request(ConnectionHandle handle) {
   open_stream(Phase::kOpen);
 }
 
+void Connector::consume_logon_reply() {
+  Endpoint& endpoint = get_endpoint();
+  endpoint.consume(handle_, read_logon_reply(endpoint.peek(handle_)));
+  if (const std::optional<ConnectionInfo> info = endpoint.get_info(handle_))
+    endpoint.acknowledge(handle_, info->consumed_offset);
+}
+
 std::size_t Connector::read_logon_reply(ByteView input) {
   if (!logon_->rejection_reason.empty()) return 0;
-  const ParsedLogon<LogonReply> parsed = parse_logon_reply(input);
+  const std::size_t earlier_size = logon_->reply.size();
+  input = input.first(std::min(input.size(), kMaxLogonReplySize));
+  logon_->reply.insert(logon_->reply.end(), input.begin(), input.end());
+  const ParsedLogon<LogonReply> parsed = parse_logon_reply(logon_->reply);
   const auto* reply = std::get_if<LogonReply>(&parsed.message);
   if (reply == nullptr) {
     if (std::holds_alternative<MalformedMessage>(parsed.message) ||
         get_endpoint().is_peer_finished(handle_)) {
       get_endpoint().abort(
           handle_, {ReasonCode::kProtocolViolation, "the server's first message is not a logon reply"});
+      logon_->reply.resize(earlier_size);  // Closed::unread_bytes repeats `input`.
+      return 0;
     }
-  } else if (!reply->is_accepted()) {
+    return input.size();
+  }
+  if (!reply->is_accepted()) {
     logon_->rejection_reason = reply->rejection_reason;  // The server's close follows, with the ReasonCode.
   } else {
     logon_.reset();
@@ -104,14 +118,20 @@ std::size_t Connector::read_logon_reply(ByteView input) {
     emit_event(Connected{});
     if (phase_ == Phase::kLoggingOn) open_stream(Phase::kOpen);
   }
-  return parsed.size;
+  return parsed.size - earlier_size;
 }
 
 void Connector::handle_attempt_close(ConnectionHandle handle, Closed& closed) {
   if (handle == handle_) {
     Bytes& input = closed.unread_bytes;
-    input.erase(input.begin(), input.begin() + static_cast<std::ptrdiff_t>(read_logon_reply(input)));
-    if (logon_) input.clear();
+    const std::size_t reply_size = read_logon_reply(input);
+    if (!logon_) {
+      // The endpoint has not consumed the reply, so a resumed connection receives it again.
+      retained_input_ = std::make_unique<core::RetainedInput>();
+      retained_input_->retain_input(input);
+      retained_input_->consume(reply_size);
+    }
+    if (peek().empty()) input.clear();
   }
   if (has_stream()) {
     if (logon_) end_logon(closed);
@@ -125,12 +145,20 @@ void Connector::handle_attempt_close(ConnectionHandle handle, Closed& closed) {
   // A rejection without a code gives no reason to expect another answer.
   const bool is_plain_rejection =
       !logon_->rejection_reason.empty() && closed.reason_code == ReasonCode::kUnspecified;
-  if (is_plain_rejection || !core::is_transient_failure(closed) || logon_->attempts.is_exhausted()) {
-    end_logon(closed);
-    return end_without_stream(std::move(closed));
+  if (!is_plain_rejection && core::is_transient_failure(closed)) {
+    logon_->reply.clear();
+    if (!logon_->rejection_reason.empty())
+      logon_->last_rejection = {std::exchange(logon_->rejection_reason, {}), closed, server_index_};
+    if (!logon_->attempts.is_exhausted()) return handle_timer();
+    // A rejection is the cluster's answer, so it takes precedence over a later failure of one server.
+    if (const auto& rejection = logon_->last_rejection) {
+      logon_->rejection_reason = rejection->reason;
+      closed = rejection->closed;
+      server_index_ = rejection->server_index;
+    }
   }
-  logon_->rejection_reason.clear();
-  handle_timer();
+  end_logon(closed);
+  end_without_stream(std::move(closed));
 }
 
 void Connector::end_logon(const Closed& closed) {

@@ -56,12 +56,22 @@ class LogonAttempts {
   TimePoint retry_deadline_;
 };
 
+// An attempt that a logon reply rejected, and after which the logon continued.
+struct RejectedAttempt {
+  std::string reason;
+  Closed closed;
+  std::uint32_t server_index = 0;
+};
+
 // What a Connector keeps until its logon is accepted or has failed.
 struct PendingLogon {
   LogonAttempts attempts;
   Bytes request;
   bool is_pipelined = false;
-  std::string rejection_reason;  // Of the last logon reply.
+  // Both are the selected attempt's. The reply is copied, because it may exceed receive_buffer_size.
+  Bytes reply;
+  std::string rejection_reason;
+  std::optional<RejectedAttempt> last_rejection;
 };
 
 }  // namespace hst::core

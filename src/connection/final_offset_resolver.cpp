@@ -14,7 +14,8 @@ FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange i
     : context_(context), in_doubt_(in_doubt) {
   timeout_.start(context.config.final_offset_timeout);
   if (delay > 0s) {
-    delay_.start(delay);
+    // The delay counts against final_offset_timeout, so it must leave time for the queries.
+    delay_.start(std::min(delay, context.config.final_offset_timeout / 2));
   } else {
     query_timer_.start();
   }

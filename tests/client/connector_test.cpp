@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "hst/client.h"
+#include "hst/replicated_log.h"
+#include "sim/disk/memory_disk.h"
 #include "tests/support/assertions.h"
 
 namespace hst {
@@ -27,13 +29,22 @@ struct ScriptedServer {
 
 class ConnectorTest : public testing::Test {
  protected:
+  explicit ConnectorTest(EndpointConfig config = {}) : endpoint(add_credentials(std::move(config)), now) {}
+
+  EndpointConfig add_credentials(EndpointConfig config) const {
+    config.credentials = create_tls_credentials({authority.certificate_pem});
+    return config;
+  }
+
   void add_servers(std::size_t count) {
     const CertifiedKey key = issue_certificate(authority, {PeerRole::kServer, "server"}, 1h);
     const auto credentials =
         create_tls_credentials({authority.certificate_pem, key.certificate_pem, key.private_key_pem});
+    const EndpointConfig config{
+        .credentials = credentials, .delivery_store = log.get(), .status_secret = Secret{1}};
     for (std::size_t index = 0; index < count; ++index) {
       servers.push_back({parse_address("192.0.2.1:" + std::to_string(7000 + index)),
-                         std::make_unique<Endpoint>(EndpointConfig{.credentials = credentials}, now)});
+                         std::make_unique<Endpoint>(config, now)});
       options.servers.push_back({"server", servers.back().address});
     }
   }
@@ -60,7 +71,8 @@ class ConnectorTest : public testing::Test {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       endpoint.advance_time(now);
       client.advance_time(now);
-      while (auto event = endpoint.poll_event()) EXPECT_TRUE(client.handle_event(*event));
+      while (auto event = is_polling_events ? endpoint.poll_event() : std::nullopt)
+        EXPECT_TRUE(client.handle_event(*event));
       send_datagrams(endpoint, client_address);
       for (ScriptedServer& server : servers) {
         server.endpoint->advance_time(now);
@@ -81,6 +93,10 @@ class ConnectorTest : public testing::Test {
   }
 
   void handle_server_event(ScriptedServer& server, const Event& event) {
+    if (std::holds_alternative<HandoffOffered>(event.details)) {
+      server.session = event.handle;
+      server.endpoint->accept_handoff(event.handle);
+    }
     if (std::holds_alternative<Accepted>(event.details)) {
       server.accept_times.push_back(now - kStartTime);
       if (server.refusals.empty()) return;
@@ -110,8 +126,11 @@ class ConnectorTest : public testing::Test {
   TimePoint now = kStartTime;
   const CertifiedKey authority = create_authority("test", 1h);
   const SocketAddress client_address = parse_address("192.0.2.2:1000");
-  Endpoint endpoint{{.credentials = create_tls_credentials({authority.certificate_pem})}, now};
+  Endpoint endpoint;
   Client client{endpoint};
+  bool is_polling_events = true;
+  sim::MemoryDisk disk{1};
+  std::unique_ptr<ReplicatedLog> log;  // If set, of the only server.
   std::vector<ScriptedServer> servers;
   LogonOptions options{.first_server_index = 0, .token = "token"};
   std::optional<Connector> connector;
@@ -249,6 +268,159 @@ TEST_F(ConnectorTest, InvalidOptionsAreNamed) {
   add_servers(1);
   options.token.resize(kMaxLogonRequestSize);
   EXPECT_THAT(get_error_message([&] { start_logon(); }), HasSubstr("token has 4096 bytes"));
+}
+
+class ResumingConnectorTest : public ConnectorTest {
+ protected:
+  explicit ResumingConnectorTest(EndpointConfig config = {}) : ConnectorTest(std::move(config)) {
+    const SocketAddress address = parse_address("192.0.2.1:7000");
+    log = std::make_unique<ReplicatedLog>(
+        disk, ReplicatedLogConfig{.node_name = "server", .nodes = {{"server", address, address}}});
+    add_servers(1);
+    options.failover_timeout = 1s;
+    run_for(1s);
+  }
+
+  void send_output(const std::string& text) {
+    EXPECT_EQ(servers[0].endpoint->write(servers[0].session, to_bytes(text)).size, text.size());
+    servers[0].endpoint->record_change(servers[0].session, {});
+    run_for(100ms);
+  }
+
+  void log_on_and_receive(const std::string& text) {
+    start_logon();
+    wait_for_event<Connected>();
+    send_output(text);
+  }
+
+  void time_out_connection() {
+    servers[0].is_reachable = false;
+    run_for(2 * EndpointConfig{}.liveness_timeout +
+            1s);  // The server's packets arrive until its own timeout.
+    servers[0].is_reachable = is_polling_events = true;
+    wait_for_event<FinalOffsetResolved>();
+  }
+};
+
+TEST_F(ResumingConnectorTest, DoesNotRepeatALogonReplyThatWasReadAfterTheFailure) {
+  for (const std::string early_output : {"", "early"}) {
+    SCOPED_TRACE(early_output);
+    start_logon();
+    for (servers[0].request_count = 0; servers[0].request_count == 0;) run_for(1ms);
+    is_polling_events = false;
+    send_output(early_output);
+    time_out_connection();
+    ASSERT_EQ(connector->resume(), Status::kOk);
+    wait_for_event<Resumed>();
+    send_output("late");
+    EXPECT_EQ(to_text(connector->peek()), early_output + "late");
+  }
+}
+
+TEST_F(ResumingConnectorTest, ResumeIsRefusedAfterTheResumeTimeout) {
+  log_on_and_receive("");
+  time_out_connection();
+  EXPECT_LE(client.get_next_deadline(), now + 30s);
+  run_for(29s);
+  EXPECT_TRUE(connector->can_resume());
+  run_for(2s);
+  EXPECT_FALSE(connector->can_resume());
+  EXPECT_EQ(connector->resume(), Status::kInvalidState);
+}
+
+TEST_F(ConnectorTest, RejectionIsReportedAlthoughAnotherServerFailsLater) {
+  add_servers(2);
+  servers[0].rejections = {{ReasonCode::kNoTarget, ""}};
+  servers[1].is_reachable = false;
+  start_logon();
+  EXPECT_EQ(wait_for_event<LogonRejected>().reason, "rejected");
+  EXPECT_EQ(wait_for_event<Closed>().reason_code, ReasonCode::kNoTarget);
+  EXPECT_EQ(connector->get_server_index(), 0);
+}
+
+struct ShortTimeoutConnectorTest : ResumingConnectorTest {
+  ShortTimeoutConnectorTest() : ResumingConnectorTest({.final_offset_timeout = 1s}) {}
+};
+
+TEST_F(ShortTimeoutConnectorTest, FinalOffsetOfAnAbortIsQueriedBeforeTheTimeout) {
+  log_on_and_receive("");
+  connector->abort();
+  EXPECT_EQ(wait_for_event<FinalOffsetResolved>().final_offset, StreamOffset{0});
+}
+
+struct SmallBufferConnectorTest : ConnectorTest {
+  SmallBufferConnectorTest() : ConnectorTest({.receive_buffer_size = 7}) {}
+};
+
+TEST_F(SmallBufferConnectorTest, LogonReplyMayExceedTheReceiveBuffer) {
+  add_servers(2);
+  servers[0].rejections = {{ReasonCode::kUnauthorized, ""}, {ReasonCode::kNoTarget, ""}};
+  start_logon();
+  EXPECT_EQ(wait_for_event<LogonRejected>().reason, "rejected");
+  start_logon();
+  wait_for_event<Connected>();
+  EXPECT_EQ(servers[1].endpoint->write(servers[1].session, to_bytes("reply")).size, 5);
+  run_for(1s);
+  EXPECT_EQ(to_text(connector->peek()), "reply");
+}
+
+struct DeferringConnectorTest : ResumingConnectorTest {
+  DeferringConnectorTest() : ResumingConnectorTest({.defer_acknowledgement = true}) {}
+
+  // The number of bytes after the logon reply that the server regards as saved.
+  std::size_t measure_saved_size() {
+    run_for(1s);
+    return servers[0].endpoint->get_info(servers[0].session).value().saved_offset -
+           StreamOffset{kLogonHeaderSize};
+  }
+};
+
+TEST_F(DeferringConnectorTest, RejectedLogonEnds) {
+  servers[0].rejections = {{ReasonCode::kUnauthorized, ""}};
+  start_logon();
+  EXPECT_EQ(wait_for_event<Closed>().reason_code, ReasonCode::kUnauthorized);
+}
+
+TEST_F(DeferringConnectorTest, AcknowledgementsExcludeTheLogonReplyAndSurviveAResume) {
+  log_on_and_receive("abcdef");
+  EXPECT_EQ(connector->consume(2), Status::kOk);
+  EXPECT_EQ(measure_saved_size(), 0);
+  EXPECT_EQ(connector->acknowledge(StreamOffset{3}), Status::kInvalidArgument);
+  EXPECT_EQ(connector->acknowledge(StreamOffset{2}), Status::kOk);
+  EXPECT_EQ(measure_saved_size(), 2);
+  time_out_connection();
+  EXPECT_EQ(connector->consume(3), Status::kOk);
+  EXPECT_EQ(connector->acknowledge(StreamOffset{4}), Status::kOk);
+  ASSERT_EQ(connector->resume(), Status::kOk);
+  EXPECT_EQ(connector->get_info().value().consumed_offset, StreamOffset{5});
+  wait_for_event<Resumed>();
+  EXPECT_EQ(measure_saved_size(), 4);
+  EXPECT_EQ(connector->acknowledge(StreamOffset{5}), Status::kOk);
+  EXPECT_EQ(measure_saved_size(), 5);
+  EXPECT_EQ(to_text(connector->peek()), "f");
+}
+
+struct LimitedMemoryConnectorTest : ResumingConnectorTest {
+  LimitedMemoryConnectorTest() : ResumingConnectorTest({.max_buffered_bytes = 256 << 10}) {}
+};
+
+TEST_F(LimitedMemoryConnectorTest, ConsumingRetainedInputReleasesItsDuplicates) {
+  const std::string backlog(200 << 10, 'x');
+  log_on_and_receive(backlog);
+  run_for(1s);
+  time_out_connection();
+  // Its unread input exceeds max_buffered_bytes, so the resumed connection's buffer cannot hold the backlog.
+  const Connector paused_connector(client, options, now, [](const ConnectorEvent&) {});
+  run_for(1s);
+  send_output(std::string(1 << 20, 'y'));
+  run_for(1s);
+  ASSERT_EQ(connector->resume(), Status::kOk);
+  wait_for_event<Resumed>();
+  send_output("late");
+  run_for(1s);
+  EXPECT_EQ(connector->consume(backlog.size()), Status::kOk);
+  run_for(5s);
+  EXPECT_EQ(to_text(connector->peek()), "late");
 }
 
 }  // namespace

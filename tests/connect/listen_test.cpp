@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/fsuid.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -242,6 +244,63 @@ TEST_F(ListenTest, UnwritableStderrEndsNoOtherConnection) {
 TEST_F(ListenTest, AddressInUseNamesTheAddress) {
   EXPECT_THAT(run_program(cluster.make_connect_arguments({"--listen", to_string(address)})),
               testing::FieldsAre(1, "", HasSubstr(to_string(address) + ": Address already in use")));
+}
+
+TEST(ListenEndTest, OrdersOfAClosedPeerAreSavedAlthoughTheirRepliesExceedEveryBuffer) {
+  const LocalCluster cluster({"--gateways", "2"});
+  const RunningProgram bridge({"connect", "--cluster", cluster.get_cluster_file(), "--account", "alice",
+                               "--listen", "127.0.0.1:0", "--allow-other-users"});
+  // Size, version and type, sequence, and one reply of 1 MiB.
+  const std::array<std::uint32_t, 6> order{24, 0x0003'0001, 0, 0, 1 << 20, 1};
+  std::string orders;
+  for (int count = 0; count < 60; ++count) orders.append(reinterpret_cast<const char*>(&order), sizeof order);
+  TcpClient(wait_for_address(bridge)).send_text(orders);
+  ASSERT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
+  EXPECT_THAT(bridge.read_errors(), HasSubstr("final_offset=1440\n"));
+}
+
+TEST(ListenEndTest, TruncatedOrderOfAResetPeerIsReported) {
+  const LocalCluster cluster({"--gateways", "2", "--liveness-timeout", "3s"});
+  const RunningProgram bridge({"connect", "--cluster", cluster.get_cluster_file(), "--account", "alice",
+                               "--listen", "127.0.0.1:0", "--allow-other-users"});
+  TcpClient client(wait_for_address(bridge));
+  client.send_text("\x18");
+  client.reset_connection();
+  ASSERT_TRUE(wait_until([&] { return bridge.read_errors().find("final_offset=") != std::string::npos; }));
+  EXPECT_THAT(bridge.read_errors(), HasSubstr("saved_offset=0 sent_offset=1 final_offset=0\n"));
+}
+
+TEST(ListenEndTest, InputOfAPeerThatResetsWhileBlockedIsSaved) {
+  const EchoCluster cluster;
+  const RunningProgram bridge{cluster.make_connect_arguments({"--listen", "127.0.0.1:0"})};
+  TcpClient client(wait_for_address(bridge));
+  EXPECT_EQ(client.exchange_text("x"), "x");
+  const std::string chunk(1 << 16, 'x');
+  std::int64_t sent_size = 1;
+  for (pollfd request{.fd = client.get_socket().get(), .events = POLLOUT}; poll(&request, 1, 1000) == 1;) {
+    const ssize_t size = send(request.fd, chunk.data(), chunk.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    ASSERT_TRUE(size > 0 || errno == EAGAIN);
+    sent_size += std::max<ssize_t>(size, 0);
+  }
+  int unacknowledged_size = 0;
+  ASSERT_EQ(ioctl(client.get_socket().get(), TIOCOUTQ, &unacknowledged_size), 0);
+  client.reset_connection();
+  const std::string key = "final_offset=";
+  ASSERT_TRUE(wait_until([&] { return bridge.read_errors().find(key) != std::string::npos; }));
+  const std::string errors = bridge.read_errors();
+  EXPECT_GE(std::stoll(errors.substr(errors.find(key) + key.size())), sent_size - unacknowledged_size);
+}
+
+TEST(ListenEndTest, SecondSignalReportsTheUnresolvedConnections) {
+  const EchoCluster cluster({"--replica-count", "1"});
+  RunningProgram bridge{cluster.make_connect_arguments({"--listen", "127.0.0.1:0"})};
+  TcpClient client(wait_for_address(bridge));
+  EXPECT_EQ(client.exchange_text("order"), "order");
+  cluster.kill_node("gateway-0");
+  bridge.get_process().send_signal(SIGINT);
+  bridge.get_process().send_signal(SIGTERM);
+  EXPECT_THAT(bridge.wait_for_result().errors,
+              HasSubstr("saved_offset=5 sent_offset=5 final_offset=unknown"));
 }
 
 }  // namespace

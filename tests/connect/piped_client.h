@@ -34,6 +34,9 @@ class PipedClient {
   bool wait_for_output(std::size_t size) {
     return wait_until([&] { return file_size(output_path_) >= size; });
   }
+  bool wait_for_error_text(std::string_view text) {
+    return wait_until([&] { return read_file(error_path_).find(text) != std::string::npos; });
+  }
   ProgramResult wait_for_result() {
     return {process_->wait_for_exit(kTestTimeout).value_or(-1), read_file(output_path_),
             read_file(error_path_)};

@@ -1,5 +1,6 @@
 // Each client interface against a real cluster whose gateway is killed and loses its disk.
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <future>
 
@@ -163,6 +164,30 @@ TEST(ResumeTest, CApiReportsTheFailureAndThenTheResume) {
   EXPECT_EQ(record.final_offset, 3);
   EXPECT_THAT(record.event_types,
               testing::IsSupersetOf({HST_EVENT_CLOSED, HST_EVENT_FINAL_OFFSET_RESOLVED, HST_EVENT_RESUMED}));
+}
+
+TEST(ResumeTest, BlockedStderrDoesNotStopTheResumedStreams) {
+  const EchoCluster cluster;
+  const TemporaryDirectory directory;
+  const ProcessOptions options{
+      .arguments = prepend_arguments({HST_PROGRAM_PATH}, cluster.make_connect_arguments({"--resume"})),
+      .input_path = directory.get_path() / "input",
+      .output_path = directory.write_file("output", ""),
+      .error_path = directory.get_path() / "errors"};
+  for (const auto& path : {options.input_path, options.error_path}) ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  const OwnedDescriptor input = open_descriptor(options.input_path, O_RDWR);
+  const OwnedDescriptor errors = open_descriptor(options.error_path, O_RDWR | O_NONBLOCK);
+  while (write(errors.get(), "x", 1) == 1) continue;
+  const ChildProcess client(options);
+  const auto exchange_byte = [&] {
+    const auto expected_size = file_size(options.output_path) + 1;
+    return write(input.get(), "x", 1) == 1 &&
+           wait_until([&] { return file_size(options.output_path) == expected_size; });
+  };
+  ASSERT_TRUE(exchange_byte());
+  cluster.destroy_node("gateway-0");
+  ASSERT_TRUE(exchange_byte());
+  EXPECT_TRUE(exchange_byte());
 }
 
 }  // namespace

@@ -245,5 +245,36 @@ TEST(ConnectTest, InvalidArgumentsExitWithStatusTwo) {
               testing::FieldsAre(2, "", HasSubstr("HOST:PORT")));
 }
 
+TEST(ConnectTest, SignalsThatEndTheWaitForTheFinalOffsetReportTheFailure) {
+  const EchoCluster cluster({"--liveness-timeout", "3s", "--replica-count", "1"});
+  PipedClient client(cluster);
+  client.write_input("saved");
+  ASSERT_TRUE(client.wait_for_output(5));
+  cluster.kill_node("gateway-0");
+  client.write_input("in doubt");
+  ASSERT_TRUE(client.wait_for_error_text("resolving the final offset"));
+  client.send_signal(SIGINT);
+  client.send_signal(SIGTERM);
+  const ProgramResult result = client.wait_for_result();
+  EXPECT_THAT(result.errors, HasSubstr("the connection failed (timed_out)"));
+  EXPECT_EQ(parse_offsets(result).final, "unknown");
+}
+
+TEST(ConnectTest, OffsetsAreTheLastLineAfterTheExitOfAReaderThatIsFarBehind) {
+  const EchoCluster cluster;
+  // A second connection needs longer for as many bytes, so the first one's echo has arrived when it ends.
+  const ProgramResult result =
+      cluster.run_script(R"("$@" </dev/zero | { head -c 1; head -c 16M /dev/zero | "$@" &>/dev/null; })");
+  EXPECT_THAT(result.errors, HasSubstr("cannot write to stdout"));
+  EXPECT_NE(parse_offsets(result).final, "unknown");
+}
+
+TEST(ConnectTest, FileSizeLimitIsAFailureWithOffsets) {
+  const EchoCluster cluster;
+  const ProgramResult result = cluster.run_script(R"(ulimit -f 64; "$@")", generate_input(1 << 20));
+  EXPECT_THAT(result.errors, HasSubstr("cannot write to stdout: File too large"));
+  EXPECT_NE(parse_offsets(result).final, "unknown");
+}
+
 }  // namespace
 }  // namespace hst

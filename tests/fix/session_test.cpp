@@ -18,14 +18,14 @@ using testing::ContainsRegex;
 const ReportContext kContext{"gateway-1", "alice", "prefix"};
 
 // In `fields`, '|' stands for SOH.
-std::string make_request(std::string_view type, int sequence_number, std::string_view fields = {}) {
+std::string make_request(std::string_view type, std::int64_t sequence_number, std::string_view fields = {}) {
   const std::string body = fmt::format("35={}|34={}|49=TRADER|56=VENUE|{}", type, sequence_number, fields);
   const std::string bytes =
       absl::StrReplaceAll(fmt::format("8=FIX.4.4|9={}|{}", body.size(), body), {{"|", "\001"}});
   return fmt::format("{}10={:03}\001", bytes, std::accumulate(bytes.begin(), bytes.end(), 0) % 256);
 }
 
-std::string make_order(int sequence_number) {
+std::string make_order(std::int64_t sequence_number) {
   return make_request("D", sequence_number, "11=x|55=ACME|54=1|38=100|");
 }
 
@@ -166,6 +166,16 @@ TEST(SessionTest, AcceptsNoOrderBeforeLogonOrAfterLogout) {
   EXPECT_FALSE(response.is_order_accepted);
   EXPECT_EQ(response.reply, "");
   EXPECT_EQ(response.consumed_size, 0U);
+}
+
+TEST(SessionTest, SequenceNumberDoesNotWrap) {
+  Session session = create_logged_on_session();
+  session.handle_input(make_request("4", 2, "36=4294967294|"), kContext);
+  EXPECT_TRUE(session.handle_input(make_order(UINT32_MAX - 1), kContext).value().is_order_accepted);
+  const Response response = session.handle_input(make_order(UINT32_MAX), kContext).value();
+  EXPECT_FALSE(response.is_order_accepted);
+  EXPECT_THAT(response.reply, ContainsRegex("35=5.*MsgSeqNum=4294967295 exceeds"));
+  EXPECT_TRUE(session.is_logged_out());
 }
 
 }  // namespace
