@@ -14,6 +14,14 @@ class FailureDetector {
   void record_activity(TimePoint now) {
     peak_ = get_peak(now);
     activity_time_ = now;
+    request_time_ = kNever;
+  }
+  // The peer has sent data without an answer to the request of `request_age`. A peer that receives nothing
+  // does that too, so it counts as activity only for kMaxUnansweredTime.
+  void record_data(TimePoint now, Duration request_age) {
+    const TimePoint request_time = std::min(request_time_, request_age > 0s ? now - request_age : kNever);
+    if (request_time > now - kMaxUnansweredTime) record_activity(now);
+    request_time_ = request_time;
   }
   // The peer has answered. The oldest request that was unanswered until now has `request_age`.
   void record_answer(TimePoint now, Duration request_age) {
@@ -21,6 +29,7 @@ class FailureDetector {
     const Duration peak = get_peak(now - wait);
     peak_ = std::max(peak, std::min({wait, std::max(kPeakFactor * peak, kMaxFirstPeak), kMaxPeak}));
     activity_time_ = now;
+    request_time_ = kNever;
   }
 
   // For how long the answer to a request of `request_age` has been overdue without any activity. Zero while
@@ -43,6 +52,8 @@ class FailureDetector {
   static constexpr Duration kMaxFirstPeak = 100ms / kPeakFactor;
   // A failed peer is noticed within a third of the default liveness timeout.
   static constexpr Duration kMaxPeak = Duration{10s} / kPeakFactor;
+  // Many retransmissions. A peer that is this slow reports its queue delay.
+  static constexpr Duration kMaxUnansweredTime = 1s;
 
   // Requires that `time` is not before `activity_time_`.
   Duration get_peak(TimePoint time) const {
@@ -50,7 +61,8 @@ class FailureDetector {
   }
 
   TimePoint activity_time_;
-  Duration peak_{};  // The longest recent wait for an answer, at `activity_time_`.
+  TimePoint request_time_ = kNever;  // Of the oldest request that only data has followed.
+  Duration peak_{};                  // The longest recent wait for an answer, at `activity_time_`.
 };
 
 }  // namespace hst::core

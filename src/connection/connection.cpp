@@ -295,9 +295,14 @@ void Connection::receive_packet(const Packet& packet) {
   // A peer that only repeats its requests may be cut off in one direction, unless it reports a delay.
   if (stream_.get_latest_rtt() != earlier_rtt) {
     failure_detector_.record_answer(context_.now, silence);
-  } else if (!packet.header.has_frames || packet.find_frame<PingFrame>() == nullptr ||
-             packet.find_frame<QueueDelayFrame>() != nullptr) {
+  } else if (packet.header.has_frames && packet.find_frame<QueueDelayFrame>() != nullptr) {
     failure_detector_.record_activity(context_.now);
+  } else if (!packet.header.has_frames || packet.find_frame<PingFrame>() == nullptr) {
+    if (group_.profile.is_peer_link && packet.header.segment) {
+      failure_detector_.record_data(context_.now, silence);
+    } else {
+      failure_detector_.record_activity(context_.now);
+    }
   }
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);

@@ -53,9 +53,9 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   }
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
-  // A lost term may have replaced them. A fence or seal would then give a wrong offset, and a change of
-  // members would hide the loss behind intact copies.
-  if (!has_every_commit()) replica_.discard_undecided_commands(term_);
+  // A lost term may have replaced them. A fence or seal would then give a wrong offset, a record would repeat
+  // an order, and a change of members would hide the loss behind intact copies.
+  if (!has_every_commit()) replica_.mark_undecided_entries_unconfirmed(term_);
   replica_.accept_term(term_);
   replica_.set_integrity(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
   return true;
@@ -76,10 +76,15 @@ bool Candidate::has_every_commit() const {
 }
 
 // Otherwise a node that returns after a long absence could revive a generation that all others have
-// forgotten.
+// forgotten. Half of the voters can be the old disks of one machine, which look intact.
 bool Candidate::may_be_obsolete() const {
-  return !has_every_commit() &&
-         std::ranges::count(integrities_, std::optional(CopyIntegrity::kPossiblyEvicted)) > 0;
+  if (std::ranges::count(integrities_, std::optional(CopyIntegrity::kPossiblyEvicted)) == 0) return false;
+  const std::vector<Member>& members = group_.get_generation().members;
+  std::size_t intact_count = 0;
+  for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    if (members[slot].is_voter && integrities_[slot] == CopyIntegrity::kIntact) ++intact_count;
+  }
+  return !has_every_commit() || 2 * intact_count <= count_voters(members);
 }
 
 }  // namespace hst::replication

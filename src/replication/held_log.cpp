@@ -31,6 +31,22 @@ void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
   context_.schedule.request_update();
 }
 
+bool HeldLog::has_blocked_accounts() const {
+  const Group& group = get_group();
+  if (!table_.is_sealed() || table_.get_account_rows().empty() || may_lack_entries() ||
+      !group.get_local_slot() || group.has_usable_quorum()) {
+    return false;
+  }
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Peer& peer = group.get_member(slot);
+    if (get_generation().members[slot].is_voter &&
+        (context_.peers.is_silent(peer) || peer.get_health().is_disk_failed)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool HeldLog::is_seal_due() const {
   return !table_.is_sealed() && (owner_monitor_.is_seal_due() || consensus_->may_lack_entries() ||
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
@@ -131,12 +147,30 @@ void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Mess
   } else if (proposal) {
     if (const std::optional<Command> command = decode_command(proposal->command)) handle_proposal(*command);
   } else {
+    exchange_owner_report(sender, message);
     std::visit(
         [&](const auto& body) {
           if constexpr (requires { consensus_->handle_message(*slot, body); })
             consensus_->handle_message(*slot, body);
         },
         message);
+  }
+}
+
+// A member sends its inquiries to the others only while it does not reach the owner. A refusal in a term of
+// the owner tells it that the sender does.
+void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
+  if (table_.is_sealed() || is_own() || &sender == &get_group().get_member(kOwnerSlot)) return;
+  const auto* reply = std::get_if<PollReply>(&message);
+  if (reply && !reply->is_granted && reply->promised_term >= kFirstTerm &&
+      get_term_slot(reply->promised_term) == kOwnerSlot) {
+    owner_monitor_.handle_owner_report(sender);
+  }
+  const auto* poll = std::get_if<Poll>(&message);
+  const Term term = get_replica().get_promised_term();
+  if (poll && !poll->min_silence && get_term_slot(term) == kOwnerSlot && owner_monitor_.is_reachable()) {
+    context_.peers.send_message(
+        sender, PollReply{poll->header, get_replica().get_progress(), term, /*is_granted=*/false});
   }
 }
 
@@ -384,8 +418,14 @@ void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_m
   // Every copy has both entries, so each leader commits the seal before it can append anything.
   if (table_.is_sealed()) entries.emplace_back(seal_entry_).term = kFirstTerm;
   state.accepted_end_index = state.generation.begin_index + entries.size();
+  const std::vector<std::string> forced_members = get_group().list_forced_members();
+  const bool is_from_earlier_term = get_replica().get_entry(index).term != get_replica().get_promised_term();
   start_generation(Replica(std::move(state), std::move(entries)));
-  if (is_own()) consensus_->lead_first_term();
+  if (!is_own()) return;
+  consensus_->lead_first_term();
+  // Members that were selected before a forced recovery can include lost nodes.
+  if (!forced_members.empty() && is_from_earlier_term && !get_group().has_usable_quorum())
+    force_quorum(forced_members);
 }
 
 void HeldLog::notify_endpoint(const OwnershipKey& key) {

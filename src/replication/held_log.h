@@ -27,6 +27,9 @@ class HeldLog {
   const Generation& get_generation() const { return get_group().get_generation(); }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
+  // Whether it is sealed, and its accounts cannot leave because a quorum needs a silent or failed member.
+  bool has_blocked_accounts() const;
+  bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
   bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
   // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
   // ended.
@@ -89,6 +92,7 @@ class HeldLog {
 
   void add_proposal(ProposalQueue::Item item);
   void handle_proposal(const Command& command);
+  void exchange_owner_report(Peer& sender, const Message& message);
   void run_tick();
   void update_next_members();
   Command make_close_command() const;

@@ -117,9 +117,8 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
 void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, const Message& message) {
   HeldLog* log = find_log(header.log);
   if (!log) {
-    if (tombstones_.is_evicted(header.log)) return;
     const Tombstone* tombstone = tombstones_.find_tombstone(header.log);
-    if (tombstone && tombstone->covers_generation(header.generation)) {
+    if (tombstone && tombstone->covers_generation(header.generation, context_.config.node_name)) {
       return context_.peers.send_message(sender, tombstone->redirect);
     }
   }
@@ -143,7 +142,7 @@ void LogRegistry::handle_seal_query(Peer& sender, const SealQuery& query) {
   if (HeldLog* log = find_log(query.log))
     return context_.peers.send_message(sender, log->answer_seal_query(query));
   const Tombstone* tombstone = tombstones_.find_tombstone(query.log);
-  const bool has_expired = (tombstone && tombstone->is_sealed()) || tombstones_.is_evicted(query.log);
+  const bool has_expired = tombstone && tombstone->is_sealed();
   context_.peers.send_message(sender,
                               SealReply{query.log, has_expired ? std::nullopt : std::optional(Progress{})});
 }
@@ -152,10 +151,11 @@ void LogRegistry::handle_seal_reply(const Peer& sender, const SealReply& reply) 
   if (HeldLog* log = find_log(reply.log)) log->handle_seal_reply(sender, reply);
 }
 
-void LogRegistry::handle_redirect(const Redirect& redirect) {
+void LogRegistry::handle_redirect(const Peer& sender, const Redirect& redirect) {
   const Generation& generation = redirect.generation;
   HeldLog* log = find_log(generation.log);
-  if (!log || generation.number < log->get_generation().number) return;
+  if (!log) return tombstones_.merge_tombstone(sender.get_name(), redirect);
+  if (generation.number < log->get_generation().number) return;
   // A holder answers until its own copy expires, which it would not if it has missed an account's retirement.
   if (log->get_table().is_sealed() && redirect.sealed_end_index &&
       generation.number == log->get_generation().number && log->get_table().get_account_rows().empty())
@@ -170,12 +170,17 @@ void LogRegistry::handle_redirect(const Redirect& redirect) {
 void LogRegistry::retire_log(HeldLog& log, const Redirect& redirect) {
   const Incarnation id = log.get_id();
   tombstones_.add_tombstone(redirect);
-  if (redirect.sealed_end_index) context_.storage.mark_sealed(id, *redirect.sealed_end_index);
   log.release_storage(redirect.generation.history);
   logs_.erase(id);
 }
 
+void LogRegistry::handle_reconnection(const Peer& peer) {
+  for (auto& [id, log] : logs_) log.handle_reconnection(peer);
+  tombstone_sender_.handle_reconnection(peer);
+}
+
 void LogRegistry::run_update(bool is_tick) {
+  if (is_tick) tombstone_sender_.run_tick();
   for (auto entry = logs_.begin(); entry != logs_.end();) {
     HeldLog& log = entry++->second;
     log.run_update(is_tick);

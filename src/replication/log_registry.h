@@ -4,6 +4,7 @@
 #include <map>
 
 #include "replication/held_log.h"
+#include "replication/tombstone_sender.h"
 #include "replication/tombstones.h"
 
 namespace hst::replication {
@@ -32,7 +33,8 @@ class LogRegistry {
   void handle_group_message(Peer& sender, const GroupHeader& header, const Message& message);
   void handle_seal_query(Peer& sender, const SealQuery& query);
   void handle_seal_reply(const Peer& sender, const SealReply& reply);
-  void handle_redirect(const Redirect& redirect);
+  void handle_redirect(const Peer& sender, const Redirect& redirect);
+  void handle_reconnection(const Peer& peer);
   void run_update(bool is_tick);
 
  private:
@@ -46,6 +48,7 @@ class LogRegistry {
   Context& context_;
   std::map<Incarnation, HeldLog> logs_;
   Tombstones tombstones_;  // A held log may have an obsolete one, from a generation that it had left.
+  TombstoneSender tombstone_sender_{context_, logs_, tombstones_};
 };
 
 }  // namespace hst::replication

@@ -61,7 +61,10 @@ auto compute_group_cost(Context& context, const std::vector<Member>& members) {
     if (option.suitability != Suitability::kServing) ++leaving_count;
     names.push_back(members[slot].name);
   }
-  return std::tuple(missing_count, leaving_count, kMaxMemberCount - context.domains.count_domains(names));
+  // A group that is too small to release its leaving members takes the available nodes in addition.
+  const std::size_t serving_count = leaving_count > 0 ? names.size() - leaving_count : kMaxMemberCount;
+  return std::tuple(missing_count, leaving_count, kMaxMemberCount - context.domains.count_domains(names),
+                    kMaxMemberCount - serving_count);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "replication/group.h"
 
@@ -12,7 +13,8 @@ class OwnerMonitor {
   OwnerMonitor(Context& context, const Generation& generation)
       : context_(context),
         log_(generation.log),
-        owner_(context.peers.get_peer(generation.get_owner_name())) {}
+        owner_(context.peers.get_peer(generation.get_owner_name())),
+        creation_time_(context.schedule.get_time()) {}
 
   // A client's answer from the owner is overdue. `failover_timeout` is zero if the client has none.
   void handle_query(Duration failover_timeout) {
@@ -25,6 +27,11 @@ class OwnerMonitor {
     suspicion_end_time_ = context_.schedule.get_time() + 3 * min_silence;
   }
 
+  // `member` has reported that it reaches the owner. It repeats that for each inquiry.
+  void handle_owner_report(const Peer& member) {
+    report_expiry_times_[&member] = context_.schedule.get_time() + 2 * PeerTable::kHeartbeatInterval;
+  }
+
   // Call it in every update.
   void run_update(const Group& group, bool is_tick, bool may_have_connections) {
     const TimePoint now = context_.schedule.get_time();
@@ -33,7 +40,11 @@ class OwnerMonitor {
     }
     if (!is_tick) return;
     // Time without a quorum does not count: after a partition of all nodes, the owner gets time to reconnect.
-    const bool is_orphaned = context_.peers.is_silent(owner_) && group.has_usable_quorum();
+    // Neither does time in which the quorum needs a member that reaches the owner.
+    std::erase_if(report_expiry_times_, [&](const auto& entry) { return entry.second <= now; });
+    const bool is_orphaned =
+        context_.peers.is_silent(owner_) &&
+        group.has_usable_quorum([&](const Peer& peer) { return !report_expiry_times_.contains(&peer); });
     const bool is_seal_early = is_orphaned && needs_early_seal(group, may_have_connections);
     const Duration remaining_time =
         is_seal_early ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
@@ -54,9 +65,14 @@ class OwnerMonitor {
     return owner_.get_incarnation() == log_ &&
            owner_.get_receive_time() > context_.schedule.get_time() - get_required_silence(failover_timeout);
   }
+  bool is_reachable() const { return context_.peers.is_responsive(owner_) && !is_lost(get_min_silence()); }
   bool has_failed() const { return is_lost(context_.config.member_timeout); }
   bool is_seal_due() const {
-    return context_.peers.is_replaced(owner_, log_) || context_.schedule.get_time() >= seal_time_;
+    // A process that was last heard before this node got the log may have preceded the owner.
+    const bool is_process_current =
+        owner_.get_receive_time() > creation_time_ || &owner_ == &context_.peers.get_local_peer();
+    return (is_process_current && context_.peers.is_replaced(owner_, log_)) ||
+           context_.schedule.get_time() >= seal_time_;
   }
 
  private:
@@ -79,6 +95,8 @@ class OwnerMonitor {
   Context& context_;
   Incarnation log_;
   Peer& owner_;
+  TimePoint creation_time_;
+  std::map<const Peer*, TimePoint> report_expiry_times_;
   Duration suspicion_silence_{};  // For the shortest failover_timeout among the recent queries.
   TimePoint suspicion_end_time_ = TimePoint::min();
   TimePoint seal_time_ = kNever;

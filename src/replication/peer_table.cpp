@@ -175,7 +175,9 @@ std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
 Duration PeerTable::get_silence(const Peer& peer) const {
   if (!peer.is_ping_unanswered_) return 0s;
   // Unlike the links' time, this one omits the pauses of this process.
-  const Duration request_age = schedule_.get_time() - std::max(peer.ping_time_, peer.receive_time_);
+  // A peer that receives nothing still sends, so its other messages explain only a limited wait.
+  const Duration request_age = schedule_.get_time() - std::clamp(peer.receive_time_, peer.ping_time_,
+                                                                 peer.ping_time_ + kHeartbeatInterval);
   Duration silence = request_age;
   for (const auto& [id, link] : links_) {
     if (&link.peer == &peer && !link.is_closed && link.incarnation == peer.incarnation_)

@@ -77,6 +77,7 @@ class PeerTable {
   void close_unused_links();
 
   Peer& get_peer(const std::string& name) { return peers_.try_emplace(name, name).first->second; }
+  const std::map<std::string, Peer>& get_peers() const { return peers_; }
   const Peer& get_local_peer() const { return local_peer_; }
 
   // Opens a link if there is none. If the message is lost, a reconnection precedes the next one that arrives.

@@ -121,22 +121,20 @@ void Replica::discard_uncommitted_entries() {
   mark_unsaved_from(get_end_index());
 }
 
-void Replica::discard_undecided_commands(Term term) {
+void Replica::mark_undecided_entries_unconfirmed(Term term) {
   std::uint64_t index = get_decided_index();
   // The seal that directly follows a snapshot may be the only evidence of an earlier one.
-  const auto is_repeated_seal = [&] {
+  if (index == get_begin_index() + 1 && index < get_end_index() && get_entry(index).term == kFirstTerm &&
+      get_entry(index).kind == kCommandEntryKind) {
     const std::optional<Command> command = decode_command(*get_entry(index).data);
-    return index == get_begin_index() + 1 && get_entry(index).term == kFirstTerm && command &&
-           std::holds_alternative<SealCommand>(*command);
-  };
-  while (index < get_end_index() && (get_entry(index).kind != kCommandEntryKind || is_repeated_seal()))
-    ++index;
+    if (command && std::holds_alternative<SealCommand>(*command)) ++index;
+  }
   std::vector<Entry> suffix;
   for (std::uint64_t next = index; next < get_end_index(); ++next) suffix.push_back(get_entry(next));
   entries_.resize(index - get_begin_index());
   mark_unsaved_from(index);
   for (Entry& entry : suffix) {
-    entry.term = term;
+    entry.term = term | storage::kUnconfirmedTermBit;
     if (entry.kind != kCommandEntryKind) append_entry(std::move(entry));
   }
 }

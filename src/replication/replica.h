@@ -76,8 +76,8 @@ class Replica {
   // Only for the leader of the accepted term, which alone knows what is committed, when it stops leading. It
   // keeps the entries with which it was elected.
   void discard_uncommitted_entries();
-  // The records that followed them move to lower indexes, in `term`. Call accept_term(term) next.
-  void discard_undecided_commands(Term term);
+  // It discards the commands among them, so later records move to lower indexes. Call accept_term(term) next.
+  void mark_undecided_entries_unconfirmed(Term term);
   // Takes the entries of `predecessor`, which can then only be destroyed, and frees them as this replica
   // grows. Freeing a whole generation at once would stop every member for milliseconds.
   void retire_entries(Replica& predecessor) { retired_entries_ = std::move(predecessor.entries_); }

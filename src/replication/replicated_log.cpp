@@ -143,7 +143,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     }
     std::visit(
         Overloaded{
-            [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
+            [&](const Redirect& redirect) { registry.handle_redirect(sender, redirect); },
             [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
             [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
             [&](const LocationQuery&) { locator.handle_query(sender); },
@@ -164,7 +164,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void handle_reconnection(Peer& peer) override {
-    for (auto& [id, log] : registry.get_logs()) log.handle_reconnection(peer);
+    registry.handle_reconnection(peer);
     locator.handle_reconnection(peer);
     repairer->handle_cluster_change(context.schedule.get_time());
   }
@@ -272,8 +272,8 @@ std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_
                                                        const std::vector<std::string>& running_nodes) {
   std::vector<Incarnation> forced_logs;
   for (auto& [id, log] : implementation_->registry.get_logs()) {
-    const bool is_blocked =
-        id == get_incarnation() ? !log.get_group().has_usable_quorum() : log.is_orphaned();
+    const bool is_blocked = id == get_incarnation() ? !log.get_group().has_usable_quorum()
+                                                    : log.is_orphaned() || log.has_blocked_accounts();
     if (log.get_generation().get_owner_name() != owner_name || !is_blocked ||
         !log.get_group().get_local_slot()) {
       continue;
@@ -315,7 +315,7 @@ ReplicationStatus ReplicatedLog::get_status() const {
   for (const auto& [id, log] : self.registry.get_logs()) {
     if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;
     if (log.is_seal_under_replicated()) under_replicated_logs.insert(id);
-    if (!log.is_orphaned()) continue;
+    if (!log.is_orphaned() && !log.has_blocked_accounts()) continue;
     status.orphaned_logs.push_back(get_orphan_status(log));
     under_replicated_logs.insert(id);
   }

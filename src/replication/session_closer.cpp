@@ -22,11 +22,8 @@ std::optional<Successor> find_possible_successor(const OwnershipRow& row) {
 
 void SessionCloser::run_tick() {
   for (auto& [id, log] : registry_.get_logs()) {
-    // The owner of an open log is responsible for it. The seal lists its sessions again.
-    const bool is_responsible = id == context_.incarnation || log.get_table().is_sealed();
-    for (const OwnershipKey& key : log.take_interrupted_sessions()) {
-      if (is_responsible) tasks_.try_emplace({key.connection, key.epoch, id});
-    }
+    for (const OwnershipKey& key : log.take_interrupted_sessions())
+      tasks_.try_emplace({key.connection, key.epoch, id});
   }
   query_count_ = 0;
   for (auto task = tasks_.begin(); task != tasks_.end();)
@@ -38,6 +35,10 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
   HeldLog* log = registry_.find_log(ownership.incarnation);
   const OwnershipRow* row = log ? log->get_table().find_row(to_key(ownership)) : nullptr;
   if (!row || !row->has_open_session()) return false;
+  // The owner of an open log is responsible for it, and the seal lists its sessions again. Until then, the
+  // members only measure resume_timeout, for a session that was interrupted while the owner ran.
+  const bool is_responsible = log->get_id() == context_.incarnation || log->get_table().is_sealed();
+  if (!is_responsible && task.due_time == kNever && !log->is_owner_reachable()) return false;
   const TimePoint now = context_.schedule.get_time();
   const std::optional<Successor> successor = find_possible_successor(*row);
   if (task.due_time == kNever ||
@@ -47,6 +48,10 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     task.is_successor_void = false;
   }
   if (successor && is_activated(ownership.connection, *successor)) return false;
+  if (!is_responsible) {
+    task.due_time = std::max(task.due_time, now);
+    return true;
+  }
   if (now >= task.due_time + context_.config.answer_retention) {
     context_.report_event(ownership.incarnation,
                           fmt::format("cannot establish whether the session of connection {:016x} has ended",

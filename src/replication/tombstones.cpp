@@ -3,8 +3,7 @@
 namespace hst::replication {
 namespace {
 
-// Each segment repeats all tombstones. The limit is for each owner, so that one that restarts in a loop does
-// not evict the tombstones of logs that are still open.
+// Earlier releases evicted the oldest tombstone of an owner beyond this count.
 constexpr std::size_t kMaxTombstonesPerOwner = 16;
 
 }  // namespace
@@ -19,27 +18,33 @@ bool Tombstones::recover_tombstone(ByteView state) {
 const Tombstone& Tombstones::insert_tombstone(Tombstone tombstone) {
   const Incarnation log = tombstone.redirect.generation.log;
   tombstone.group = tombstone.redirect.generation.to_log_group();
-  next_sequence_number_ = std::max(next_sequence_number_, tombstone.sequence_number + 1);
   return tombstones_[log] = std::move(tombstone);
 }
 
 void Tombstones::add_tombstone(const Redirect& redirect) {
   const Generation& generation = redirect.generation;
   const storage::GenerationId id{generation.log, kStorageGeneration};
-  if (!tombstones_.contains(generation.log)) {
-    context_.storage.open_generation(id, /*begin_index=*/0, generation.list_member_names());
-  }
-  const Bytes state =
-      encode_tagged(insert_tombstone({next_sequence_number_, context_.incarnation, redirect, {}}));
+  const Tombstone* previous = find_tombstone(generation.log);
+  if (!previous) context_.storage.open_generation(id, /*begin_index=*/0, generation.list_member_names());
+  Tombstone tombstone = previous ? *previous : Tombstone{};
+  tombstone.redirect = redirect;
+  const Bytes state = encode_tagged(insert_tombstone(std::move(tombstone)));
   context_.storage.save_state(id, state);
   context_.sync_queue.add_change(state.size());
+  if (redirect.sealed_end_index) context_.storage.mark_sealed(generation.log, *redirect.sealed_end_index);
+}
 
-  const auto logs = list_logs(generation.get_owner_name());
-  if (logs.size() <= kMaxTombstonesPerOwner) return;
-  const Incarnation oldest_log = logs.begin()->second;
-  context_.storage.release_generation({oldest_log, kStorageGeneration});
-  tombstones_.erase(oldest_log);
-  evicted_logs_.insert(oldest_log);
+void Tombstones::merge_tombstone(const std::string& sender_name, const Redirect& redirect) {
+  const Generation& generation = redirect.generation;
+  const Tombstone* previous = find_tombstone(generation.log);
+  if (!previous || (!previous->is_sealed() && (redirect.sealed_end_index ||
+                                               generation.number > previous->redirect.generation.number))) {
+    add_tombstone(redirect);
+  }
+  if (!previous) restored_logs_.insert(generation.log);
+  // The holders of earlier generations need this node's tombstone if they lose their disks in turn.
+  if (restored_logs_.contains(generation.log) && !generation.find_slot(sender_name))
+    context_.storage.add_log_facts(generation.log, {generation.get_owner_name(), sender_name}, 0);
 }
 
 const Tombstone* Tombstones::find_tombstone(Incarnation log) const {
@@ -48,17 +53,13 @@ const Tombstone* Tombstones::find_tombstone(Incarnation log) const {
 }
 
 bool Tombstones::may_have_evicted(const std::string& owner_name, Incarnation original) const {
-  const auto logs = list_logs(owner_name);
-  return original != context_.incarnation && logs.size() >= kMaxTombstonesPerOwner &&
-         !context_.storage.get_disk_history().is_later(original, tombstones_.at(logs.begin()->second).writer);
-}
-
-std::map<std::uint64_t, Incarnation> Tombstones::list_logs(const std::string& owner_name) const {
-  std::map<std::uint64_t, Incarnation> logs;
+  std::map<std::uint64_t, Incarnation> writers;
   for (const auto& [log, tombstone] : tombstones_) {
-    if (tombstone.redirect.generation.get_owner_name() == owner_name) logs[tombstone.sequence_number] = log;
+    if (tombstone.writer != Incarnation{} && tombstone.redirect.generation.get_owner_name() == owner_name)
+      writers[tombstone.sequence_number] = tombstone.writer;
   }
-  return logs;
+  return original != context_.incarnation && writers.size() >= kMaxTombstonesPerOwner &&
+         !context_.storage.get_disk_history().is_later(original, writers.begin()->second);
 }
 
 }  // namespace hst::replication

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <map>
-#include <unordered_set>
+#include <set>
 
 #include "replication/context.h"
 
@@ -11,19 +11,23 @@ namespace hst::replication {
 
 struct Tombstone {
   static constexpr std::uint8_t kType = 2;
+  // Only releases that evicted tombstones have set these two: the order of eviction, and the process of this
+  // node that has added the tombstone.
   std::uint64_t sequence_number = 0;
-  Incarnation writer;  // The process of this node that has added it.
+  Incarnation writer;
   Redirect redirect;
   LogGroup group;  // Of `redirect`.
   HST_WIRE_FIELDS(sequence_number, writer, redirect)
 
   bool is_sealed() const { return redirect.sealed_end_index.has_value(); }
-  // Whether this node will never hold that generation.
-  bool covers_generation(std::uint64_t number) const {
-    return is_sealed() || number <= redirect.generation.number;
+  // Whether `node_name` will never hold generation `number`.
+  bool covers_generation(std::uint64_t number, std::string_view node_name) const {
+    return is_sealed() || number < redirect.generation.number ||
+           (number == redirect.generation.number && !redirect.generation.find_slot(node_name));
   }
 };
 
+// None is ever removed, because a disk of any age can return.
 class Tombstones {
  public:
   // The storage keeps a tombstone as the state of this generation of its log.
@@ -37,21 +41,18 @@ class Tombstones {
   void add_tombstone(const Redirect& redirect);
 
   const Tombstone* find_tombstone(Incarnation log) const;
-  // Whether this process has evicted the tombstone of `log`. It may be an original, so it must not rejoin.
-  bool is_evicted(Incarnation log) const { return evicted_logs_.contains(log); }
-  // Whether an earlier process may have evicted a tombstone of a log of `owner_name` that `original` or a
+  // Stores the `redirect` of a log that this node does not hold, unless its tombstone is as recent.
+  void merge_tombstone(const std::string& sender_name, const Redirect& redirect);
+  // Whether an earlier release may have evicted a tombstone of a log of `owner_name` that `original` or a
   // later process had added.
   bool may_have_evicted(const std::string& owner_name, Incarnation original) const;
 
  private:
-  // The logs of `owner_name`, by their tombstones' sequence numbers.
-  std::map<std::uint64_t, Incarnation> list_logs(const std::string& owner_name) const;
   const Tombstone& insert_tombstone(Tombstone tombstone);
 
   Context& context_;
   std::map<Incarnation, Tombstone> tombstones_;
-  std::unordered_set<Incarnation> evicted_logs_;
-  std::uint64_t next_sequence_number_ = 0;
+  std::set<Incarnation> restored_logs_;  // Those whose first tombstone this process got from another node.
 };
 
 }  // namespace hst::replication

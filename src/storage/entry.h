@@ -30,6 +30,9 @@ struct GenerationId {
 inline constexpr std::uint8_t kRecordsEntryKind = 0;
 // The state at the start of a generation. Storage discards the data once the generation is closed.
 inline constexpr std::uint8_t kSnapshotEntryKind = 1;
+// Set in the term of records that a leader has adopted after a quorum lost its copies. Their clients may have
+// been told that they are saved, or may have sent them again elsewhere.
+inline constexpr std::uint64_t kUnconfirmedTermBit = std::uint64_t{1} << 48;
 
 template <typename Data>
 struct BasicEntry {
@@ -40,6 +43,7 @@ struct BasicEntry {
   Data data;
   SystemTime time;  // Of its creation.
 
+  bool is_unconfirmed() const { return (term & kUnconfirmedTermBit) != 0; }
   HST_WIRE_FIELDS(term, position, kind, time, data)
 };
 using Entry = BasicEntry<Bytes>;

@@ -90,6 +90,12 @@ bool EntryReplayer::replay_entries(const LogDescription& log, std::uint64_t& ind
     const std::optional<Extent> extent = holder.catalog.find_extent(log.log, index);
     if (!extent) continue;
     for (const Entry& entry : holder.reader.read_entries(*extent)) {
+      if (entry.is_unconfirmed()) {
+        summary_.uncertain_ends.push_back(fmt::format(
+            "log {:016x}: entry {} is unconfirmed, because a quorum of its group has lost its disks",
+            log.log.get_value(), index++));
+        continue;
+      }
       visit_deliveries(entry, [&](const DeliveryRecord& record) {
         ++summary_.record_count;
         callback_({record, log.log, entry.time, node_name, extent->generation.number, index});

@@ -26,6 +26,16 @@ TEST_F(FailureDetectorTest, SilenceCountsFromTheTimeoutAfterTheRequestOrTheLastA
   EXPECT_EQ(get_silence(35ms), 8ms);
 }
 
+TEST_F(FailureDetectorTest, DataWithoutAnAnswerCountsAsActivityForOneSecond) {
+  detector.record_data(now + 900ms, /*request_age=*/900ms);
+  EXPECT_EQ(get_silence(901ms), 0s);
+  detector.record_data(now + 1900ms, /*request_age=*/0s);
+  EXPECT_EQ(get_silence(1902ms), 1s);
+  detector.record_activity(now + 2s);
+  detector.record_data(now + 5s, /*request_age=*/0s);
+  EXPECT_EQ(get_silence(5001ms), 0s);
+}
+
 TEST_F(FailureDetectorTest, OneLostPacketOnASlowPathIsNoSilence) {
   EXPECT_EQ(detector.get_silence(now, 799ms, /*timeout=*/200ms), 0s);
   EXPECT_EQ(detector.get_silence(now, 800ms, /*timeout=*/200ms), 600ms);

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -369,6 +371,18 @@ TEST(FenceTest, OwnerCommitsNothingAfterBothMembersHaveReturnedWithOldDisks) {
   }
   group.cluster.set_node_isolated(0, false);
   group.expect_no_further_commit();
+}
+
+TEST(FenceTest, FencedOrderOnARestartedOwnersDiskIsNotReplayedAfterTwoEmptyDisks) {
+  LostFenceFixture group;
+  group.cluster.restart_node(0);
+  for (const std::size_t member : {1, 2}) group.restart_with_empty_disk(member);
+  group.cluster.set_node_isolated(0, false);
+  group.expect_no_further_commit();
+  for (const std::size_t member : group.members) {
+    EXPECT_THAT(replay_cluster_logs({&group.cluster.get_disk(member)}, [](const auto&) {}).uncertain_ends,
+                testing::ElementsAre(testing::HasSubstr("unconfirmed")));
+  }
 }
 
 TEST(FenceTest, UndecidedChangeOfMembersDoesNotHideTwoEmptyDisks) {

@@ -386,11 +386,18 @@ TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
       group.cluster.run_for(1500ms);
     }
   }
-  ASSERT_EQ(group.cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
   group.cluster.kill_node(0);
   group.cluster.get_disk(0).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
   group.cluster.restart_node(0);
-  EXPECT_EQ(group.workload.repeat_query(group.ownership), kPending);
+  group.cluster.event_callback = [](const std::string& text) {
+    EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
+  };
+  EXPECT_TRUE(group.wait_for_full_replication()) << group.cluster.describe_statuses();
+  for (const std::size_t member : group.members) {
+    EXPECT_EQ(
+        group.workload.query_process(group.cluster.get_process(member), group.ownership, QueryKind::kFence),
+        kUnknown);
+  }
 }
 
 TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
@@ -409,7 +416,7 @@ TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
       cluster.run_for(12s);
       ASSERT_TRUE(group.wait_for_full_replication());
     }
-    ASSERT_EQ(cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
+    ASSERT_NE(cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
     cluster.event_callback = [](const std::string& text) {
       EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
     };
