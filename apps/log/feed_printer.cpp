@@ -1,13 +1,12 @@
 #include "apps/log/feed_printer.h"
 
-#include <unistd.h>
-
+#include "apps/log/cursor_file.h"
 #include "hst/feed.h"
 #include "support/command.h"
 #include "support/errors.h"
-#include "support/files.h"
 #include "support/logging.h"
 #include "support/signal_watcher.h"
+#include "support/utf8.h"
 
 namespace hst {
 namespace {
@@ -16,84 +15,113 @@ namespace {
 constexpr Duration kCursorSaveInterval = std::chrono::milliseconds{100};
 // A shorter wait is an ordinary handoff or failover.
 constexpr Duration kBlockerReportDelay = std::chrono::seconds{5};
-
-FeedCursor load_cursor(const std::filesystem::path& path) {
-  if (path.empty() || !exists(path)) return {};
-  const std::string text = read_file(path);
-  if (text.empty())
-    throw_invalid_input("{}: the cursor file is empty; remove it to read the feed from its start",
-                        path.native());
-  try {
-    return parse_feed_cursor(text);
-  } catch (const Error& error) {
-    throw Error(error.get_kind(), fmt::format("{}: {}", path.native(), error.what()));
-  }
-}
-
-FeedOptions make_feed_options(const FeedArguments& arguments, RecordPrinter& printer) {
-  constexpr std::size_t kMaxNameSize = 64;
-  FeedOptions options{.cursor = load_cursor(arguments.cursor_file),
-                      .account = arguments.account,
-                      .skip_missing_records = arguments.skips_missing_records,
-                      .name = arguments.consumer_name};
-  if (options.name.empty()) options.name = arguments.cursor_file.filename().string().substr(0, kMaxNameSize);
-  if (arguments.prints_events)
-    options.event_callback = std::bind_front(&RecordPrinter::print_event, &printer);
-  return options;
-}
+constexpr Duration kStatusInterval = std::chrono::milliseconds{250};
 
 class FeedPrinter {
  public:
   FeedPrinter(const FeedArguments& arguments, RecordPrinter& printer)
       : arguments_(arguments),
+        printer_(printer),
+        cursor_file_(arguments.cursor_file),
         feed_(
-            loop_, arguments.cluster_file, make_feed_options(arguments, printer),
-            [&printer](const FeedRecord& record) { printer.print_record(record); },
+            loop_, arguments.cluster_file, make_feed_options(),
+            [this](const FeedRecord& record) {
+              printer_.print_record(record);
+              if (printer_.get_output().is_full()) flush_output();
+            },
             [this] {
-              RecordPrinter::flush_output();
-              progress_time_ = read_clock();
+              if (!printer_.get_output().is_empty()) flush_output();
             }) {}
 
   int print_records() {
-    save_cursor();  // An unwritable file fails before anything is printed.
-    bool is_interrupted = false;
-    const SignalWatcher signals(loop_, {SIGINT, SIGTERM}, [&](int) { is_interrupted = true; });
-    for (TimePoint save_time; !is_interrupted && !is_finished();) {
-      loop_.run_once(kNever);
-      if (loop_.get_time() < save_time) continue;
-      save_cursor();
-      if (loop_.get_time() - progress_time_ >= kBlockerReportDelay && arguments_.is_following)
-        report_new_blockers();
-      save_time = read_clock() + kCursorSaveInterval;
+    try {
+      run_feed();
+      flush_output();
+    } catch (const Error&) {
+      cursor_file_.save_cursor(written_cursor_);
+      throw;
     }
-    save_cursor();
+    cursor_file_.save_cursor(written_cursor_);
     return report_result();
   }
 
  private:
-  bool is_finished() const {
-    return !arguments_.is_following &&
-           (feed_.is_caught_up() || read_clock() - progress_time_ >= arguments_.timeout);
+  FeedOptions make_feed_options() {
+    constexpr std::size_t kMaxNameSize = 64;
+    FeedOptions options{.cursor = cursor_file_.get_cursor(),
+                        .account = arguments_.account,
+                        .skip_missing_records = arguments_.skips_missing_records,
+                        .name = arguments_.consumer_name};
+    if (options.name.empty())
+      options.name = remove_invalid_utf8(arguments_.cursor_file.filename().string().substr(0, kMaxNameSize));
+    if (arguments_.prints_events) {
+      options.event_callback = [this](const SessionEvent& event) {
+        printer_.print_event(event);
+        if (printer_.get_output().is_full()) flush_output();
+      };
+    }
+    return options;
   }
 
-  // The output is durable before the cursor that follows it. The sync fails harmlessly on a pipe.
-  void save_cursor() {
-    if (arguments_.cursor_file.empty() || saved_cursor_ == feed_.get_cursor()) return;
-    if (::fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS)
-      throw_from_errno("cannot sync stdout");
-    write_file_atomically(arguments_.cursor_file, format_feed_cursor(feed_.get_cursor()) + '\n');
-    saved_cursor_ = feed_.get_cursor();
+  void run_feed() {
+    TimePoint save_time;
+    TimePoint status_time;
+    while (!is_interrupted_ && (arguments_.is_following || !feed_.is_caught_up())) {
+      loop_.run_once(save_time);
+      if (loop_.get_time() < save_time) continue;
+      flush_output();
+      cursor_file_.save_cursor(written_cursor_);
+      signal_loop_.run_once(read_clock());
+      const TimePoint now = read_clock();
+      save_time = now + kCursorSaveInterval;
+      if (now < status_time) continue;
+      status_time = now + kStatusInterval;
+      const FeedStatus status = feed_.get_status();
+      report_first_skip(status);
+      if (arguments_.is_following) {
+        report_new_blockers(status, now);
+      } else if (poll_timeout(status, now)) {
+        return;
+      }
+    }
   }
 
-  void report_new_blockers() {
-    const std::vector<std::string> blockers = feed_.get_status().blockers;
-    if (std::exchange(reported_blockers_, blockers) == blockers) return;
-    for (const std::string& blocker : blockers) log_warning("the feed is waiting", {{"detail", blocker}});
+  void flush_output() {
+    printer_.get_output().write_buffer([this](Duration wait_duration) {
+      signal_loop_.run_once(read_clock());
+      if (is_interrupted_ && wait_duration >= arguments_.timeout) {
+        throw Error(ErrorKind::kSystem,
+                    "interrupted, and stdout has been blocked for longer than --timeout; the output can end "
+                    "within a record");
+      }
+    });
+    if (!arguments_.cursor_file.empty()) written_cursor_ = feed_.get_cursor();
   }
 
-  int report_result() const {
+  // New records of one log are no progress while another log is blocked.
+  bool poll_timeout(const FeedStatus& status, TimePoint now) {
+    const std::uint64_t count = status.backlog_progress_count;
+    if (std::exchange(backlog_progress_count_, count) != count) progress_time_ = now;
+    return now - progress_time_ >= arguments_.timeout;
+  }
+
+  void report_new_blockers(const FeedStatus& status, TimePoint now) {
+    auto previous_times = std::exchange(blocker_report_times_, {});
+    for (const std::string& blocker : status.blockers) {
+      const TimePoint time = previous_times.try_emplace(blocker, now + kBlockerReportDelay).first->second;
+      if (now >= time) log_warning("the feed is waiting", {{"detail", blocker}});
+      blocker_report_times_[blocker] = now >= time ? kNever : time;
+    }
+  }
+
+  void report_first_skip(const FeedStatus& status) {
+    if (status.has_skipped_records && !std::exchange(has_reported_skip_, true))
+      log_warning("records that no node holds any more were skipped");
+  }
+
+  int report_result() {
     const FeedStatus status = feed_.get_status();
-    if (status.has_skipped_records) log_warning("records that no node holds any more were skipped");
+    report_first_skip(status);
     for (const std::string& name : status.unreachable_nodes)
       log_warning("a node is unreachable", {{"node", name}});
     if (status.is_caught_up || arguments_.is_following) return kExitSuccess;
@@ -102,11 +130,18 @@ class FeedPrinter {
   }
 
   const FeedArguments& arguments_;
+  RecordPrinter& printer_;
+  CursorFile cursor_file_;
+  FeedCursor written_cursor_ = cursor_file_.get_cursor();  // It follows the records that stdout has taken.
+  bool is_interrupted_ = false;
+  EventLoop signal_loop_;  // It also runs while a callback of `loop_` waits for stdout.
+  const SignalWatcher signals_{signal_loop_, {SIGINT, SIGTERM}, [this](int) { is_interrupted_ = true; }};
   EventLoop loop_;
   Feed feed_;
-  std::optional<FeedCursor> saved_cursor_;
+  std::uint64_t backlog_progress_count_ = 0;
   TimePoint progress_time_ = read_clock();
-  std::vector<std::string> reported_blockers_;
+  bool has_reported_skip_ = false;
+  std::map<std::string, TimePoint> blocker_report_times_;  // kNever once reported.
 };
 
 }  // namespace

@@ -22,8 +22,9 @@ int print_node_log(const std::filesystem::path& directory, std::string_view acco
     if (!account.empty() && payload.account != account) return;
     printer.print_record({payload.account, payload.stream_bytes, record.connection, record.epoch,
                           record.begin_offset, record.end_offset, record.incarnation, record.commit_time});
+    if (printer.get_output().is_full()) printer.get_output().write_buffer();
   });
-  RecordPrinter::flush_output();
+  printer.get_output().write_buffer();
   if (summary.is_prefix_removed) log_warning("retention has removed the oldest records");
   for (const std::string& detail : summary.warnings)
     log_warning("later records can exist", {{"detail", detail}});

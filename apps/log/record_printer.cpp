@@ -2,21 +2,10 @@
 
 #include <fmt/chrono.h>
 
-#include <cstdio>
-
 #include "apps/venue/messages.h"
 #include "hst/delivery_store.h"
-#include "support/errors.h"
 
 namespace hst {
-namespace {
-
-void write_output(std::string_view text) {
-  if (!text.empty() && std::fwrite(text.data(), 1, text.size(), stdout) != text.size())
-    throw_from_errno("cannot write to stdout");
-}
-
-}  // namespace
 
 void RecordPrinter::start_line(std::chrono::sys_time<Duration> commit_time, ConnectionId connection) {
   const Duration time = commit_time.time_since_epoch();
@@ -38,11 +27,11 @@ void RecordPrinter::print_event(const SessionEvent& event) {
   if (event.reason_code != ReasonCode::kUnspecified)
     append_text(FMT_COMPILE(" reason={}"), to_string(event.reason_code));
   line_.push_back('\n');
-  write_output({line_.data(), line_.size()});
+  output_.append_text({line_.data(), line_.size()});
 }
 
 void RecordPrinter::print_record(const FeedRecord& record) {
-  if (format_ == RecordFormat::kData) return write_output(to_text(record.data));
+  if (format_ == RecordFormat::kData) return output_.append_text(to_text(record.data));
   start_line(record.commit_time, record.connection);
   append_text(FMT_COMPILE(" epoch={} begin={} end={}"), record.epoch.get_value(),
               record.begin_offset.get_value(), record.end_offset.get_value());
@@ -55,11 +44,7 @@ void RecordPrinter::print_record(const FeedRecord& record) {
       fmt::format_to(fmt::appender(line_), " data={:02x}", fmt::join(record.data, ""));
   }
   line_.push_back('\n');
-  write_output({line_.data(), line_.size()});
-}
-
-void RecordPrinter::flush_output() {
-  if (std::fflush(stdout) != 0) throw_from_errno("cannot write to stdout");
+  output_.append_text({line_.data(), line_.size()});
 }
 
 // Appends ` orders=1-3,7` for the sequence numbers of the orders in `stream_bytes`.

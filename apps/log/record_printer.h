@@ -5,6 +5,7 @@
 #include <ctime>
 #include <optional>
 
+#include "apps/log/output_buffer.h"
 #include "hst/feed_types.h"
 #include "hst/node_settings.h"
 
@@ -12,7 +13,7 @@ namespace hst {
 
 enum class RecordFormat : std::uint8_t { kLine, kLineWithData, kData };
 
-// Writes records to stdout. A failed write throws Error.
+// Formats records into a buffer, which the caller writes to stdout.
 class RecordPrinter {
  public:
   RecordPrinter(ApplicationKind application, RecordFormat format)
@@ -20,7 +21,7 @@ class RecordPrinter {
 
   void print_record(const FeedRecord& record);
   void print_event(const SessionEvent& event);
-  static void flush_output();
+  OutputBuffer& get_output() { return output_; }
 
  private:
   void append_text(const auto& format, const auto&... values) {
@@ -35,6 +36,7 @@ class RecordPrinter {
   std::string second_text_;
   std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges_;  // Inclusive.
   fmt::memory_buffer line_;
+  OutputBuffer output_;
 };
 
 }  // namespace hst

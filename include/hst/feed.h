@@ -19,7 +19,8 @@ namespace hst {
 class Feed {
  public:
   // `loop` must outlive the feed, and runs `callback` for each record and `batch_callback` after each run of
-  // records. They may call the feed but not destroy it. Throws Error if the cluster file, the credentials or
+  // records. They may call the feed but not destroy it. A record whose callback throws counts as delivered,
+  // and the feed continues when the loop runs again. Throws Error if the cluster file, the credentials or
   // `options` are invalid.
   Feed(EventLoop& loop, const std::filesystem::path& cluster_file, const FeedOptions& options,
        FeedCallback callback, std::function<void()> batch_callback = {});
@@ -28,7 +29,8 @@ class Feed {
   Feed& operator=(const Feed&) = delete;
 
   // Follows every record passed to the callback so far, the running call's included. To process each record
-  // exactly once, store it atomically with their effects.
+  // exactly once, store it atomically with their effects. It has its default value until the starting point
+  // is fixed.
   const FeedCursor& get_cursor() const;
   // It visits every node and log.
   FeedStatus get_status() const;

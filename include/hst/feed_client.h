@@ -14,6 +14,7 @@ struct FeedNode {
   // As in LogNode. Without it, the consumer assumes that the node can share a log group with any other.
   std::string failure_domain;
   bool has_drain_mark = false;
+  bool keeps_logs = false;  // Its drain copies no log to other nodes.
 };
 
 class FeedClient {

@@ -35,17 +35,29 @@ struct SessionEvent {
   std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;
 };
 
-// How far a consumer has read each log. The default value is the start of the feed.
+// How far a consumer has read each log. The default value has no starting point yet: a consumer
+// then starts at the oldest retained record.
 struct FeedCursor {
   struct Position {
     std::uint64_t entry_index = 0;
     std::uint64_t record_index = 0;        // Within that entry.
     std::uint64_t committed_position = 0;  // Of the previous entry.
     bool is_complete = false;              // The log has ended, and the other fields are zero.
+    // Nothing waits for the log while no reachable node holds it. It is read again if it reappears.
+    bool is_abandoned = false;
+    // Records that follow this position were delivered while it was missing, so the entries up to it are
+    // skipped.
+    std::uint64_t skipped_position = 0;
+    // The begin and end index of each later range that precedes the starting point, or was skipped as
+    // missing.
+    std::map<std::uint64_t, std::uint64_t> skipped_ranges{};
 
     bool operator==(const Position&) const = default;
   };
   std::map<Incarnation, Position> positions;
+  // A skipped range may have held the link to an unread entry, so only offsets order the backlog.
+  bool has_skipped_links = false;
+  bool precedes_all_logs = false;  // The consumer has started, and has found no log yet.
 
   bool operator==(const FeedCursor&) const = default;
 };
@@ -56,7 +68,8 @@ std::string format_feed_cursor(const FeedCursor& cursor);
 FeedCursor parse_feed_cursor(std::string_view text);
 
 struct FeedOptions {
-  FeedCursor cursor;
+  // Without the initializer, GCC 12 gives -Wmaybe-uninitialized for options that omit it.
+  FeedCursor cursor = FeedCursor();
   // Each account belongs to one of `share_count` shares, by a hash that never changes. With more than one
   // share, or with `account`, records without an account are omitted.
   std::uint32_t share_index = 0;
@@ -81,6 +94,8 @@ struct FeedStatus {
   std::vector<std::string> unreachable_nodes;
   std::vector<std::string>
       blockers;  // For the operator: what the feed is waiting for, other than new records.
+  // Grows with progress towards `is_caught_up`, but not with records that were saved after the start.
+  std::uint64_t backlog_progress_count = 0;
 };
 
 }  // namespace hst

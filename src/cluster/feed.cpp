@@ -44,7 +44,7 @@ class Feed::Implementation {
     std::vector<FeedNode> nodes;
     for (const LogNode& node : list_log_nodes(directory.get_state()))
       nodes.push_back({node.name, directory.find_node(node.name)->control_address, node.failure_domain,
-                       node.is_draining});
+                       node.is_draining, node.keeps_logs});
     client_.set_nodes(nodes, read_clock());
     for (const auto& [handle, fingerprint] : key_fingerprints_) abort_if_revoked(handle);
     schedule_client();
@@ -75,6 +75,7 @@ class Feed::Implementation {
     loop_.cancel_timer(timer_);
     timer_ = loop_.add_timer(client_.get_next_deadline(), [this] {
       endpoint_.advance_time(loop_.get_time());
+      schedule_client();  // In case a callback throws.
       const bool has_progressed = client_.advance_time(loop_.get_time());
       schedule_client();
       if (has_progressed && batch_callback_) batch_callback_();

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRoundInterval = std::chrono::milliseconds{500};
 // As long as `hst ctl` waits for a reply.
 constexpr Duration kSilenceTimeout = std::chrono::seconds{2};
+// Scans can start many rounds before a slow node has answered one.
+constexpr std::size_t kMaxRoundTimeCount = 4096;
 
 }  // namespace
 
@@ -16,14 +18,6 @@ std::string_view LogView::get_owner_name() const {
   const auto is_replicated = [](const auto& holder) { return holder.second.is_replicated(); };
   if (holders.empty() || !std::ranges::all_of(holders, is_replicated)) return {};
   return holders.begin()->second.holder_names.front();
-}
-
-SystemTime LogView::get_end_time() const {
-  SystemTime end_time = SystemTime::max();
-  for (const auto& [name, log] : holders) {
-    if (log.end_time != SystemTime{}) end_time = std::min(end_time, log.end_time);
-  }
-  return end_time;
 }
 
 std::uint64_t LogView::get_committed_index() const {
@@ -50,6 +44,16 @@ std::uint64_t LogView::find_gap_end(std::uint64_t index) const {
   return std::max(end, index);
 }
 
+std::vector<storage::IndexRange> LogView::list_expired_ranges(std::uint64_t index) const {
+  if (index >= get_expired_index()) return {};
+  storage::IndexSet indexes;
+  indexes.insert({index, get_expired_index()});
+  for (const auto& [name, log] : holders) {
+    for (const storage::IndexRange& range : log.ranges) indexes.erase({range.begin, range.end});
+  }
+  return storage::list_ranges(indexes);
+}
+
 void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
   std::set<std::string> members;
   for (const FeedNode& node : nodes) members.insert(node.name);
@@ -61,13 +65,15 @@ void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
   }
   std::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
   advance_clock(now);
+  round_start_times_.try_emplace(round_, now);
   for (const FeedNode& node : nodes) {
     if (const auto [entry, is_new] = nodes_.try_emplace(node.name); is_new) {
       entry->second.detector.record_activity(running_time_);
       open_channel(node.name);
     }
-    nodes_.at(node.name).has_drain_mark = node.has_drain_mark;
+    nodes_.at(node.name).has_drain_mark = node.has_drain_mark && !node.keeps_logs;
   }
+  for (auto& [name, node] : nodes_) update_unknown_members(node);
   topology_ = GroupTopology(nodes, replica_count_);
 }
 
@@ -87,6 +93,7 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   const std::optional<Inventory::Extension>& extension = inventory.extension;
   node.history_start_time = extension ? std::optional(extension->history_start_time) : std::nullopt;
   node.draining_peers = extension ? extension->draining_peers : std::vector<std::string>{};
+  if (extension && extension->extension) handle_node_report(node, *extension->extension);
   for (std::size_t index = 0; index < inventory.changed_logs.size(); ++index) {
     storage::LogDescription& log = logs_[inventory.changed_logs[index].log].holders[name];
     log = inventory.changed_logs[index];
@@ -99,6 +106,31 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   }
 }
 
+// The node wrote the report between the start of its round and now.
+void ClusterView::handle_node_report(Node& node, const NodeReport& report) {
+  node.history_logs = report.history_logs;
+  if (!report.member_names.empty()) {
+    if (!last_member_names_ || *last_member_names_ != report.member_names)
+      last_member_names_ = std::make_shared<const std::vector<std::string>>(report.member_names);
+    node.member_names = last_member_names_;
+    update_unknown_members(node);
+  }
+  const auto round = round_start_times_.find(node.answered_round);
+  const TimePoint start_time = round == round_start_times_.end() ? TimePoint{} : round->second;
+  const Duration time = report.time.time_since_epoch();
+  node.clock_offset =
+      last_clock_offset_ = {time - now_.time_since_epoch(), time - start_time.time_since_epoch()};
+  for (const auto& [name, age] : report.contacts) node.contact_times[name] = start_time - age;
+}
+
+void ClusterView::update_unknown_members(Node& node) const {
+  node.unknown_members.clear();
+  if (!node.member_names) return;
+  for (const std::string& name : *node.member_names) {
+    if (!nodes_.contains(name)) node.unknown_members.insert(name);
+  }
+}
+
 void ClusterView::advance_clock(TimePoint now) {
   running_time_ += std::min(now - std::exchange(now_, now), kRoundInterval);
 }
@@ -107,6 +139,7 @@ void ClusterView::advance_clock(TimePoint now) {
 void ClusterView::record_reply(const std::string& name, TimePoint now) {
   advance_clock(now);
   Node& node = nodes_.at(name);
+  node.reply_time = now;
   const auto missed_count = static_cast<Duration::rep>(round_ - std::min(round_, node.answered_round + 1));
   node.detector.record_answer(running_time_, missed_count * kRoundInterval + (now - round_start_));
 }
@@ -119,7 +152,36 @@ void ClusterView::start_round(std::uint64_t round) {
   if (round <= round_) return;
   round_ = round;
   round_start_ = now_;
-  for (auto& [name, node] : nodes_) get_channel(name).write_message(InventoryRequest{round_, progress_});
+  round_start_times_[round] = now_;
+  if (round_start_times_.size() > kMaxRoundTimeCount) round_start_times_.erase(round_start_times_.begin());
+  for (const auto& [name, node] : nodes_) {
+    InventoryRequest request{round_};
+    if (progress_ && node.clock_offset) {
+      const SystemTime read_time{progress_->read_time.time_since_epoch() + node.clock_offset->min};
+      request.extension = InventoryRequest::Extension{std::min(progress_->unread_time, read_time)};
+    } else if (progress_ && node.answered_round > 0 && now_ - progress_->read_time <= 2 * kRoundInterval) {
+      // An older node does not report its clock, and takes an empty time as the present.
+      request.extension = InventoryRequest::Extension{};
+      if (progress_->unread_time != SystemTime::max())
+        request.extension->unread_time = progress_->unread_time;
+    }
+    get_channel(name).write_message(request);
+  }
+}
+
+std::optional<TimePoint> ClusterView::find_answered_round_time() const {
+  std::uint64_t round = UINT64_MAX;
+  for (const auto& [name, node] : nodes_) {
+    if (!is_unreachable(node)) round = std::min(round, node.answered_round);
+  }
+  const auto entry = round_start_times_.find(round);
+  return entry == round_start_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool ClusterView::is_receiving(const std::string& name, Duration interval) const {
+  const auto node = nodes_.find(name);
+  return node != nodes_.end() && node->second.channel.get_input_size() > 0 &&
+         now_ - node->second.reply_time < interval;
 }
 
 bool ClusterView::is_round_complete(std::uint64_t round, bool ignores_unreachable_nodes) const {
@@ -134,6 +196,11 @@ bool ClusterView::has_initial_inventories() const {
                              [&](const std::string& name) { return is_unreachable(nodes_.at(name)); });
 }
 
+bool ClusterView::has_current_inventories() const {
+  return has_initial_inventories() &&
+         !std::ranges::all_of(nodes_, [&](const auto& entry) { return is_unreachable(entry.second); });
+}
+
 const LogView& ClusterView::get_log(Incarnation log) const {
   static const LogView kUnknownLog;
   const auto entry = logs_.find(log);
@@ -142,7 +209,14 @@ const LogView& ClusterView::get_log(Incarnation log) const {
 
 const std::string* ClusterView::find_writer(Incarnation log) const {
   const auto entry = writer_names_.find(log);
-  return entry == writer_names_.end() ? nullptr : &entry->second;
+  return entry == writer_names_.end() || is_unreachable(nodes_.at(entry->second)) ? nullptr : &entry->second;
+}
+
+// A lost writer may have acknowledged entries that the other members do not know to be committed.
+std::uint64_t ClusterView::get_saved_index(Incarnation log) const {
+  const LogView& view = get_log(log);
+  if (view.get_end_index() > 0 || find_writer(log)) return view.get_committed_index();
+  return std::max(view.get_committed_index(), view.find_maximum(&storage::LogDescription::appended_index));
 }
 
 std::vector<std::string> ClusterView::list_unreachable_nodes() const {
@@ -161,71 +235,6 @@ std::vector<std::string> ClusterView::list_older_nodes() const {
   return names;
 }
 
-// Without the writer or a seal, it takes replication's quorum: a restarted member may have an old or empty
-// disk.
-bool ClusterView::covers_log(Incarnation log) const {
-  const LogView& view = get_log(log);
-  if (view.get_end_index() > 0 || find_writer(log)) return true;
-  const std::uint64_t generation = view.get_generation();
-  std::uint64_t original_count = 0;
-  bool has_all_holders = true;
-  for (const auto& [name, description] : view.holders) {
-    const storage::MemberStatus& member = description.member;
-    if (member.generation == generation && member.is_original && 2 * ++original_count > member.member_count)
-      return true;
-    for (const std::string& holder_name : description.holder_names) {
-      const auto node = nodes_.find(holder_name);
-      if (node != nodes_.end() && is_unreachable(node->second)) has_all_holders = false;
-    }
-  }
-  return has_all_holders;
-}
-
-// A log that began while the other nodes were down is known only to one quorum: docs/feed.md, "Completeness".
-std::vector<std::string> ClusterView::list_required_nodes() const {
-  std::vector<std::string> names = list_unreachable_nodes();
-  if (names.empty()) return names;
-  const std::map<std::string_view, SystemTime> last_seen_times = find_last_seen_times();
-  const std::set<std::string> drained_names = list_drained_nodes();
-  const std::set<std::string> unreachable_names(names.begin(), names.end());
-  const bool requires_two_domains = std::ranges::all_of(nodes_, [&](const auto& entry) {
-    return is_unreachable(entry.second) || entry.second.history_start_time.has_value();
-  });
-  std::erase_if(names, [&](const std::string& name) {
-    // A node whose disk is newer may have lost a log that it shared with this one.
-    const auto seen = last_seen_times.find(name);
-    const SystemTime last_seen_time = seen == last_seen_times.end() ? SystemTime::min() : seen->second;
-    std::set<std::string> possible_holders = unreachable_names;
-    for (const auto& [other_name, other] : nodes_) {
-      if (other.history_start_time > last_seen_time) possible_holders.insert(other_name);
-    }
-    return !topology_.can_commit(possible_holders, drained_names, name, requires_two_domains);
-  });
-  return names;
-}
-
-std::map<std::string_view, SystemTime> ClusterView::find_last_seen_times() const {
-  std::map<std::string_view, SystemTime> times;
-  for (const auto& [id, log] : logs_) {
-    if (!covers_log(id)) continue;
-    SystemTime& time = times[log.get_owner_name()];
-    time = std::max(time, log.get_end_time());
-  }
-  return times;
-}
-
-// Such a node has told others of its logs, and takes no connection for as long as it has its mark.
-std::set<std::string> ClusterView::list_drained_nodes() const {
-  std::set<std::string> names;
-  for (const auto& [witness_name, witness] : nodes_) {
-    for (const std::string& name : witness.draining_peers) {
-      if (const auto node = nodes_.find(name); node != nodes_.end() && node->second.has_drain_mark)
-        names.insert(name);
-    }
-  }
-  return names;
-}
-
 bool ClusterView::is_unreachable(const Node& node) const {
   return node.detector.get_silence(running_time_, Duration::max(), /*timeout=*/{}) >= kSilenceTimeout;
 }
@@ -233,6 +242,8 @@ bool ClusterView::is_unreachable(const Node& node) const {
 void ClusterView::forget_inventory(const std::string& name) {
   Node& node = nodes_.at(name);
   node.answered_round = 0;
+  node.member_names.reset();
+  node.unknown_members.clear();
   unanswered_names_.insert(name);
   for (const Incarnation log : std::exchange(node.logs, {})) forget_log(name, log);
   std::erase_if(writer_names_, [&](const auto& entry) { return entry.second == name; });

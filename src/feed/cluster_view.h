@@ -28,13 +28,19 @@ struct LogView {
   }
   // Empty if the log is not replicated.
   std::string_view get_owner_name() const;
-  // The earliest that any holder reports, or SystemTime::max().
-  SystemTime get_end_time() const;
   // The entries before it are known to be committed, whether or not they are held.
   std::uint64_t get_committed_index() const;
   std::vector<std::string> list_holders(std::uint64_t index) const;
   // The end of the committed entries from `index` on that no node holds: `index` if there are none.
   std::uint64_t find_gap_end(std::uint64_t index) const;
+  // The ranges from `index` on that retention has removed, and that no node holds.
+  std::vector<storage::IndexRange> list_expired_ranges(std::uint64_t index) const;
+};
+
+// A consumer has read all entries that were committed before both times.
+struct ReadProgress {
+  TimePoint read_time;                         // By its own clock.
+  SystemTime unread_time = SystemTime::max();  // By the clock of an entry's writer.
 };
 
 // A consumer's connections to the nodes, and their inventories.
@@ -55,21 +61,33 @@ class ClusterView {
   void advance_time(TimePoint now);
   bool is_round_due() const;
   // Later rounds tell it to the nodes.
-  void set_progress(std::optional<InventoryRequest::Extension> progress) { progress_ = progress; }
+  void set_progress(std::optional<ReadProgress> progress) { progress_ = progress; }
 
   // A round asks every node for its inventory, which then covers all that was committed before the round.
   std::uint64_t get_next_round() const { return round_ + 1; }
   // Has no effect if `round` has started.
   void start_round(std::uint64_t round);
   bool is_round_complete(std::uint64_t round, bool ignores_unreachable_nodes) const;
+  // The start of the last round that all reachable nodes have answered.
+  std::optional<TimePoint> find_answered_round_time() const;
+  // Whether an incomplete message of that node has grown within the last `interval`.
+  bool is_receiving(const std::string& name, Duration interval) const;
 
   const LogView& get_log(Incarnation log) const;
-  // The connected node that writes `log`, or null.
+  // The reachable node that writes `log`, or null.
   const std::string* find_writer(Incarnation log) const;
+  bool has_writer_answered(Incarnation log, std::uint64_t round) const {
+    const std::string* name = find_writer(log);
+    return name != nullptr && nodes_.at(*name).answered_round >= round;
+  }
+  // The end of the entries that may have been acknowledged, if covers_log() holds.
+  std::uint64_t get_saved_index(Incarnation log) const;
   bool has_expired_entries() const { return has_expired_entries_; }
 
   // Whether every node has sent an inventory or is unreachable.
   bool has_initial_inventories() const;
+  // Likewise, but false if the consumer is cut off from all nodes.
+  bool has_current_inventories() const;
   std::vector<std::string> list_unreachable_nodes() const;
   // The connected nodes that do not serve session events.
   std::vector<std::string> list_older_nodes() const;
@@ -77,22 +95,46 @@ class ClusterView {
   bool covers_log(Incarnation log) const;
   // The unreachable nodes that may hold a log of which no reachable node knows.
   std::vector<std::string> list_required_nodes() const;
+  // The members that a node lists, but set_nodes() did not.
+  std::set<std::string> list_unknown_members() const;
+  // Whether every log is known to a reachable node. Requires has_initial_inventories().
+  bool knows_all_logs() const { return list_unknown_members().empty() && list_required_nodes().empty(); }
 
  private:
+  // Bounds of a node's wall clock minus the consumer's monotonic clock.
+  struct ClockOffset {
+    Duration min{};
+    Duration max{};
+  };
   struct Node {
     FrameChannel channel;
     std::uint64_t answered_round = 0;
     core::FailureDetector detector;
     std::set<Incarnation> logs;
-    bool has_drain_mark = false;
+    bool has_drain_mark = false;  // Of a drain that copies its logs.
     std::vector<std::string> draining_peers;
     std::optional<SystemTime> history_start_time;  // An older node reports none.
+    std::vector<Incarnation> history_logs;
+    std::map<std::string, TimePoint> contact_times;  // By peer: it was running then, or later.
+    std::optional<ClockOffset> clock_offset;         // An older node reports none.
+    std::set<std::string> unknown_members;
+    std::shared_ptr<const std::vector<std::string>> member_names;
+    TimePoint reply_time;
   };
 
   void advance_clock(TimePoint now);
   bool is_unreachable(const Node& node) const;
+  void handle_node_report(Node& node, const NodeReport& report);
+  void update_unknown_members(Node& node) const;
+  ClockOffset get_clock_offset(const Node& node) const {
+    return node.clock_offset.value_or(last_clock_offset_);
+  }
   // By owner: until when its logs show that it has been running.
-  std::map<std::string_view, SystemTime> find_last_seen_times() const;
+  std::map<std::string_view, TimePoint> find_last_seen_times() const;
+  // Until when a reachable process has heard that node.
+  TimePoint find_last_contact_time(const std::string& name) const;
+  // The reachable nodes that own a log from before their disk's history.
+  std::set<std::string_view> list_replaced_disks() const;
   std::set<std::string> list_drained_nodes() const;
   void forget_inventory(const std::string& name);
   void forget_log(const std::string& name, Incarnation log);
@@ -106,11 +148,14 @@ class ClusterView {
   std::map<Incarnation, LogView> logs_;
   std::map<Incarnation, std::string> writer_names_;
   bool has_expired_entries_ = false;
-  std::optional<InventoryRequest::Extension> progress_;
+  std::optional<ReadProgress> progress_;
   std::uint64_t round_ = 1;
   TimePoint now_;
   TimePoint running_time_;  // It omits the time for which the consumer was blocked.
   TimePoint round_start_;
+  std::map<std::uint64_t, TimePoint> round_start_times_;  // Of the recent rounds.
+  ClockOffset last_clock_offset_;                         // It stands in for that of an older node.
+  std::shared_ptr<const std::vector<std::string>> last_member_names_;  // Nodes with equal lists share one.
 };
 
 }  // namespace hst::feed

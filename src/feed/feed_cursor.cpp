@@ -10,6 +10,15 @@ namespace hst {
 namespace {
 
 constexpr std::string_view kCursorPrefix = "hst-feed-1";
+constexpr std::string_view kAbandonedFlag = ".abandoned";
+constexpr std::string_view kSkippedLinksFlag = ".skipped-links";
+constexpr std::string_view kStartedFlag = ".started";
+
+bool consume_flag(std::string_view& text, std::string_view flag) {
+  if (!text.starts_with(flag)) return false;
+  text.remove_prefix(flag.size());
+  return true;
+}
 
 // Removes `separator` and a number from `text`.
 std::optional<std::uint64_t> parse_cursor_field(std::string_view& text, char separator, int base) {
@@ -36,10 +45,15 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
   std::string text(kCursorPrefix);
   for (const auto& [log, position] : cursor.positions) {
     text += fmt::format(",{:016x}", log.get_value());
-    if (!position.is_complete)
-      text +=
-          fmt::format(":{}:{}:{}", position.entry_index, position.record_index, position.committed_position);
+    if (position.is_complete) continue;
+    text +=
+        fmt::format(":{}:{}:{}", position.entry_index, position.record_index, position.committed_position);
+    if (position.is_abandoned) text += kAbandonedFlag;
+    if (position.skipped_position > 0) text += fmt::format("@{}", position.skipped_position);
+    for (const auto& [begin, end] : position.skipped_ranges) text += fmt::format("+{}-{}", begin, end);
   }
+  if (cursor.has_skipped_links) text += kSkippedLinksFlag;
+  if (cursor.precedes_all_logs) text += kStartedFlag;
   return text + fmt::format("/{:016x}", storage::compute_checksum(to_bytes(text)));
 }
 
@@ -54,7 +68,13 @@ FeedCursor parse_feed_cursor(std::string_view text) {
          {&position.entry_index, &position.record_index, &position.committed_position}) {
       *field = parse_cursor_field(rest, ':', 10).value_or(0);
     }
+    position.is_abandoned = consume_flag(rest, kAbandonedFlag);
+    position.skipped_position = parse_cursor_field(rest, '@', 10).value_or(0);
+    while (const std::optional<std::uint64_t> begin = parse_cursor_field(rest, '+', 10))
+      position.skipped_ranges[*begin] = parse_cursor_field(rest, '-', 10).value_or(0);
   }
+  cursor.has_skipped_links = consume_flag(rest, kSkippedLinksFlag);
+  cursor.precedes_all_logs = consume_flag(rest, kStartedFlag);
   if (format_feed_cursor(cursor) != text) {
     throw Error(ErrorKind::kInvalidArgument,
                 text.starts_with(kCursorPrefix)

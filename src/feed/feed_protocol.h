@@ -1,7 +1,9 @@
 // The messages between a consumer and one node: docs/feed.md, "Protocol".
 #pragma once
 
+#include "hst/log_payload.h"
 #include "storage/catalog.h"
+#include "storage/log_source.h"
 #include "storage/records.h"
 
 namespace hst::feed {
@@ -37,7 +39,7 @@ struct InventoryRequest {
   std::uint64_t round = 0;
   // Absent while the consumer does not know how far behind it is.
   struct Extension {
-    std::optional<SystemTime> unread_time;  // The commit time of its oldest unread entry, if it has one.
+    std::optional<SystemTime> unread_time;  // It has read all that was committed before. Empty means now.
     HST_WIRE_FIELDS(unread_time)
   };
   std::optional<Extension> extension;
@@ -54,6 +56,17 @@ struct ReadRequest {
 
 using Request = std::variant<Subscription, InventoryRequest, ReadRequest>;
 
+// In the answer to each round, and in the last inventory of a process.
+struct NodeReport {
+  SystemTime time;
+  bool has_last_record = false;           // The process will append no further record to its log.
+  std::vector<std::string> member_names;  // Of the node's directory. Empty if they have not changed.
+  // The logs of the processes that have run since `history_start_time`. Empty if some are unknown.
+  std::vector<Incarnation> history_logs;
+  std::vector<storage::PeerContact> contacts;
+  HST_WIRE_FIELDS(time, has_last_record, member_names, history_logs, contacts)
+};
+
 // The changes since the previous one. It answers an InventoryRequest, and is also sent unasked.
 struct Inventory {
   static constexpr std::uint8_t kType = 4;
@@ -65,6 +78,7 @@ struct Inventory {
     SystemTime history_start_time;
     std::vector<std::string> draining_peers;
     std::vector<SystemTime> end_times;  // Of `changed_logs`.
+    std::optional<NodeReport> extension;
     HST_WIRE_FIELDS(history_start_time, draining_peers, end_times)
   };
   std::optional<Extension> extension;
@@ -87,6 +101,10 @@ struct SelectedRecord {
   Bytes payload;
   HST_WIRE_FIELDS(record_index, connection, epoch, begin_offset, end_offset, payload)
 };
+
+inline bool is_selected(const SelectedRecord& record, const Subscription& subscription) {
+  return subscription.includes_account(parse_log_payload(record.payload).value_or(LogPayload{}).account);
+}
 
 struct SelectedEvent {
   std::uint64_t entry_index = 0;
@@ -113,7 +131,8 @@ struct SelectedEntry {
   HST_WIRE_FIELDS(index, position, time, dependencies, records)
 };
 
-// Of consecutive empty entries it has only the last. It has none if the node could not read the first.
+// It has the requested entry, and of later consecutive empty entries only the last. It has none if the node
+// could not read the first.
 struct ReadReply {
   static constexpr std::uint8_t kType = 5;
   Incarnation log;

@@ -1,4 +1,7 @@
 // A consumer without I/O: bytes from the nodes go in; requests and ordered records come out.
+//
+// It fixes its starting point once, in the cursor. After that it passes a record only by delivering it, or by
+// a skip that the user has allowed and that the status reports.
 #pragma once
 
 #include "feed/log_fetcher.h"
@@ -14,6 +17,8 @@ class FeedReader {
 
   // Throws Error if `options` are invalid.
   FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback);
+  FeedReader(const FeedReader&) = delete;
+  FeedReader& operator=(const FeedReader&) = delete;
 
   void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) { cluster_.set_nodes(nodes, now); }
   // After the connection to a node has ended: starts the stream of the next one.
@@ -25,7 +30,8 @@ class FeedReader {
   // moved.
   bool advance_time(TimePoint now);
 
-  const FeedCursor& get_cursor() const { return cursor_; }
+  // The default value until the starting point is fixed.
+  const FeedCursor& get_cursor() const;
   FeedStatus get_status() const;
   bool is_caught_up() const { return status_.is_caught_up; }
   // The nodes whose channels have been used since the last call.
@@ -36,66 +42,105 @@ class FeedReader {
   // A log that has not been delivered to its end.
   struct ActiveLog {
     LogFetcher fetcher;
-    LogFetcher scanner;  // Runs ahead of a full `fetcher` up to `resolution_index`, and keeps no entry.
+    LogFetcher scanner;  // Runs ahead of `fetcher` up to `resolution_index`, and keeps no entry.
+    LogFetcher prober;   // Reads the entry behind a missing range, or a seal that the cursor has passed.
+    std::optional<std::uint64_t> probed_index;  // Of the last reply to `prober`.
+    std::optional<bool> is_seal_lossy;          // Set by a reply that has the last entry of the ended log.
     bool is_replicated = true;
+    bool was_abandoned = false;              // In the initial cursor, or since then.
+    std::uint64_t final_index = UINT64_MAX;  // Its writer has announced that no record follows.
     // What it must have fetched or scanned before `resolution_round_` resolves an unknown predecessor.
     std::uint64_t resolution_index = 0;
+    // The entries before `link_source_index` were committed before `link_round_`. Links in such entries of
+    // any log lead to entries before `link_target_index`.
+    std::uint64_t link_source_index = 0;
+    std::uint64_t link_target_index = 0;
     std::uint64_t generation = 0;               // The newest when `catch_up_index` was set.
     std::uint64_t catch_up_index = UINT64_MAX;  // The entries saved before the start are before it.
-    std::uint64_t backlog_end_index = 0;        // The committed index when the log was first seen.
     std::optional<SystemTime> backlog_time;  // Of the last delivered entry, while others are known to follow.
+    std::optional<TimePoint> read_time;      // All entries that were committed before it are delivered.
   };
   using Continuity = StreamTracker::Continuity;
 
+  // feed_reader.cpp: replies, requests and delivery.
   ActiveLog& activate_log(Incarnation id);
   void handle_inventory(const std::string& node_name, const Inventory& inventory);
-  void handle_read_reply(const std::string& node_name, ReadReply reply);
-
-  // These three return whether they made progress.
-  bool deliver_ready_entries();
-  bool skip_unknown_log(Incarnation id, const FetchedEntry& dependent_entry);
-  bool resolve_unknown_predecessor();
+  void handle_read_reply(const std::string& node_name, ReadReply reply, TimePoint now);
   void request_entries(Incarnation id, ActiveLog& log, TimePoint now);
+  void deliver_ready_entries();
   bool try_deliver_entry(Incarnation id, ActiveLog& log);
-  void deliver_in_time_order();
-  bool is_backlog_pending(Incarnation id, const ActiveLog& log) const;
-  bool has_reached_end(Incarnation id) const;
   void deliver_entry(Incarnation id, ActiveLog& log);
-  void skip_missing_range(Incarnation id, ActiveLog& log);
-  // Nothing waits for the log any more, also after a restart from the cursor. It is still read if it
-  // reappears.
-  void abandon_log(Incarnation id);
-  bool is_abandoned(Incarnation id) const {
-    return cursor_.positions.at(id).committed_position == UINT64_MAX;
-  }
-
+  bool try_complete_log(Incarnation id, const ActiveLog& log);
+  bool has_reached_end(Incarnation id) const;
+  bool is_seal_unread(Incarnation id, const ActiveLog& log) const;
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
-  bool awaits_other_entries(const FetchedEntry& entry) const;
-  Continuity get_continuity(const ActiveLog& log) const;
-  bool is_selected(const SelectedRecord& record) const;
-  bool may_skip(bool is_expired) const;
-  bool has_fetched_round(std::uint64_t round);
 
-  std::optional<InventoryRequest::Extension> measure_progress();
+  // feed_reader_skips.cpp: the starting point, and all other ways to pass an entry without delivering it.
+  void try_fix_start();
+  void fix_start();
+  // Retention has removed entries, so the starting point needs a complete view and a finished scan.
+  bool is_searching_start() const { return !has_start_ && cluster_.has_expired_entries(); }
+  // Adds the missing range at `index` to the cursor, if the consumer may skip it.
+  void skip_missing_range(Incarnation id, ActiveLog& log, std::uint64_t index);
+  void add_skipped_range(Incarnation id, ActiveLog& log, storage::IndexRange range);
+  void apply_skipped_ranges(Incarnation id, ActiveLog& log);
+  void skip_empty_range(Incarnation id, ActiveLog& log, const SelectedEntry& next_entry);
+  bool try_skip_dependency(const Dependency& dependency, std::uint64_t round);
+  void skip_lost_entries();
+  void update_abandonment(Incarnation id, ActiveLog& log);
+  // Whether no reachable node holds the log, or knows of the entries that the cursor has passed.
+  bool is_log_missing(Incarnation id) const;
+  // Whether nothing waits for those entries of the log that no reachable node holds.
+  bool may_skip(Incarnation id) const;
+  // Whether may_skip() holds, and the reachable nodes will provide no entry from `index` on.
+  bool may_skip_remainder(Incarnation id, std::uint64_t index) const;
+
+  // feed_reader_scan.cpp: the order of entries that have no link to their predecessors.
+  void enable_stream_tracker();
+  // Call it for each skip. `is_scanned`: the skipped entries were committed before `link_round_`.
+  void mark_skipped_links(bool is_scanned = false);
+  void add_scanned_entry(Incarnation id, const SelectedEntry& entry);
+  void add_scanned_reply(const std::string& node_name, const ReadReply& reply, TimePoint now);
+  void advance_scan();
+  void try_start_scan();
+  void request_scan(Incarnation id, ActiveLog& log, TimePoint now);
+  bool has_reached_index(Incarnation id, std::uint64_t index, std::uint64_t target_index) const;
+  std::uint64_t get_scanned_index(Incarnation id, const ActiveLog& log) const;
+  // Whether the first entry of `log` has no undelivered predecessor. It requests a scan if that is unknown.
+  bool check_stream_order(Incarnation id, const ActiveLog& log);
+  bool has_scanned_links() const { return link_round_ > 0 && scanned_round_ >= link_round_; }
+
+  // feed_reader_status.cpp: completeness, lag and blockers.
+  void update_read_time(Incarnation id, ActiveLog& log) const;
+  std::optional<ReadProgress> measure_progress();
   void update_catch_up();
   std::optional<std::string> describe_blocker(Incarnation id, const ActiveLog& log) const;
+  std::optional<std::string> describe_unavailable_entry(Incarnation id, const ActiveLog& log) const;
 
   const Subscription subscription_;
   const bool skips_missing_records_;
-  const bool has_initial_cursor_;
   const FeedCallback callback_;
   const std::function<void(const SessionEvent&)> event_callback_;
   ClusterView cluster_;
   FeedCursor cursor_;
+  bool has_start_;
   std::map<Incarnation, ActiveLog> logs_;
   // Those that have buffered entries or new input. The others need attention only once per poll interval.
   std::map<Incarnation, ActiveLog*> due_logs_;
   TimePoint poll_time_ = TimePoint::min();
   bool had_initial_inventories_ = false;
   bool is_catch_up_check_due_ = false;
-  std::optional<StreamTracker> streams_;  // While an active log is not replicated, or may_skip() holds.
-  std::uint64_t resolution_round_ = 0;
-  FeedStatus status_;  // Without its lists.
+  std::optional<StreamTracker> streams_;  // While an active log is not replicated, or links were skipped.
+  // An entry's predecessors were committed before it, so a scan up to the inventories of a later round finds
+  // them.
+  std::uint64_t requested_round_ = 0;
+  std::uint64_t resolution_round_ = 0;  // Of the running scan.
+  std::uint64_t scanned_round_ = 0;     // Of the last finished scan.
+  std::uint64_t link_round_ = 0;        // It starts after the commit of every skipped link. Zero if unset.
+  // Until the start is fixed, by the target of each scanned link: the log and the index of one such link.
+  std::map<Incarnation, std::pair<Incarnation, std::uint64_t>> linked_logs_;
+  std::optional<TimePoint> view_time_;  // The inventories list all logs that had a commit before it.
+  FeedStatus status_;                   // Without its lists.
 };
 
 }  // namespace hst::feed

@@ -1,5 +1,6 @@
 #include "hst/feed_service.h"
 
+#include "feed/consumer_file.h"
 #include "feed/feed_session.h"
 
 namespace hst {
@@ -15,18 +16,34 @@ bool consume_preface(Endpoint& endpoint, ConnectionHandle handle) {
 }  // namespace
 
 // The sessions are destroyed before the table, which they use.
-struct FeedService::Sessions : feed::ConsumerTable, std::map<ConnectionHandle, feed::FeedSession> {};
+struct FeedService::Sessions : feed::ConsumerTable, std::map<ConnectionHandle, feed::FeedSession> {
+  explicit Sessions(LogFileSystem& file_system) : file(file_system) {
+    restore_consumers(file.load_consumers());
+  }
 
-FeedService::FeedService(Endpoint& endpoint, LogSource& source)
-    : endpoint_(endpoint), source_(source), sessions_(std::make_unique<Sessions>()) {}
-FeedService::~FeedService() = default;
+  void save_consumers() {
+    if (auto consumers = take_unsaved_consumers()) file.save_consumers(*std::move(consumers));
+  }
+
+  feed::ConsumerFile file;
+};
+
+FeedService::FeedService(Endpoint& endpoint, LogSource& source, MemberLister list_members)
+    : endpoint_(endpoint),
+      source_(source),
+      list_members_(std::move(list_members)),
+      sessions_(std::make_unique<Sessions>(source.get_file_system())) {}
+FeedService::~FeedService() {
+  sessions_->clear();
+  sessions_->save_consumers();
+}
 
 bool FeedService::handle_event(const Event& event) {
   const bool is_readable = std::holds_alternative<Readable>(event.details);
   auto session = sessions_->find(event.handle);
   if (session == sessions_->end()) {
     if (!is_readable || !consume_preface(endpoint_, event.handle)) return false;
-    session = sessions_->try_emplace(event.handle, source_, *sessions_).first;
+    session = sessions_->try_emplace(event.handle, source_, *sessions_, list_members_).first;
   }
   if (is_readable) session->second.get_channel().receive_bytes(endpoint_, event.handle);
   if (std::holds_alternative<Closed>(event.details)) sessions_->erase(session);
@@ -46,6 +63,14 @@ void FeedService::serve_consumers(TimePoint now) {
       channel.send_bytes(endpoint_, handle);
       has_sent_all = has_sent_all && channel.get_output().empty();
     }
+  }
+  sessions_->save_consumers();
+}
+
+void FeedService::announce_last_record() {
+  for (auto& [handle, session] : *sessions_) {
+    session.announce_last_record();
+    session.get_channel().send_bytes(endpoint_, handle);
   }
 }
 

@@ -27,7 +27,7 @@ bool is_lossy_seal(const storage::Entry& entry) {
 }  // namespace
 
 FeedSession::~FeedSession() {
-  if (consumer_name_) consumers_.remove_connection(*consumer_name_);
+  if (connection_key_) consumers_.remove_connection(*connection_key_);
 }
 
 bool FeedSession::serve_requests(TimePoint now) {
@@ -52,16 +52,16 @@ bool FeedSession::read_requests(TimePoint now) {
 
 void FeedSession::handle_request(const Subscription& subscription, TimePoint) {
   subscription_ = subscription;
-  if (!subscription.extension || consumer_name_) return;
-  consumer_name_ = subscription.extension->consumer_name.substr(0, kMaxConsumerNameSize);
-  consumers_.add_connection(*consumer_name_, source_.get_time());
+  if (!subscription.extension || connection_key_) return;
+  connection_key_ =
+      consumers_.add_connection(subscription.extension->consumer_name.substr(0, kMaxConsumerNameSize));
 }
 
 void FeedSession::handle_request(const InventoryRequest& request, TimePoint now) {
   round_ = request.round;
   inventory_deadline_ = now;
-  if (consumer_name_ && request.extension)
-    consumers_.set_read_time(*consumer_name_, request.extension->unread_time.value_or(source_.get_time()));
+  if (connection_key_ && request.extension)
+    consumers_.set_read_time(*connection_key_, request.extension->unread_time.value_or(source_.get_time()));
 }
 
 void FeedSession::handle_request(const ReadRequest& request, TimePoint) {
@@ -86,8 +86,24 @@ void FeedSession::send_inventory() {
     reads_.erase(log);
   }
   const bool is_answer = std::exchange(answered_round_, round_) != round_;
-  if (is_answer || !inventory.changed_logs.empty() || !inventory.removed_logs.empty())
+  if (is_answer || has_last_record_) inventory.extension->extension = make_node_report();
+  if (inventory.extension->extension || !inventory.changed_logs.empty() || !inventory.removed_logs.empty())
     channel_.write_message(inventory);
+}
+
+NodeReport FeedSession::make_node_report() {
+  NodeReport report{.time = source_.get_time(),
+                    .has_last_record = has_last_record_,
+                    .contacts = source_.list_peer_contacts()};
+  if (!list_members_) return report;
+  if (std::vector<std::string> names = list_members_(); names != reported_members_)
+    report.member_names = reported_members_ = std::move(names);
+  return report;
+}
+
+void FeedSession::announce_last_record() {
+  has_last_record_ = true;
+  if (round_ > 0) send_inventory();
 }
 
 void FeedSession::serve_reads() {
@@ -119,7 +135,7 @@ bool FeedSession::finish_read(Incarnation log) {
   ReadReply::Extension& extension = reply.extension.emplace(ReadReply::Extension{});
   for (const storage::Entry& entry : read.entries->get()) {
     SelectedEntry selected = select_records(read.index++, entry);
-    if (selected.is_empty() && !reply.entries.empty() && reply.entries.back().is_empty())
+    if (selected.is_empty() && reply.entries.size() > 1 && reply.entries.back().is_empty())
       reply.entries.pop_back();
     extension.events.insert(extension.events.end(), selected.events.begin(), selected.events.end());
     reply.entries.push_back(std::move(selected));

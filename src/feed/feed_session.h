@@ -12,7 +12,8 @@ namespace hst::feed {
 // A node's side of one consumer's connection.
 class FeedSession {
  public:
-  FeedSession(LogSource& source, ConsumerTable& consumers) : source_(source), consumers_(consumers) {}
+  FeedSession(LogSource& source, ConsumerTable& consumers, FeedService::MemberLister list_members = {})
+      : source_(source), consumers_(consumers), list_members_(std::move(list_members)) {}
   ~FeedSession();
   FeedSession(const FeedSession&) = delete;
   FeedSession& operator=(const FeedSession&) = delete;
@@ -21,6 +22,7 @@ class FeedSession {
   FrameChannel& get_channel() { return channel_; }
   // Handles the input, and writes the replies that are ready. Returns false if the input is invalid.
   bool serve_requests(TimePoint now);
+  void announce_last_record();
   TimePoint get_next_deadline() const { return has_output_capacity() ? inventory_deadline_ : kNever; }
 
  private:
@@ -35,6 +37,7 @@ class FeedSession {
   void handle_request(const InventoryRequest& request, TimePoint now);
   void handle_request(const ReadRequest& request, TimePoint now);
   void send_inventory();
+  NodeReport make_node_report();
   void serve_reads();
   // Sends the reply if the entries have been read.
   bool finish_read(Incarnation log);
@@ -42,7 +45,10 @@ class FeedSession {
 
   LogSource& source_;
   ConsumerTable& consumers_;
-  std::optional<std::string> consumer_name_;  // Set while the table counts this connection.
+  const FeedService::MemberLister list_members_;
+  std::vector<std::string> reported_members_;
+  bool has_last_record_ = false;
+  std::optional<ConsumerTable::ConnectionKey> connection_key_;  // Set while the table counts this connection.
   FrameChannel channel_;
   Subscription subscription_;
   std::uint64_t round_ = 0;

@@ -6,7 +6,7 @@
 namespace hst::feed {
 
 // Buffers both directions of a stream of messages, each after its size in four bytes. A message's optional
-// `extension` follows its fields, where an older receiver ignores it.
+// `extension` follows its fields, where an older receiver ignores it. An extension can have one too.
 class FrameChannel {
  public:
   void append_input(ByteView bytes);
@@ -15,20 +15,7 @@ class FrameChannel {
   std::optional<Messages> read_message() {
     std::optional<ByteView> frame = read_frame();
     if (!frame) return std::nullopt;
-    auto message = core::decode_tagged_message<Messages>(*frame);
-    core::Reader reader(*frame);
-    if (message && !frame->empty()) {
-      std::visit(
-          [&](auto& body) {
-            if constexpr (requires { body.extension; })
-              reader.read(
-                  body.extension.emplace(typename std::remove_reference_t<decltype(body)>::Extension{}));
-          },
-          *message);
-    }
-    is_valid_ = message && reader.is_valid();
-    if (!is_valid_) message.reset();
-    return message;
+    return decode_frame<Messages>(*frame);
   }
   bool is_valid() const { return is_valid_; }
   std::size_t get_input_size() const { return input_.size() - input_offset_; }
@@ -38,9 +25,7 @@ class FrameChannel {
     const std::size_t offset = output_.size();
     output_.resize(offset + kHeaderSize);
     core::append_tagged_message(output_, message);
-    if constexpr (requires { message.extension; }) {
-      if (message.extension) core::append_values(output_, *message.extension);
-    }
+    write_extension(message);
     core::Writer(MutableByteView(output_).subspan(offset))
         .write_fixed<kHeaderSize>(output_.size() - offset - kHeaderSize);
   }
@@ -53,6 +38,30 @@ class FrameChannel {
  private:
   static constexpr std::size_t kHeaderSize = 4;
 
+  template <typename Messages>
+  std::optional<Messages> decode_frame(ByteView frame) {
+    auto message = core::decode_tagged_message<Messages>(frame);
+    core::Reader reader(frame);
+    if (message) std::visit([&](auto& body) { read_extension(reader, body); }, *message);
+    is_valid_ = message && reader.is_valid();
+    if (!is_valid_) message.reset();
+    return message;
+  }
+  template <typename Body>
+  static void read_extension(core::Reader& reader, Body& body) {
+    if constexpr (requires { body.extension; }) {
+      if (reader.get_remainder().empty()) return;
+      reader.read(body.extension.emplace(typename decltype(Body::extension)::value_type{}));
+      read_extension(reader, *body.extension);
+    }
+  }
+  void write_extension(const auto& body) {
+    if constexpr (requires { body.extension; }) {
+      if (!body.extension) return;
+      core::append_values(output_, *body.extension);
+      write_extension(*body.extension);
+    }
+  }
   std::optional<ByteView> read_frame();
 
   Bytes input_;

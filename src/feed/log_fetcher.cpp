@@ -7,9 +7,6 @@ namespace {
 
 // Over a second of a gateway's orders at the design load.
 constexpr std::size_t kMaxBufferedSize = 1 << 20;
-// How long a node may withhold an entry before another is asked as well. An early retry costs one duplicate
-// reply.
-constexpr Duration kReadTimeout = std::chrono::milliseconds{100};
 
 std::size_t get_buffered_size(const SelectedEntry& entry) {
   return core::get_max_encoded_size(entry) + core::get_max_encoded_size(entry.events);
@@ -26,26 +23,33 @@ void LogFetcher::request_entries(ClusterView& cluster, TimePoint now) {
     if (!has_request_ && writer_name) send_request(cluster, *writer_name);
     return;
   }
+  if (!first_request_time_) first_request_time_ = now;
+  // A node whose reply is still arriving is limited by the link, which a duplicate reply would load further.
+  if (has_request_ && now >= retry_time_.value_or(kNever) && cluster.is_receiving(node_name_, read_timeout_))
+    retry_time_.reset();
   if (!has_request_ || now >= retry_time_.value_or(kNever)) {
+    if (has_request_) read_timeout_ = std::min(2 * read_timeout_, kMaxReadTimeout);
     const auto name = has_request_ ? std::ranges::upper_bound(names, node_name_)
                                    : std::ranges::lower_bound(names, node_name_);
     send_request(cluster, name == names.end() ? names.front() : *name);
   }
-  if (!retry_time_) retry_time_ = now + kReadTimeout;
+  if (!retry_time_) retry_time_ = now + read_timeout_;
 }
 
-void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round) {
-  node_name_ = node_name;
-  skip_to(reply.entries.back().index + 1);
-  std::span<SelectedEvent> events;
-  if (reply.extension) events = reply.extension->events;
+void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round,
+                           TimePoint now) {
+  skip_reply(node_name, reply, now);
   for (SelectedEntry& entry : reply.entries) {
-    for (; !events.empty() && events.front().entry_index == entry.index; events = events.subspan(1))
-      entry.events.push_back(std::move(events.front()));
     buffered_size_ += get_buffered_size(entry);
     entries_.push_back({std::move(entry), next_round});
   }
   entries_.back().is_lossy_seal = reply.extension && reply.extension->ends_with_lossy_seal;
+}
+
+void LogFetcher::skip_reply(const std::string& node_name, const ReadReply& reply, TimePoint now) {
+  node_name_ = node_name;
+  read_timeout_ = std::clamp(2 * (now - first_request_time_.value_or(now)), kMinReadTimeout, kMaxReadTimeout);
+  skip_to(reply.entries.back().index + 1);
 }
 
 void LogFetcher::handle_reconnection(const std::string& node_name) {
@@ -55,6 +59,12 @@ void LogFetcher::handle_reconnection(const std::string& node_name) {
 void LogFetcher::skip_to(std::uint64_t index) {
   index_ = index;
   has_request_ = false;
+  first_request_time_.reset();
+}
+
+void LogFetcher::clear_entries() {
+  entries_.clear();
+  buffered_size_ = 0;
 }
 
 void LogFetcher::pop_entry() {

@@ -21,17 +21,27 @@ class LogFetcher {
   bool is_expected(const ReadReply& reply) const {
     return reply.begin_index == index_ && !reply.entries.empty();
   }
-  void add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round);
+  void add_reply(const std::string& node_name, ReadReply reply, std::uint64_t next_round, TimePoint now);
+  // Continues behind `reply` without buffering its entries.
+  void skip_reply(const std::string& node_name, const ReadReply& reply, TimePoint now);
   void handle_reconnection(const std::string& node_name);
+  // It keeps the buffered entries.
   void skip_to(std::uint64_t index);
+  void clear_entries();
 
   // Null if the buffer is empty.
   const FetchedEntry* get_first_entry() const { return entries_.empty() ? nullptr : &entries_.front(); }
+  const std::deque<FetchedEntry>& get_entries() const { return entries_; }
   void pop_entry();
   bool is_full() const;
   std::uint64_t get_end_index() const { return index_; }
 
  private:
+  // How long a node may withhold an entry before another is asked as well. An early retry costs one duplicate
+  // reply.
+  static constexpr Duration kMinReadTimeout = std::chrono::milliseconds{100};
+  static constexpr Duration kMaxReadTimeout = std::chrono::seconds{4};
+
   void send_request(ClusterView& cluster, const std::string& node_name);
 
   Incarnation log_;
@@ -40,7 +50,9 @@ class LogFetcher {
   std::size_t buffered_size_ = 0;
   std::string node_name_;  // Of the last request or reply.
   bool has_request_ = false;
-  std::optional<TimePoint> retry_time_;  // Set once the requested entry is known to be held.
+  std::optional<TimePoint> retry_time_;          // Set once the requested entry is known to be held.
+  std::optional<TimePoint> first_request_time_;  // Likewise, but a retry keeps it.
+  Duration read_timeout_ = kMinReadTimeout;      // It follows the last reply's delay, and doubles per retry.
 };
 
 }  // namespace hst::feed

@@ -1,5 +1,9 @@
 #include "feed/stream_tracker.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
 namespace hst::feed {
 namespace {
 
@@ -8,41 +12,79 @@ constexpr std::size_t kMaxRecentCount = 1'000'000;
 
 }  // namespace
 
-void StreamTracker::add_buffered_entry(const SelectedEntry& entry) {
+// Nothing follows a session's end, so it needs no span.
+void StreamTracker::add_scanned_entry(Incarnation log, const SelectedEntry& entry) {
   for (const SelectedRecord& record : entry.records)
-    buffered_records_.emplace(record.connection, record.begin_offset);
-}
-
-void StreamTracker::add_scanned_entry(const SelectedEntry& entry) {
-  for (const SelectedRecord& record : entry.records) {
-    if (scanned_ownerships_.emplace(record.connection, record.epoch).second)
-      buffered_records_.emplace(record.connection, record.begin_offset);
+    add_span(record.connection, {log, record.epoch, get_order_key(record), entry.index});
+  for (const SelectedEvent& event : entry.events) {
+    if (!event.is_end) add_span(event.connection, {log, Epoch{}, {event.offset, false}, entry.index});
   }
 }
 
-void StreamTracker::add_delivered_record(const SelectedRecord& record) {
-  buffered_records_.erase({record.connection, record.begin_offset});
-  if (recent_.size() >= kMaxRecentCount) older_ = std::exchange(recent_, {});
-  StreamOffset& end_offset = recent_[record.connection];
-  end_offset = std::max(end_offset, record.end_offset);
+void StreamTracker::add_span(ConnectionId connection, const Span& span) {
+  auto& spans = spans_[connection];
+  const auto existing = std::ranges::find_if(
+      spans, [&](const Span& other) { return other.log == span.log && other.epoch == span.epoch; });
+  if (existing == spans.end()) return spans.push_back(span);
+  existing->first_key = std::min(existing->first_key, span.first_key);
+  existing->last_index = std::max(existing->last_index, span.last_index);
 }
 
-StreamTracker::Continuity StreamTracker::get_continuity(const SelectedRecord& record) const {
-  if (record.begin_offset == StreamOffset{}) return Continuity::kContiguous;
-  const auto first = buffered_records_.lower_bound({record.connection, StreamOffset{}});
-  if (first != buffered_records_.end() && *first < std::pair{record.connection, record.begin_offset})
-    return Continuity::kPredecessorBuffered;
-  const StreamOffset* end_offset = find_end_offset(record.connection);
-  if (end_offset == nullptr) return Continuity::kUnknown;
-  return record.begin_offset <= *end_offset ? Continuity::kContiguous : Continuity::kGap;
+void StreamTracker::add_delivered_record(const SelectedRecord& record, bool may_precede_gap) {
+  if (recent_.size() >= kMaxRecentCount) older_ = std::exchange(recent_, {});
+  StreamEnd& end = recent_[record.connection];
+  end = {std::max(end.offset, record.end_offset), may_precede_gap};
+}
+
+void StreamTracker::remove_entry(const SelectedEntry& entry) {
+  for (const SelectedRecord& record : entry.records) remove_delivered_spans(record.connection);
+  for (const SelectedEvent& event : entry.events) remove_delivered_spans(event.connection);
+}
+
+void StreamTracker::remove_delivered_spans(ConnectionId connection) {
+  const auto entry = spans_.find(connection);
+  if (entry == spans_.end()) return;
+  const auto delivered = std::ranges::remove_if(
+      entry->second, [&](const Span& span) { return !is_pending_(span.log, span.last_index); });
+  entry->second.erase(delivered.begin(), delivered.end());
+  if (entry->second.empty()) spans_.erase(entry);
+}
+
+StreamTracker::Continuity StreamTracker::get_continuity(Incarnation log, const SelectedEntry& entry) const {
+  for (const SelectedEvent& event : entry.events) {
+    if (has_pending_predecessor(log, event.connection, {event.offset, event.is_end}))
+      return Continuity::kPredecessorBuffered;
+  }
+  Continuity worst = Continuity::kContiguous;
+  absl::flat_hash_set<std::pair<ConnectionId, Epoch>> ownerships;
+  for (const SelectedRecord& record : entry.records) {
+    if (!ownerships.emplace(record.connection, record.epoch).second || record.begin_offset == StreamOffset{})
+      continue;
+    if (has_pending_predecessor(log, record.connection, get_order_key(record)))
+      return Continuity::kPredecessorBuffered;
+    const StreamEnd* end = find_stream_end(record.connection);
+    if (end != nullptr && record.begin_offset <= end->offset) continue;
+    // The gaps in a stream of another account are the records that the subscription omits.
+    const bool is_gap = end != nullptr && !end->may_precede_gap && is_selected(record, subscription_);
+    worst = std::max(worst, is_gap ? Continuity::kGap : Continuity::kUnknown);
+  }
+  return worst;
+}
+
+bool StreamTracker::has_pending_predecessor(Incarnation log, ConnectionId connection,
+                                            const OrderKey& key) const {
+  const auto entry = spans_.find(connection);
+  return entry != spans_.end() && std::ranges::any_of(entry->second, [&](const Span& span) {
+           return span.log != log && span.first_key < key && is_pending_(span.log, span.last_index);
+         });
 }
 
 bool StreamTracker::is_overtaken(const SelectedRecord& record) const {
-  const StreamOffset* end_offset = find_end_offset(record.connection);
-  return end_offset != nullptr && record.begin_offset < *end_offset;
+  const StreamEnd* end = find_stream_end(record.connection);
+  return end != nullptr && record.begin_offset < end->offset;
 }
 
-const StreamOffset* StreamTracker::find_end_offset(ConnectionId connection) const {
+const StreamTracker::StreamEnd* StreamTracker::find_stream_end(ConnectionId connection) const {
   for (const EndOffsets* offsets : {&recent_, &older_}) {
     if (const auto entry = offsets->find(connection); entry != offsets->end()) return &entry->second;
   }

@@ -8,6 +8,7 @@
 
 #include "support/logging.h"
 #include "support/units.h"
+#include "support/utf8.h"
 
 namespace hst::runtime {
 
@@ -18,7 +19,8 @@ void PrometheusWriter::write_value(std::string_view name, std::string_view help,
   prometheus::ClientMetric& series =
       add_series(name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge);
   series.counter.value = series.gauge.value = value;
-  for (const auto& [label, label_value] : labels) series.label.push_back({label, label_value});
+  for (const auto& [label, label_value] : labels)
+    series.label.push_back({label, remove_invalid_utf8(label_value)});
 }
 
 void PrometheusWriter::write_histogram(std::string_view name, std::string_view help,

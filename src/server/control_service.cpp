@@ -121,7 +121,14 @@ void ControlService::report_drain_result() {
                remaining == nullptr ? *result : make_drain_result(*ended, *remaining, context_.sessions));
 }
 
+std::vector<std::string> ControlService::list_member_names() const {
+  std::vector<std::string> names;
+  for (const ClusterNode& node : context_.directory.get_state().members) names.push_back(node.name);
+  return names;
+}
+
 void ControlService::close_connections(const Reason& reason) {
+  if (feed_ && context_.sessions.is_empty()) feed_->announce_last_record();
   for (const auto& [handle, channel] : channels_) context_.endpoint.close(handle, reason);
 }
 

@@ -24,7 +24,8 @@ class ControlService {
         drainer_(drainer),
         operations_(operations),
         disconnector_(disconnector) {
-    if (config.log_source != nullptr) feed_.emplace(context.endpoint, *config.log_source);
+    if (config.log_source != nullptr)
+      feed_.emplace(context.endpoint, *config.log_source, [this] { return list_member_names(); });
   }
 
   static Reason get_revocation_reason() {
@@ -53,6 +54,7 @@ class ControlService {
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
+  std::vector<std::string> list_member_names() const;
   void report_drain_progress();
   void report_drain_result();
   void update_copy_monitor();

@@ -11,6 +11,13 @@
 namespace hst {
 namespace storage {
 
+// The node `name` was running `age` ago, or later.
+struct PeerContact {
+  std::string name;
+  Duration age{};
+  HST_WIRE_FIELDS(name, age)
+};
+
 // The committed entries that replication has in memory. The feed reads them without waiting for the disk.
 class EntryCache {
  public:
@@ -21,6 +28,8 @@ class EntryCache {
   virtual MemberStatus get_member_status(Incarnation /*log*/) const { return {}; }
   // The nodes that have a drain mark, and have told this process since then that they drain or stop.
   virtual std::vector<std::string> list_draining_peers() const { return {}; }
+  // One for each node that this process has heard.
+  virtual std::vector<PeerContact> list_peer_contacts() const { return {}; }
 
  protected:
   ~EntryCache() = default;
@@ -46,10 +55,14 @@ class LogSource {
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
+  LogFileSystem& get_file_system() { return file_system_; }
   SystemTime get_time() const { return file_system_.get_time(); }
   SystemTime get_removed_commit_time() const { return retention_.get_removed_commit_time(); }
   std::vector<std::string> list_draining_peers() const {
     return cache_ ? cache_->list_draining_peers() : std::vector<std::string>{};
+  }
+  std::vector<storage::PeerContact> list_peer_contacts() const {
+    return cache_ ? cache_->list_peer_contacts() : std::vector<storage::PeerContact>{};
   }
   std::vector<storage::LogDescription> list_logs() const;
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.
@@ -66,7 +79,7 @@ class LogSource {
   Duration serve_requests();
 
   const Incarnation incarnation_;
-  const LogFileSystem& file_system_;
+  LogFileSystem& file_system_;
   storage::Catalog& catalog_;
   const storage::Retention& retention_;
   const storage::EntryCache* const cache_;

@@ -20,32 +20,48 @@ struct CompletenessCase {
   std::set<int> never_started;
   std::set<int> erased;  // At 3 h.
   bool has_older_nodes = false;
+  bool keeps_logs = false;
+  Duration erased_clock_offset{};
+  Duration seal_time = 2h;
+  std::optional<Duration> contact_time;  // When the others last heard the unreachable nodes. It is 5 h now.
   std::size_t expected_count = 0;
 };
+
+void add_node_history(const CompletenessCase& test_case, int index, Inventory& inventory) {
+  const bool is_erased = test_case.erased.contains(index);
+  const SystemTime origin{is_erased ? test_case.erased_clock_offset : Duration{}};
+  inventory.extension->history_start_time = origin + (is_erased ? 3h : 1h);
+  inventory.extension->end_times.assign(inventory.changed_logs.size(), origin + test_case.seal_time);
+  NodeReport report{.time = origin + 5h, .history_logs = {Incarnation(is_erased ? 1000 : index + 1)}};
+  for (const int peer : test_case.unreachable) {
+    if (test_case.contact_time)
+      report.contacts.push_back({fmt::format("node-{}", peer), 5h - *test_case.contact_time});
+  }
+  inventory.extension->extension = report;
+}
 
 std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) {
   std::vector<FeedNode> nodes;
   Inventory inventory{.round = 1, .extension = Inventory::Extension{}};
   for (int index = 0; index < test_case.node_count; ++index) {
-    nodes.push_back(
-        {.name = fmt::format("node-{}", index),
-         .failure_domain = std::to_string(index % test_case.domain_count),
-         .has_drain_mark = test_case.drained.contains(index) || test_case.marked.contains(index)});
+    nodes.push_back({.name = fmt::format("node-{}", index),
+                     .failure_domain = std::to_string(index % test_case.domain_count),
+                     .has_drain_mark = test_case.drained.contains(index) || test_case.marked.contains(index),
+                     .keeps_logs = test_case.keeps_logs});
     if (test_case.drained.contains(index)) inventory.extension->draining_peers.push_back(nodes.back().name);
-    if (!test_case.unreachable.contains(index) || test_case.never_started.contains(index)) continue;
+    if (test_case.never_started.contains(index)) continue;
     inventory.changed_logs.push_back(
         {.log = Incarnation(index + 1), .holder_names = {nodes.back().name}, .end_index = 1});
-    inventory.extension->end_times.emplace_back(2h);
   }
   if (test_case.has_older_nodes) inventory.extension.reset();
   TimePoint now;
   ClusterView view({}, /*replica_count=*/3);
   view.set_nodes(nodes, now);
   for (const TimePoint end_time = now + 5s; now < end_time;) view.advance_time(now += 100ms);
+  view.start_round(++inventory.round);
   for (int index = 0; index < test_case.node_count; ++index) {
     if (test_case.unreachable.contains(index)) continue;
-    if (inventory.extension)
-      inventory.extension->history_start_time = SystemTime{test_case.erased.contains(index) ? 3h : 1h};
+    if (inventory.extension) add_node_history(test_case, index, inventory);
     view.record_reply(nodes[index].name, now);
     view.handle_inventory(nodes[index].name, inventory);
   }
@@ -60,6 +76,27 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
       {.name = "a drained node can be a member", .unreachable = {0, 5}, .drained = {0}, .expected_count = 2},
       {.name = "drain marks on dead nodes", .unreachable = {0, 5}, .marked = {0, 5}, .expected_count = 2},
       {.name = "one is down, one is erased", .unreachable = {0}, .erased = {5}, .expected_count = 1},
+      {.name = "drains that copy nothing",
+       .unreachable = {0, 5},
+       .drained = {0, 5},
+       .keeps_logs = true,
+       .expected_count = 2},
+      {.name = "the erased node's clock is behind",
+       .unreachable = {0},
+       .erased = {5},
+       .erased_clock_offset = -90min,
+       .expected_count = 1},
+      {.name = "the seal follows the erasure",
+       .unreachable = {0},
+       .erased = {5},
+       .seal_time = 4h,
+       .contact_time = 2h,
+       .expected_count = 1},
+      {.name = "a contact follows the erasure",
+       .unreachable = {0},
+       .erased = {5},
+       .seal_time = 4h,
+       .contact_time = 4h},
       {.name = "one is unknown, one is erased",
        .unreachable = {0},
        .never_started = {0},
@@ -84,6 +121,18 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
   };
   for (const CompletenessCase& test_case : test_cases)
     EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count) << test_case.name;
+}
+
+TEST(CompletenessTest, RequiresEveryMemberThatANodeLists) {
+  ClusterView view({}, /*replica_count=*/3);
+  view.set_nodes({{"a"}}, {});
+  view.handle_inventory(
+      "a",
+      {.round = 1, .extension = Inventory::Extension{.extension = NodeReport{.member_names = {"a", "b"}}}});
+  EXPECT_THAT(view.list_unknown_members(), testing::ElementsAre("b"));
+  EXPECT_FALSE(view.knows_all_logs());
+  view.set_nodes({{"a"}, {"b"}}, {});
+  EXPECT_THAT(view.list_unknown_members(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "feed/feed_reader.h"
 #include "feed/feed_session.h"
 #include "hst/log_payload.h"
+#include "replication/entry.h"
 #include "tests/storage/group_harness.h"
 
 namespace hst {
@@ -46,6 +47,13 @@ struct FeedHarness {
     for (auto& [member_name, member] : nodes) member.group->mark_sealed(previous, end_indexes[previous]);
   }
 
+  void limit_retention() {
+    for (auto& [name, node] : nodes) {
+      node.config.retention_size = 4 * node.config.segment_size;
+      restart_node(name);
+    }
+  }
+
   void disconnect_node(const std::string& name) {
     nodes.at(name).session.reset();
     if (reader) reader->open_channel(name);
@@ -58,8 +66,7 @@ struct FeedHarness {
     Stream& stream = streams[account];
     const Incarnation log = node.get_source().get_incarnation();
     const ConnectionId connection{storage::compute_checksum(to_bytes(account))};
-    storage::Entry entry{.position = ++end_indexes[log]};
-    entry.time = SystemTime{now.time_since_epoch()};
+    storage::Entry entry{.position = ++end_positions[log]};
     if (stream.position.incarnation != log) {
       stream.epoch = Epoch{stream.epoch.get_value() + 1};
       storage::encode_record({connection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
@@ -79,13 +86,26 @@ struct FeedHarness {
     if (is_start)
       storage::encode_record({connection, stream.epoch, SessionRecord{SessionRecord::Kind::kStart, account}},
                              entry.data);
+    commit_entry(name, std::move(entry), is_copied);
+  }
+
+  // A snapshot repeats the position of the previous entry.
+  void commit_snapshot(const std::string& name, bool is_copied) {
+    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    commit_entry(name, {.position = end_positions[log], .kind = replication::kSnapshotEntryKind}, is_copied);
+  }
+
+  void commit_entry(const std::string& name, storage::Entry entry, bool is_copied) {
+    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    const std::uint64_t index = end_indexes[log]++;
+    entry.time = SystemTime{now.time_since_epoch() + commit_clock_offset};
     // Each entry is a generation, so that retention can remove it.
-    const storage::GenerationId id{log, entry.position};
+    const storage::GenerationId id{log, index + 1};
     for (auto& [member_name, member] : nodes) {
       if (!is_copied && member_name != name) continue;
-      member.group->open_generation(id, entry.position - 1, {name});
-      member.group->append_entry(id, entry.position - 1, view_entry(entry));
-      member.group->mark_committed(id, entry.position);
+      member.group->open_generation(id, index, {name});
+      member.group->append_entry(id, index, view_entry(entry));
+      member.group->mark_committed(id, index + 1);
       member.group->release_generation(id);
       member.group->flush_changes();
     }
@@ -95,6 +115,7 @@ struct FeedHarness {
     for (auto& [name, node] : nodes) node.session.reset();
     reader.emplace(options, is_replicated ? 3 : 1, [this](const FeedRecord& record) {
       received[std::string(record.account)] += to_text(record.data);
+      if (record_observer) record_observer(record);
       if (record_callback) record_callback();
     });
     reader->set_nodes({{"a"}, {"b"}, {"c"}}, now);
@@ -117,9 +138,11 @@ struct FeedHarness {
   }
 
   void exchange_bytes(Node& node) {
-    const auto transfer_output = [](feed::FrameChannel& source, feed::FrameChannel& target) {
-      target.append_input(source.get_output());
-      source.consume_output(source.get_output().size());
+    const auto transfer_output = [this](feed::FrameChannel& source, feed::FrameChannel& target) {
+      const std::size_t size = std::min(source.get_output().size(), max_transfer_size);
+      target.append_input(source.get_output().first(size));
+      source.consume_output(size);
+      return size;
     };
     feed::FrameChannel& channel = reader->get_channel(node.name);
     if (!node.session) {
@@ -128,7 +151,7 @@ struct FeedHarness {
     }
     transfer_output(channel, node.session->get_channel());
     ASSERT_TRUE(node.session->serve_requests(now));
-    transfer_output(node.session->get_channel(), channel);
+    received_size += transfer_output(node.session->get_channel(), channel);
     if (channel.get_input_size() == 0) return;
     ASSERT_TRUE(reader->read_replies(node.name, now));
   }
@@ -145,10 +168,15 @@ struct FeedHarness {
   const std::vector<std::string> names = {"a", "b", "c"};
   std::mt19937_64 random;
   TimePoint now;
+  Duration commit_clock_offset{};
+  std::size_t max_transfer_size = SIZE_MAX;  // For each node, direction and step.
+  std::size_t received_size = 0;
   std::map<std::string, Node> nodes;
   std::map<Incarnation, std::uint64_t> end_indexes;
+  std::map<Incarnation, std::uint64_t> end_positions;
   std::map<std::string, Stream> streams;  // By account.
   std::optional<feed::FeedReader> reader;
+  FeedCallback record_observer;
   std::function<void()> record_callback;
   std::map<std::string, std::string> received;  // By account.
 };

@@ -12,13 +12,6 @@ using testing::HasSubstr;
 struct FeedTest : testing::TestWithParam<bool>, FeedHarness {
   FeedTest() : FeedHarness(GetParam()) {}
 
-  void limit_retention() {
-    for (auto& [name, node] : nodes) {
-      node.config.retention_size = 4 * node.config.segment_size;
-      restart_node(name);
-    }
-  }
-
   // Node b commits "w". Then node a, whose clock is `clock_step` later, continues until its first records
   // have expired.
   std::string read_across_expired_link(Duration clock_step) {
@@ -131,7 +124,7 @@ TEST_P(FeedTest, NewConsumerOrdersOwnershipsWhoseFirstLogHasExpired) {
 }
 
 TEST_P(FeedTest, WrongClockDoesNotReorderOwnershipsWhoseLinkHasExpired) {
-  EXPECT_THAT(read_across_expired_link(/*clock_step=*/-1h), testing::MatchesRegex("w?x{5,40}"));
+  EXPECT_THAT(read_across_expired_link(/*clock_step=*/-1h), testing::MatchesRegex("wx{5,40}"));
 }
 
 TEST_P(FeedTest, NewConsumerDoesNotSkipRecordsThatWereSavedAfterItsStart) {
@@ -179,7 +172,7 @@ TEST_P(FeedTest, LostPredecessorBlocksUnlessSkipped) {
   commit_orders("b", "alice", "c");
   run_for(5s);
   EXPECT_EQ(received["alice"], "a");
-  EXPECT_THAT(reader->get_status().blockers, Contains(HasSubstr("no reachable node holds")));
+  EXPECT_THAT(reader->get_status().blockers, Contains(HasSubstr("it is missing on every node")));
   restart_consumer({.skip_missing_records = true});
   run_for(1s);
   EXPECT_EQ(received["alice"], "ac");
@@ -282,8 +275,7 @@ TEST(ReplicatedFeedTest, LagOfABlockedConsumerIsTheAgeOfItsOldestUnreadEntry) {
   EXPECT_EQ(get_lag(), feed::get_reported_age(SystemTime{5s}, node.get_source().get_time()));
 }
 
-TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
-  FeedHarness harness(/*has_replication=*/true);
+void commit_lossy_seal(FeedHarness& harness) {
   storage::GroupStorage& member = *harness.nodes.at("b").group;
   member.open_generation({kLog, 1}, 0, {"a", "b"});
   const storage::Entry seal{
@@ -293,14 +285,37 @@ TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
   member.mark_committed({kLog, 1}, 1);
   member.mark_sealed(kLog, 1);
   member.flush_changes();
+}
+
+// The cursor is at the seal, or the consumer has read beyond it before the disks were lost.
+TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
+  for (const std::uint64_t entry_index : {0, 1, 5}) {
+    FeedHarness harness(/*has_replication=*/true);
+    commit_lossy_seal(harness);
+    harness.start_consumer({.cursor = {{{kLog, {.entry_index = entry_index}}}}});
+    harness.run_for(5s);
+    EXPECT_FALSE(harness.reader->get_status().is_caught_up);
+    EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
+    harness.restart_consumer({.skip_missing_records = true});
+    harness.run_for(1s);
+    EXPECT_TRUE(harness.reader->get_status().is_caught_up);
+    EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
+  }
+}
+
+// Alice moves from a to b to c. Of a's log only a late snapshot remains, and c's link to b has expired.
+TEST(ReplicatedFeedTest, LateSnapshotOfAnIdlePredecessorDoesNotLetLaterRecordsPass) {
+  FeedHarness harness(/*has_replication=*/true);
+  harness.limit_retention();
+  harness.commit_orders("a", "alice", "v", /*is_copied=*/false);
+  harness.commit_orders("b", "alice", "w", /*is_copied=*/false);
+  harness.now += 1s;
+  for (int index = 0; index < 50; ++index) harness.commit_orders("c", "alice", "x", /*is_copied=*/false);
+  harness.now += 1s;
+  for (int index = 0; index < 50; ++index) harness.commit_snapshot("a", /*is_copied=*/false);
   harness.start_consumer();
-  harness.run_for(5s);
-  EXPECT_FALSE(harness.reader->get_status().is_caught_up);
-  EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
-  harness.restart_consumer({.skip_missing_records = true});
   harness.run_for(1s);
-  EXPECT_TRUE(harness.reader->get_status().is_caught_up);
-  EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
+  EXPECT_THAT(harness.received["alice"], testing::MatchesRegex("wx{5,40}"));
 }
 
 // The predecessor lies behind more entries than the consumer buffers, and has the later commit time.
@@ -343,6 +358,8 @@ TEST(FeedCursorTest, AcceptsSavedTextAndRejectsEveryTruncation) {
   const FeedCursor cursor{{{kLog, {12, 3, 10}}, {kOtherLog, {.is_complete = true}}}};
   const std::string text = format_feed_cursor(cursor);
   EXPECT_EQ(parse_feed_cursor("\xef\xbb\xbf" + text + "\r\n\r\n"), cursor);
+  const FeedCursor skipping_cursor{{{kLog, {1, 0, 1, false, true, 7, {{3, 5}, {8, 9}}}}}, true, true};
+  EXPECT_EQ(parse_feed_cursor(format_feed_cursor(skipping_cursor)), skipping_cursor);
   EXPECT_EQ(parse_feed_cursor(format_feed_cursor({})), FeedCursor{});
   for (std::size_t size = 0; size < text.size(); ++size)
     EXPECT_THROW(parse_feed_cursor(text.substr(0, size)), Error);

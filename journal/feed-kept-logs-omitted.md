@@ -1,0 +1,11 @@
+# The logs of nodes drained with `--keep-logs` were omitted
+
+**Found by.** An independent model testing the feed.
+
+**Symptom.** After all three holders of a log were drained in that way and stopped, `hst log` printed nothing and exited with status 0.
+
+**Cause.** The consumer assumed that other nodes know the logs of every drained node.
+
+**Fix.** Such a node counts as any other unreachable one. Cost: status 1 while two of them that could share a group are down.
+
+**Test.** The case "drains that copy nothing" of `CompletenessTest`.
