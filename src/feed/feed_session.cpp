@@ -139,7 +139,8 @@ bool FeedSession::finish_read(Incarnation log) {
       reply.entries.pop_back();
     extension.events.insert(extension.events.end(), selected.events.begin(), selected.events.end());
     reply.entries.push_back(std::move(selected));
-    extension.ends_with_lossy_seal = is_lossy_seal(entry);
+    // Unconfirmed records always precede such a seal, and must stop the consumer as it does.
+    extension.ends_with_lossy_seal = entry.is_unconfirmed() || is_lossy_seal(entry);
     if (extension.ends_with_lossy_seal) break;
   }
   channel_.write_message(reply);

@@ -318,6 +318,22 @@ TEST(ReplicatedFeedTest, LateSnapshotOfAnIdlePredecessorDoesNotLetLaterRecordsPa
   EXPECT_THAT(harness.received["alice"], testing::MatchesRegex("wx{5,40}"));
 }
 
+TEST(ReplicatedFeedTest, UnconfirmedRecordBlocksUnlessSkipped) {
+  FeedHarness harness(/*has_replication=*/true);
+  storage::GroupStorage& member = *harness.nodes.at("b").group;
+  member.open_generation({kLog, 1}, 0, {"a", "b"});
+  member.append_entry({kLog, 1}, 0, {.term = 2 | storage::kUnconfirmedTermBit, .position = 1});
+  member.mark_committed({kLog, 1}, 1);
+  member.flush_changes();
+  harness.start_consumer();
+  harness.run_for(5s);
+  EXPECT_EQ(harness.reader->get_cursor().positions.at(kLog).entry_index, 0u);
+  EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
+  harness.restart_consumer({.skip_missing_records = true});
+  harness.run_for(1s);
+  EXPECT_EQ(harness.reader->get_cursor().positions.at(kLog).entry_index, 1u);
+}
+
 // The predecessor lies behind more entries than the consumer buffers, and has the later commit time.
 TEST(OneCopyFeedTest, RestartedConsumerOrdersLongBacklogWithoutClocks) {
   FeedHarness harness(/*has_replication=*/false);
