@@ -60,7 +60,8 @@ void StorePoller::update_stall() {
   if (!context_.recorder.update_stall()) return;
   for (Route route = 0; route < table_.get_route_count(); ++route) {
     Connection* connection = table_.find(route);
-    if (connection != nullptr && connection->is_recorded() && !connection->peek().empty())
+    if (connection != nullptr && connection->is_recorded() &&
+        (!connection->peek().empty() || connection->is_peer_finished()))
       connection->restart_delivery();
   }
   if (context_.wakeup_callback) context_.wakeup_callback();

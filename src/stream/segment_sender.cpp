@@ -125,7 +125,9 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
   } else if (now >= probe_deadline_) {
     const Duration queue_delay = local_queue_delay_ + estimate_peer_delay(now);
     due_probe_count_ = 1 + get_budget(queue_delay, /*has_timed_out=*/timeout_count_ == 0).get_copy_count();
-    timeout_count_ = std::min(timeout_count_ + 1, kBlackHoleTimeoutCount + 1);
+    // The count also grows while the peer holds bytes that it does not consume, so it may be at its limit
+    // already.
+    timeout_count_ = std::min(timeout_count_ + 1, kBlackHoleTimeoutCount);
     if (timeout_count_ == kBlackHoleTimeoutCount && recovery_.get_bytes_in_flight() > 0)
       mtu_.handle_black_hole();
     restart_probe_timer(now);

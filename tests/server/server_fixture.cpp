@@ -214,7 +214,7 @@ void ServerFixture::drive_endpoint(Endpoint& endpoint, const SocketAddress& addr
   handle_events();
   std::array<std::uint8_t, kMaxDatagramSize> buffer{};
   while (const std::optional<Transmit> transmit = endpoint.poll_transmit(buffer)) {
-    if (is_cut_off) continue;
+    if (is_cut_off || transmit->size > path_mtu_) continue;
     sent_datagrams_.push_back(
         {address, transmit->destination, {buffer.data(), buffer.data() + transmit->size}});
   }

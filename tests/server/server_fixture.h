@@ -79,7 +79,8 @@ class ServerFixture : public testing::Test, private Authenticator {
   void run_for(Duration duration);
 
   TimePoint now_{1h};
-  bool is_replicated_ = false;  // Otherwise the nodes have no log.
+  bool is_replicated_ = false;               // Otherwise the nodes have no log.
+  std::size_t path_mtu_ = kMaxDatagramSize;  // Larger datagrams are lost.
   DirectoryState directory_;
   ServerSettings settings_;
   EndpointConfig server_endpoint_config_;
