@@ -164,6 +164,14 @@ std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cl
                                                      "alternative name",
                                                      get_identity_path(cluster, expected).string(), name));
   }
+  // A peer attributes a link to the first member that the certificate names.
+  for (const std::string& other_name : credentials->get_identity().get_names()) {
+    if (other_name == name || std::ranges::count(cluster.nodes, other_name, &ClusterNode::name) == 0)
+      continue;
+    throw Error(ErrorKind::kCredentials,
+                fmt::format("{}: the certificate of {:?} also names the node {:?}; issue one for each node",
+                            get_identity_path(cluster, expected).string(), name, other_name));
+  }
   return credentials;
 }
 

@@ -100,6 +100,16 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
     value->fail(fmt::format("must be at most receive_buffer_size={}, which has to hold a whole order",
                             settings.endpoint.receive_buffer_size));
   }
+  constexpr std::size_t kMaxHandoffStateSize = std::size_t{16} << 20;
+  const std::size_t state_size = settings.endpoint.max_application_state_size;
+  const std::size_t output_size = settings.server.max_queued_output_size;
+  for (const char* key : {"max_application_state_size", "max_queued_output_size"}) {
+    if (const auto value = table.find(key); value && state_size + output_size > kMaxHandoffStateSize) {
+      value->fail(fmt::format(
+          "is too large: max_application_state_size={} plus max_queued_output_size={} must be at most {}",
+          state_size, output_size, kMaxHandoffStateSize));
+    }
+  }
   if (const auto value = table.find("verify_order_bodies"))
     settings.should_verify_order_bodies = value->as_bool();
   if (const auto value = table.find("account_state")) settings.has_account_state = value->as_bool();

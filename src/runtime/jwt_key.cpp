@@ -11,6 +11,7 @@ namespace hst::runtime {
 namespace {
 
 constexpr int kMinRsaBitCount = 2048;
+constexpr std::string_view kPemBegin = "-----BEGIN ";
 
 // Returns the parameter `name` of `key` in big-endian order, padded to `min_size` bytes.
 Bytes read_key_integer(const EVP_PKEY& key, const char* name, int min_size = 0) {
@@ -59,18 +60,23 @@ JwtKey::JwtKey(const std::string& pem) {
   if (type == EVP_PKEY_RSA) {
     key_.reset(convert_rsa_key(*key), cjose_jwk_release);
     algorithm_ = CJOSE_HDR_ALG_RS256;
+    signature_size_ = EVP_PKEY_get_size(key.get());
   } else if (type == EVP_PKEY_EC) {
     key_.reset(convert_ec_key(*key), cjose_jwk_release);
     algorithm_ = EVP_PKEY_get_bits(key.get()) == 256 ? CJOSE_HDR_ALG_ES256 : CJOSE_HDR_ALG_ES384;
+    signature_size_ = 2 * EVP_PKEY_get_bits(key.get()) / 8;
   }
-  if (!key_) {
+  // OpenSSL reads one key, and ignores every other block.
+  if (!key_ || pem.find(kPemBegin) != pem.rfind(kPemBegin)) {
     throw_invalid_input(
         "jwt-keys.pem must have only PUBLIC KEY blocks: P-256, P-384, or RSA of at least {} bits",
         kMinRsaBitCount);
   }
 }
 
-bool JwtKey::check_signature(cjose_jws_t& token) const {
+bool JwtKey::check_signature(cjose_jws_t& token, std::size_t signature_size) const {
+  // RFC 7518, section 3.4. cjose splits an ECDSA signature of any size in half.
+  if (signature_size != signature_size_) return false;
   const char* algorithm = cjose_header_get(cjose_jws_get_protected(&token), CJOSE_HDR_ALG, nullptr);
   const bool is_valid =
       algorithm != nullptr && algorithm == algorithm_ && cjose_jws_verify(&token, key_.get(), nullptr);

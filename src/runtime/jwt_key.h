@@ -15,12 +15,14 @@ class JwtKey {
   // Throws Error unless `pem` has a key of those types.
   explicit JwtKey(const std::string& pem);
 
-  // Returns false if the header of `token` names another algorithm than the key's.
-  bool check_signature(cjose_jws_t& token) const;
+  // Returns false if the header of `token` names another algorithm than the key's. `signature_size` is the
+  // decoded size of the token's signature.
+  bool check_signature(cjose_jws_t& token, std::size_t signature_size) const;
 
  private:
   std::shared_ptr<cjose_jwk_t> key_;
   std::string_view algorithm_;
+  std::size_t signature_size_ = 0;
 };
 
 }  // namespace hst::runtime

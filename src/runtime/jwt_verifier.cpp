@@ -1,5 +1,6 @@
 #include "runtime/jwt_verifier.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <jansson.h>
 
@@ -33,13 +34,17 @@ AuthenticationResult JwtVerifier::verify_token(const std::string& token,
                                                std::chrono::system_clock::time_point now) const try {
   const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> parsed{
       cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release};
-  if (!parsed || token.ends_with('.')) return make_rejection("is not a signed JSON Web Token");
+  std::string signature;
+  if (!parsed || !absl::WebSafeBase64Unescape(token.substr(token.rfind('.') + 1), &signature) ||
+      signature.empty())
+    return make_rejection("is not a signed JSON Web Token");
   // RFC 7515, section 4.1.11. cjose leaves this check to its caller, and HST supports no extension.
   if (json_object_get(cjose_jws_get_protected(parsed.get()), "crit") != nullptr)
     return make_rejection("has a \"crit\" header, which requires an unsupported extension");
   std::uint8_t* payload = nullptr;
   std::size_t payload_size = 0;
-  if (std::ranges::none_of(keys_, [&](const JwtKey& key) { return key.check_signature(*parsed); }) ||
+  if (std::ranges::none_of(
+          keys_, [&](const JwtKey& key) { return key.check_signature(*parsed, signature.size()); }) ||
       !cjose_jws_get_plaintext(parsed.get(), &payload, &payload_size, nullptr))
     return make_rejection("has no valid signature from a key in jwt-keys.pem");
 

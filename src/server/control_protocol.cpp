@@ -113,7 +113,13 @@ Variant make_alternative(std::size_t index, std::index_sequence<Indexes...>) {
 template <typename Message>
 Message decode_message(std::string_view line, TypeNames type_names) try {
   using Variant = typename Message::Body;
-  const Json object = Json::parse(line);
+  // Copying and printing a value are recursive.
+  constexpr int kMaxNestingDepth = 32;
+  const Json object = Json::parse(line, [](int depth, Json::parse_event_t, const Json&) {
+    if (depth > kMaxNestingDepth)
+      throw_invalid_input("a control message is nested more than {} levels deep", int{kMaxNestingDepth});
+    return true;
+  });
   const auto type_name = object.at("type").get<std::string>();
   const auto type = std::ranges::find(type_names, type_name);
   if (type == type_names.end()) throw_invalid_input("unknown control message type {:.100?}", type_name);

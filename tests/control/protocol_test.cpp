@@ -35,6 +35,12 @@ TEST(ControlProtocolTest, RejectsInvalidRequests) {
   }
 }
 
+TEST(ControlProtocolTest, RejectsADeeplyNestedField) {
+  const std::string value = std::string(200'000, '[') + std::string(200'000, ']');
+  EXPECT_THROW(decode_control_request(R"({"id": 1, "type": "move", "policy": {"timeout": )" + value + "}}"),
+               Error);
+}
+
 TEST(ControlProtocolTest, OnlyTheOperatorCertificateIsAuthorized) {
   EXPECT_TRUE(is_operator({PeerRole::kClient, "operator"}));
   EXPECT_FALSE(is_operator({PeerRole::kClient, "alice"}));

@@ -75,17 +75,14 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
     def sign_text(self, text: str, key_file: str = "provider.key") -> str:
         return f"{text}.{encode_base64(self.run_openssl(f'dgst -sha256 -sign {key_file}', text.encode()))}"
 
-    def sign_ecdsa_token(self, bit_count: int) -> str:
+    def sign_ecdsa_token(self, bit_count: int, padding_size: int = 0, suffix: bytes = b"") -> str:
         text = encode_unsigned_token(f"ES{bit_count}", {"typ": "at+jwt", "kid": "1"}, aud="venue")
         signature = self.run_openssl(f"dgst -sha{bit_count} -sign p{bit_count}.key", text.encode())
         integers = re.findall(
             r":([0-9A-F]{32,})", self.run_openssl("asn1parse -inform DER", signature).decode()
         )
-        return (
-            text
-            + "."
-            + encode_base64(b"".join(int(integer, 16).to_bytes(bit_count // 8) for integer in integers))
-        )
+        signature = b"".join(int(integer, 16).to_bytes(bit_count // 8 + padding_size) for integer in integers)
+        return f"{text}.{encode_base64(signature + suffix)}"
 
     def connect_with_token(self, token: str, expected_status: int = 0) -> str:
         (self.credentials / "token").write_text(token)
@@ -135,6 +132,8 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
             (self.sign_token() + ".e30", "not a signed JSON Web Token"),
             ("..a", "not a signed JSON Web Token"),
             ("W10.e30.e30", "not a signed JSON Web Token"),
+            (self.sign_ecdsa_token(256, padding_size=1), "no valid signature"),
+            (self.sign_ecdsa_token(384, suffix=b"\0"), "no valid signature"),
             (self.sign_token("other.key"), "no valid signature"),
             (self.sign_token(exp=time.time() - 1), "has expired"),
             (self.sign_token(exp=None), "'exp' not found"),
