@@ -14,10 +14,12 @@ int run_node(const runtime::NodeOptions& options, const ApplicationFactory& fact
   set_log_source(options.name);
   const BackgroundLogging background_logging;
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then gives an error message, as a full disk does.
-  std::optional<runtime::NodeProcess> node{std::in_place, options, factory};
+  const auto signals = std::make_shared<SignalPipe>(std::vector{SIGINT, SIGTERM, SIGHUP});
+  runtime::NodeConfiguration configuration{options};
+  std::optional<runtime::NodeProcess> node{std::in_place, options, factory, configuration, signals};
   runtime::notify_readiness();
   std::cout << "ready" << std::endl;
-  while (!node->run_until_stopped()) node.emplace(options, factory);
+  while (!node->run_until_stopped()) node.emplace(options, factory, configuration, signals);
   return kExitSuccess;
 }
 

@@ -45,9 +45,17 @@ const ClusterNode& require_resolved_addresses(const ClusterNode& node) {
 
 }  // namespace
 
-NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory)
-    : cluster_(load_cluster_file(options.cluster_file)),
-      self_(require_resolved_addresses(cluster_.get_node(options.name))),
+NodeConfiguration::NodeConfiguration(const NodeOptions& options)
+    : cluster(load_cluster_file(options.cluster_file)),
+      credentials(cluster, require_resolved_addresses(cluster.get_node(options.name))),
+      status_secret(load_status_secret(cluster, options.name)) {}
+
+NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory,
+                         NodeConfiguration& configuration, std::shared_ptr<SignalPipe> signals)
+    : signal_watcher_(std::move(signals), loop_, [this](int signal) { handle_signal(signal); }),
+      configuration_(configuration),
+      cluster_(configuration.cluster),
+      self_(cluster_.get_node(options.name)),
       directory_(
           loop_, cluster_, self_.log_directory / "directory-view.toml",
           [this] { server_->set_directory(directory_.get_directory().get_state()); }, &self_) {
@@ -58,7 +66,7 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
     auto file_system = make_posix_file_system(self_.log_directory, options.log_archive_directory);
     for (const FileSystemWrapper& wrapper : file_system_wrappers_)
       file_system = wrapper(std::move(file_system));
-    log_.emplace(cluster_.settings, self_, load_status_secret(cluster_, self_.name),
+    log_.emplace(cluster_.settings, self_, configuration_.status_secret,
                  directory_.get_directory().get_state(), std::move(file_system));
   }
   server_.emplace(make_server_config(options), *application_);
@@ -69,6 +77,7 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
 
 bool NodeProcess::run_until_stopped() try {
   loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); });
+  if (std::exchange(configuration_.pending_reload_count, 0) > 0) handle_signal(SIGHUP);
   check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
@@ -85,7 +94,16 @@ bool NodeProcess::run_until_stopped() try {
   log_error("the log cannot continue; dropping all connections and starting a new one",
             {{"reason", error.what()}});
   if (server_) server_->abandon_sessions();
+  save_members();
   return false;
+}
+
+void NodeProcess::save_members() {
+  std::vector<ClusterNode>& nodes = configuration_.cluster.nodes =
+      directory_.get_directory().get_state().members;
+  // Only the cluster file's entry has this node's local settings.
+  const auto entry = std::ranges::find(nodes, self_.name, &ClusterNode::name);
+  (entry == nodes.end() ? nodes.emplace_back() : *entry) = self_;
 }
 
 SocketStatistics NodeProcess::get_socket_statistics() const {
@@ -122,7 +140,7 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
   endpoint.handshake_runner = std::bind_front(&HandshakeWorkers::try_run, &handshake_workers_);
-  endpoint.status_secret = load_status_secret(cluster_, self_.name);
+  endpoint.status_secret = configuration_.status_secret;
   if (!options.trace_file.empty()) endpoint.trace_callback = open_trace_file(options.trace_file, self_.name);
   if (!options.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options.key_log_file);
   if (log_) log_->configure_server(config);
@@ -152,7 +170,13 @@ void NodeProcess::bind_sockets() {
 
 void NodeProcess::handle_signal(int signal) {
   if (signal != SIGINT) directory_.refresh_addresses();
-  if (signal == SIGHUP) return credentials_worker_.post_task([this] { reload_credentials(); });
+  if (signal == SIGHUP) {
+    ++configuration_.pending_reload_count;
+    return credentials_worker_.post_task([this] {
+      reload_credentials();
+      loop_.post([this] { --configuration_.pending_reload_count; });
+    });
+  }
   is_stopping_ = true;
   if (signal == SIGINT) return server_->close_connections();
   must_move_connections_ = true;

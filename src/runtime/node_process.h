@@ -10,11 +10,24 @@
 
 namespace hst::runtime {
 
+// What a node reads from files at its start. Each later incarnation in the process takes it from the previous
+// one, because the files may have become invalid.
+struct NodeConfiguration {
+  // Throws Error.
+  explicit NodeConfiguration(const NodeOptions& options);
+
+  ClusterConfig cluster;
+  NodeCredentials credentials;
+  Secret status_secret;
+  std::size_t pending_reload_count = 0;  // The SIGHUPs whose credentials are not in use or refused yet.
+};
+
 // Connects a Server to sockets, files and signals.
 class NodeProcess final : private Runtime {
  public:
-  // Recovers the log and binds the sockets. Throws Error.
-  NodeProcess(const NodeOptions& options, const ApplicationFactory& factory);
+  // Recovers the log and binds the sockets. Throws Error. It keeps `configuration` current for its successor.
+  NodeProcess(const NodeOptions& options, const ApplicationFactory& factory, NodeConfiguration& configuration,
+              std::shared_ptr<SignalPipe> signals);
 
   // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
   // leaves a connection. Returns false if the node needs a new incarnation, which is a new NodeProcess.
@@ -35,6 +48,7 @@ class NodeProcess final : private Runtime {
   void bind_sockets();
   void handle_signal(int signal);
   void reload_credentials();
+  void save_members();
   std::string format_metrics();
   std::optional<std::string> find_unreadiness() const;
   bool is_certificate_expired() const;
@@ -43,11 +57,11 @@ class NodeProcess final : private Runtime {
   void trim_heap();
 
   EventLoop loop_;
-  SignalWatcher signal_watcher_{
-      loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int signal) { handle_signal(signal); }};
+  SignalWatcher signal_watcher_;
+  NodeConfiguration& configuration_;
   const ClusterConfig cluster_;
   const ClusterNode& self_;
-  NodeCredentials credentials_{cluster_, self_};
+  NodeCredentials& credentials_ = configuration_.credentials;
   TokenAuthenticator token_authenticator_{credentials_};
   DirectoryWatcher directory_;
   std::unique_ptr<Application> application_;

@@ -115,8 +115,9 @@ void set_log_source(std::string_view source) {
 }
 
 BackgroundLogging::BackgroundLogging() {
+  // A terminal polls as writable while it has room for only part of a line.
   struct stat status{};
-  if (fstat(STDERR_FILENO, &status) != 0 || !S_ISREG(status.st_mode)) return;
+  if (fstat(STDERR_FILENO, &status) != 0 || (!S_ISREG(status.st_mode) && isatty(STDERR_FILENO) == 0)) return;
   const std::scoped_lock lock{get_process_log().mutex};
   get_process_log().sink->background_writer.emplace(
       OwnedDescriptor{fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0)});

@@ -40,7 +40,8 @@ void write_log(LogLevel level, const char* message, LogFields fields);
 // Like log_info(), without the rate limit. Only for lines that an authenticated operator causes.
 void write_audit_log(const char* message, LogFields fields);
 
-// While it exists and stderr is a file, another thread writes the lines, so that no caller waits for a disk.
+// While it exists and stderr is a file or a terminal, another thread writes the lines, so that no caller
+// waits.
 class BackgroundLogging {
  public:
   BackgroundLogging();

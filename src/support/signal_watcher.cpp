@@ -21,18 +21,11 @@ void forward_signal(int signal) {
 
 }  // namespace
 
-SignalWatcher::SignalWatcher(EventLoop& loop, std::vector<int> signals, std::function<void(int)> callback)
-    : loop_(loop), signals_(std::move(signals)) {
+SignalPipe::SignalPipe(std::vector<int> signals) : signals_(std::move(signals)) {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) throw_from_errno("cannot create a signal pipe");
   read_end_ = OwnedDescriptor{pipe_ends[0]};
   write_end_ = OwnedDescriptor{pipe_ends[1]};
-  loop_.watch_descriptor(read_end_.get(), {.is_readable = true},
-                         [this, callback = std::move(callback)](Readiness) {
-                           int signal = 0;
-                           if (read(read_end_.get(), &signal, sizeof signal) == sizeof signal)
-                             callback(signal);
-                         });
   for (const int signal : signals_) {
     pipe_by_signal.at(signal) = write_end_.get();
     struct sigaction action{};
@@ -42,9 +35,21 @@ SignalWatcher::SignalWatcher(EventLoop& loop, std::vector<int> signals, std::fun
   }
 }
 
-SignalWatcher::~SignalWatcher() {
+SignalPipe::~SignalPipe() {
   for (const int signal : signals_) std::signal(signal, SIG_DFL);
-  loop_.unwatch_descriptor(read_end_.get());
 }
+
+SignalWatcher::SignalWatcher(std::shared_ptr<SignalPipe> pipe, EventLoop& loop,
+                             std::function<void(int)> callback)
+    : loop_(loop), pipe_(std::move(pipe)) {
+  loop_.watch_descriptor(pipe_->get_descriptor(), {.is_readable = true},
+                         [this, callback = std::move(callback)](Readiness) {
+                           int signal = 0;
+                           if (read(pipe_->get_descriptor(), &signal, sizeof signal) == sizeof signal)
+                             callback(signal);
+                         });
+}
+
+SignalWatcher::~SignalWatcher() { loop_.unwatch_descriptor(pipe_->get_descriptor()); }
 
 }  // namespace hst

@@ -1,0 +1,1 @@
+"""Cases that show bugs on the unchanged programs, as separate processes."""
