@@ -141,7 +141,7 @@ std::vector<GenerationId> Catalog::discard_segments(const std::set<std::uint64_t
   return affected_generations;
 }
 
-Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
+Catalog::Expiry Catalog::expire_segment(std::uint64_t number, bool requires_consent) {
   const std::lock_guard lock(mutex_);
   Expiry expiry;
   if (!generations_.empty() && number >= checkpoint_segment_number_) return expiry;
@@ -149,12 +149,35 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number) {
     const std::optional<Extent> oldest = generation.extents.find_extent(generation.begin_index);
     if (oldest && oldest->location.segment_number <= number) expiry.blocking_generations.push_back(id);
   }
-  expiry.is_expired = expiry.blocking_generations.empty();
+  const auto has_consent = [&](const auto& entry) {
+    const Log& log = entry.second;
+    std::vector<Extent> extents;
+    log.closed_extents.copy_extents(number, number, extents);
+    return extents.empty() ||
+           extents.back().range.end <= std::max(log.consent_index, log.facts.expired_index);
+  };
+  expiry.is_expired =
+      expiry.blocking_generations.empty() && (!requires_consent || std::ranges::all_of(logs_, has_consent));
   if (!expiry.is_expired) return expiry;
   expired_segment_number_ = number;
   partly_expired_segment_numbers_.erase(number);
   remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
   return expiry;
+}
+
+void Catalog::set_consent_index(Incarnation log, std::uint64_t index) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.consent_index = index;
+}
+
+std::uint64_t Catalog::find_first_index_after(Incarnation log, std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  const auto state = logs_.find(log);
+  if (state == logs_.end() || number == UINT64_MAX) return UINT64_MAX;
+  std::uint64_t index = state->second.closed_extents.find_first_original_index(number + 1);
+  for (auto [entry, end] = find_generations(log); entry != end; ++entry)
+    index = std::min(index, entry->second.extents.find_first_original_index(number + 1));
+  return index;
 }
 
 LogItem Catalog::expire_prefix(const ExtentRun& run) {

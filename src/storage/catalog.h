@@ -74,8 +74,14 @@ class Catalog {
     bool is_expired = false;
     std::vector<GenerationId> blocking_generations;
   };
-  // Forgets the oldest segment, unless an open generation needs it.
-  Expiry expire_segment(std::uint64_t number);
+  // Forgets the oldest segment, unless an open generation needs it. With `requires_consent`, it also keeps
+  // one that has closed entries beyond the consent index of their log.
+  Expiry expire_segment(std::uint64_t number, bool requires_consent);
+  // By the other holders' clocks, the entries of `log` before `index` may expire for their age.
+  void set_consent_index(Incarnation log, std::uint64_t index);
+  // The first entry of `log` that its group, and not repair, has stored in a segment after `number`, or
+  // UINT64_MAX.
+  std::uint64_t find_first_index_after(Incarnation log, std::uint64_t number) const;
   // Forgets the first run of a log, whose segment remains. The result must be durable before compaction
   // removes those entries.
   LogItem expire_prefix(const ExtentRun& run);
@@ -138,6 +144,7 @@ class Catalog {
     SystemTime end_time;
     std::uint64_t removed_index =
         0;  // Of expire_prefix(). A checkpoint in progress may have earlier entries.
+    std::uint64_t consent_index = 0;
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 

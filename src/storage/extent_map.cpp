@@ -92,6 +92,13 @@ ExtentRun ExtentMap::find_first_run(std::uint64_t min_segment_number) const {
   return run;
 }
 
+std::uint64_t ExtentMap::find_first_original_index(std::uint64_t min_segment_number) const {
+  for (const auto& [begin_index, extent] : extents_) {
+    if (!extent.is_copy && extent.location.segment_number >= min_segment_number) return begin_index;
+  }
+  return UINT64_MAX;
+}
+
 void ExtentMap::copy_extents(std::uint64_t first_number, std::uint64_t last_number,
                              std::vector<Extent>& output) const {
   for (const auto& [begin_index, extent] : extents_) {

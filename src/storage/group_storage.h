@@ -62,6 +62,14 @@ class GroupStorage {
     return !log_.has_failed() && get_durable_position() < release_position_;
   }
   const Catalog& get_catalog() { return log_.get_catalog(); }
+  // For repair. The first entry of `log` that its group has stored here within retention_age, or UINT64_MAX.
+  std::uint64_t find_recent_index(Incarnation log) {
+    return get_catalog().find_first_index_after(log, log_.get_last_aged_number());
+  }
+  // For repair. Lets the entries of `log` before `index` expire for their age.
+  void set_consent_index(Incarnation log, std::uint64_t index) {
+    log_.get_catalog().set_consent_index(log, index);
+  }
   // For repair. See ExpiryMark::due_time.
   SystemTime get_expiry_time() const { return log_.get_expiry_time(); }
   const std::string& get_node_name() const { return node_name_; }

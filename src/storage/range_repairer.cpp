@@ -23,6 +23,11 @@ bool has_missing_prefix(const LogDescription& log) {
   return log.expired_index < (log.ranges.empty() ? log.end_index : log.ranges.front().begin);
 }
 
+template <typename Trailer>
+Trailer decode_trailer(ByteView& input) {
+  return std::get<Trailer>(core::decode_tagged_message<std::variant<Trailer>>(input).value_or(Trailer{}));
+}
+
 bool is_request(const RepairMessage& message) {
   return std::holds_alternative<InventoryRequest>(message) || std::holds_alternative<CopyRequest>(message);
 }
@@ -45,8 +50,7 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
 void RangeRepairer::handle_message(const std::string& node_name, ByteView message, TimePoint now) {
   auto decoded = core::decode_tagged_message<RepairMessage>(message);
   if (!decoded || (storage_.get_failure() && is_request(*decoded))) return;
-  const auto trailer = core::decode_tagged_message<std::variant<InventoryTrailer>>(message);
-  const SystemTime expiry_time = trailer ? std::get<InventoryTrailer>(*trailer).expiry_time : SystemTime{};
+  const SystemTime expiry_time = decode_trailer<InventoryTrailer>(message).expiry_time;
   std::visit(Overloaded{[&](InventoryRequest& request) {
                           discard_early_expiry(request.logs, expiry_time, storage_.get_time());
                           for (const LogDescription& log : request.logs)
@@ -55,7 +59,7 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
                         },
                         [&](InventoryReply& reply) {
                           discard_early_expiry(reply.logs, expiry_time, storage_.get_time());
-                          handle_reply(node_name, reply);
+                          handle_reply(node_name, reply, decode_trailer<AgeTrailer>(message));
                         },
                         [&](const CopyRequest& request) { receiver_.store_copy(node_name, request, now); },
                         [&](const CopyConfirmation& confirmation) {
@@ -161,22 +165,27 @@ bool RangeRepairer::has_cluster_changed_recently() const {
 
 void RangeRepairer::answer_request(const std::string& node_name, const InventoryRequest& request) {
   InventoryReply reply{request.round};
+  AgeTrailer age_trailer;
   for (LogDescription& own : storage_.get_catalog().list_logs()) {
     const auto other = std::ranges::find(request.logs, own.log, &LogDescription::log);
     if (other == request.logs.end()) continue;
     learn_facts(own, *other);
+    age_trailer.recent_indexes.push_back(storage_.find_recent_index(own.log));
     reply.logs.push_back(std::move(own));
   }
-  send_message(host_, node_name, reply, InventoryTrailer{storage_.get_expiry_time()});
+  send_message(host_, node_name, reply, InventoryTrailer{storage_.get_expiry_time()}, age_trailer);
 }
 
-void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply) {
+void RangeRepairer::handle_reply(const std::string& node_name, const InventoryReply& reply,
+                                 const AgeTrailer& trailer) {
   const auto entry = peers_.find(node_name);
   if (!round_logs_ || reply.round != round_ || entry == peers_.end() ||
       entry->second.pending_reply_count == 0)
     return;
   Peer& peer = entry->second;
   for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
+  for (std::size_t index = 0; index < std::min(reply.logs.size(), trailer.recent_indexes.size()); ++index)
+    peer.recent_indexes[reply.logs[index].log] = trailer.recent_indexes[index];
   --pending_reply_count_;
   if (--peer.pending_reply_count > 0) return;
   peer.silence_start.reset();
@@ -267,6 +276,7 @@ void RangeRepairer::start_round(TimePoint now) {
   for (const auto& [name, messages] : requests) {
     Peer& peer = peers_[name];
     if (!peer.silence_start) peer.silence_start = now;
+    peer.recent_indexes.clear();
     peer.pending_reply_count = messages.size();
     pending_reply_count_ += messages.size();
     for (const InventoryRequest& message : messages)
@@ -308,6 +318,7 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
   }
   const std::vector<Holder> holders = list_holders(log, now);
   const RepairPlan plan = plan_repair(holders, begin_index, host_.get_failure_domains());
+  storage_.set_consent_index(log.log, find_consent_index(holders, begin_index, host_.get_failure_domains()));
 
   LogState& state = log_states_[log.log];
   state.is_under_replicated = false;
@@ -348,6 +359,8 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
     const auto reply = peer.logs.find(log.log);
     if (!peer.silence_start && reply != peer.logs.end()) {
       holders.push_back(make_holder(name, reply->second));
+      const auto recent = peer.recent_indexes.find(log.log);
+      holders.back().recent_index = recent == peer.recent_indexes.end() ? UINT64_MAX : recent->second;
     } else if (host_.get_membership(name) == Membership::kServing &&
                std::ranges::count(log.holder_names, name) > 0 &&
                now - peer.silence_start.value_or(now) < config_.repair_delay) {

@@ -38,7 +38,8 @@ class RangeRepairer {
     std::optional<TimePoint> silence_start;  // Of the first request since its last reply.
     std::size_t pending_reply_count = 0;     // In the current round.
     std::map<Incarnation, LogDescription> reply;
-    std::map<Incarnation, LogDescription> logs;  // Its last complete reply.
+    std::map<Incarnation, std::uint64_t> recent_indexes;  // From the AgeTrailers of the current round.
+    std::map<Incarnation, LogDescription> logs;           // Its last complete reply.
     std::map<Incarnation, std::uint64_t>
         examined_indexes;  // The end of this node's closed ranges at that time.
   };
@@ -53,7 +54,7 @@ class RangeRepairer {
   };
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
-  void handle_reply(const std::string& node_name, const InventoryReply& reply);
+  void handle_reply(const std::string& node_name, const InventoryReply& reply, const AgeTrailer& trailer);
   void learn_facts(const LogDescription& own, const LogDescription& other);
   void detect_lost_copy(const std::string& node_name, const LogDescription& log, TimePoint now);
 

@@ -79,4 +79,22 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
   return plan;
 }
 
+std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
+                                 const FailureDomains& domains) {
+  const Holder& own = holders.front();
+  IndexSet recent_indexes;
+  recent_indexes.insert({own.indexes.empty() ? 0 : own.indexes.rbegin()->end, UINT64_MAX});
+  for (const Holder& holder : holders.subspan(1)) {
+    holder.indexes.visit_intersection({holder.recent_index, UINT64_MAX},
+                                      [&](const auto& range) { recent_indexes.insert(range); });
+  }
+  for (const Holder& holder : holders.subspan(1)) {
+    if (domains.share_domain(own.name, holder.name)) continue;
+    holder.indexes.visit_intersection({0, holder.recent_index},
+                                      [&](const auto& range) { recent_indexes.erase(range); });
+  }
+  recent_indexes.erase({0, begin_index});
+  return recent_indexes.empty() ? UINT64_MAX : recent_indexes.front().begin;
+}
+
 }  // namespace hst::storage

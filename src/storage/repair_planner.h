@@ -19,6 +19,7 @@ struct Holder {
   bool is_owner = false;  // It gets every entry of its log, also those that have enough copies.
   // The part of an absent holder's `indexes` that it has never reported.
   IndexSet presumed_indexes;
+  std::uint64_t recent_index = 0;  // As in AgeTrailer.
 };
 
 struct RepairPlan {
@@ -37,5 +38,10 @@ struct RepairPlan {
 // Plans for the closed entries from `begin_index` on of the first of `holders`, which is this node.
 RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_index,
                        const FailureDomains& domains);
+
+// The index before which this node may expire entries for their age. Its own clock may have been wrong, so an
+// entry stays while another holder calls it recent or is absent, unless one in another domain calls it old.
+std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
+                                 const FailureDomains& domains);
 
 }  // namespace hst::storage

@@ -78,6 +78,13 @@ struct InventoryTrailer {
   HST_WIRE_FIELDS(expiry_time)
 };
 
+// It follows the InventoryTrailer of a reply. Earlier releases send none, and so object to no expiry.
+struct AgeTrailer {
+  static constexpr std::uint8_t kType = 6;
+  std::vector<std::uint64_t> recent_indexes;  // GroupStorage::find_recent_index() for each of `logs`.
+  HST_WIRE_FIELDS(recent_indexes)
+};
+
 void send_message(RepairHost& host, const std::string& node_name, const auto&... parts) {
   Bytes bytes;
   (core::append_tagged_message(bytes, parts), ...);

@@ -74,17 +74,26 @@ std::optional<SegmentSummary> Retention::replace_segment(std::uint64_t number, c
 
 Retention::Result Retention::expire_segments() {
   const auto lock = lock_segments();
+  if (max_age_ != Duration::max()) {
+    const auto recent =
+        std::ranges::find_if_not(segments_, [&](const auto& segment) { return is_too_old(segment); });
+    last_aged_number_ = recent == segments_.begin() ? 0 : std::prev(recent)->number;
+  }
   Result result;
   for (; is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();
-    if (mark_ && has_excess_segments()) {
+    const bool is_due_by_size = has_excess_segments();
+    if (mark_ && is_due_by_size) {
       expire_older_entries(result);
       if (!result.shrinkable_segments.empty()) break;
     }
     // Before the catalog reports the expiry.
+    const SystemTime previous_expiry_time = expiry_time_;
     if (mark_ && is_too_old(segment))
       expiry_time_ = std::max(expiry_time_.load(), segment.last_write_time + max_age_);
-    if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number); !expiry.is_expired) {
+    if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number, mark_ && !is_due_by_size);
+        !expiry.is_expired) {
+      expiry_time_ = previous_expiry_time;
       result.blocking_generations = std::move(expiry.blocking_generations);
       result.blocked_segment_number = segment.number;
       break;

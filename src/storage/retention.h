@@ -24,6 +24,8 @@ class Retention {
   std::uint64_t get_retained_size() const { return finished_size_ + active_size_ + index_size_; }
   bool has_excess_segments() const { return finished_size_ > 0 && get_retained_size() > max_size_; }
   SystemTime get_expiry_time() const { return expiry_time_; }
+  // The later segments do not exceed retention_age yet. UINT64_MAX without that setting.
+  std::uint64_t get_last_aged_number() const { return last_aged_number_; }
   // Of the last commit in the segments that this process has removed, or zero.
   SystemTime get_removed_commit_time() const { return removed_commit_time_; }
   std::uint64_t get_finished_size() const { return finished_size_; }
@@ -64,6 +66,7 @@ class Retention {
   std::optional<ExpiryMark> mark_;       // The worker's own.
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   std::atomic<SystemTime> removed_commit_time_;
+  std::atomic<std::uint64_t> last_aged_number_ = UINT64_MAX;
   std::uint64_t examined_segment_number_ = 0;  // The worker's own. See raise_oldest_write_time().
   // The next four are the worker's own.
   ExpiryOrder expiry_order_;

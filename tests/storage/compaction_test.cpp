@@ -218,6 +218,7 @@ TEST_F(CompactionTest, CompactionDoesNotPostponeExpiry) {
   advance_time(1s);
   ASSERT_LT(group->get_statistics().retained_size, 2 * config.segment_size);
   restart_storage();
+  group->set_consent_index(kLog, UINT64_MAX);
   advance_time(11min);
   EXPECT_THAT(get_source().list_logs().at(0).ranges, IsEmpty());
 }

@@ -186,6 +186,7 @@ TEST_F(GroupStorageTest, SegmentsThatExpireAfterTheLastCheckpointAreNoDamage) {
   write_closed_generation({kOtherLog, 1}, 0, std::string(40, 'x'), {"b", "a"});
   advance_time(40min);
   write_closed_generation({kOtherLog, 2}, 40, std::string(40, 'y'), {"b", "a"});
+  for (const Incarnation id : {kLog, kOtherLog}) group->set_consent_index(id, UINT64_MAX);
   advance_time(30min);
   ASSERT_EQ(get_source().list_logs().at(0).expired_index, 3);
   EXPECT_THAT(replay_text(disk).damage, IsEmpty());
@@ -199,6 +200,7 @@ TEST_F(GroupStorageTest, RetentionThatOvertakesAReaderIsNoDamage) {
   write_closed_generation(kFirst, 0, std::string(40, 'x'));
   advance_time(40min);
   write_closed_generation(kSecond, 40, std::string(40, 'y'));
+  group->set_consent_index(kLog, UINT64_MAX);
   bool has_read = false;
   const ReplaySummary summary = replay_delivery_log(disk, [&](const ReplayedRecord&) {
     if (!std::exchange(has_read, true)) advance_time(30min);

@@ -371,6 +371,26 @@ TEST_F(RepairTest, PartsAreCopiedOverALinkThatNeedsTwelveSecondsForEach) {
   EXPECT_EQ(messages.size(), 0) << "repeated parts still occupy the link";
 }
 
+TEST_F(RepairTest, CopiesWaitWhileAnOpenGenerationBlocksRetention) {
+  constexpr std::uint64_t kEntryCount = 100;
+  Node& node = nodes.at("a");
+  node.config = {.segment_size = 16 << 10, .retention_size = 64 << 10};
+  restart_with_empty_disk("a");
+  node.group->open_generation({kOtherLog, 1}, 0, {"a"});
+  node.append_each_byte({kOtherLog, 1}, 0, "x");
+  for (const char* name : {"b", "c"}) {
+    for (std::uint64_t index = kText.size(); index < kEntryCount; ++index)
+      nodes.at(name).group->append_copy({kLog, index}, index, view_entry(make_entry(std::string(4000, 'x'))));
+    nodes.at(name).group->flush_changes();
+  }
+  run_for(4s);
+  EXPECT_LE(node.group->get_statistics().retained_size,
+            node.config.retention_size + 3 * node.config.segment_size);
+  node.group->release_generation({kOtherLog, 1});
+  run_for(30s);
+  EXPECT_NE(node.read_text(kLog, kEntryCount - 1), "");
+}
+
 TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
   nodes.at("a").kill_process();
   nodes.at("a").config.retention_age = 5s;
@@ -394,6 +414,7 @@ TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
     }
     Node& node = nodes.at("a");
     node.disk.set_clock_offset(kRetentionAge + (is_clock_corrected ? 24h : 24h * 100));
+    node.group->set_consent_index(kLog, UINT64_MAX);  // As from holders of an earlier release.
     node.advance_time(8s);
     ASSERT_EQ(list_holders(), "bc");
     run_for(8s);
@@ -444,6 +465,30 @@ TEST_F(RepairTest, CopyStoredWhileTheClockWasBehindExpiresByTheTimeOfItsEntries)
   node.disk.set_clock_offset(kRetentionAge);
   node.advance_time(8s);
   EXPECT_EQ(list_holders("abcdefghx"), "bc");
+}
+
+// The entries' own times are old too, as if a were their owner.
+TEST_F(RepairTest, EntriesStoredWhileTheClockWasBehindStayUntilAnotherHolderCallsThemOld) {
+  constexpr std::chrono::days kRetentionAge{7};
+  for (auto& [name, node] : nodes) {
+    if (name != "a") node.disk.set_clock_offset(kRetentionAge + 24h);
+    node.config.retention_age = kRetentionAge;
+    restart_with_empty_disk(name);
+  }
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  Node& node = nodes.at("a");
+  node.kill_process();
+  node.disk.set_clock_offset(kRetentionAge + 24h);
+  node.start_process();
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "abc");
+  EXPECT_EQ(recover_expired_index("b"), 0);
+
+  nodes.at("b").disk.set_clock_offset(2 * kRetentionAge + 48h);
+  node.disk.set_clock_offset(2 * kRetentionAge + 48h);
+  nodes.at("c").kill_process();
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "");
 }
 
 TEST_F(RepairTest, DeletedFirstSegmentsAreRestored) {
