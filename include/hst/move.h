@@ -40,6 +40,8 @@ struct MoveProgress {
   std::vector<UnmovedConnection> unmoved;
   std::uint64_t lost_count = 0;  // Failed before they moved, or closed by a shutdown or a buffer limit.
   std::vector<UnmovedConnection> lost;
+  // A drain has left orders on the node without replacing that copy: with replica_count = 1, or --keep-logs.
+  bool has_uncopied_logs = false;
 };
 
 enum class MoveCause : std::uint8_t {

@@ -76,6 +76,13 @@ struct OrphanedLogStatus {
   bool has_quorum = false;               // If not, final offsets are pending: see force_recovery().
 };
 
+// A process whose copies of closed generations the reporting node counts.
+struct CopyHolderStatus {
+  std::string name;
+  Incarnation incarnation;
+  Incarnation log;  // One of the logs that it has confirmed.
+};
+
 struct ReplicationStatus {
   Incarnation log;
   std::uint64_t generation = 0;          // Zero until the node has found its first members.
@@ -89,11 +96,14 @@ struct ReplicationStatus {
   std::vector<Incarnation> under_replicated_logs;
   std::uint64_t election_count = 0;       // Elections that this process has won.
   std::uint64_t member_change_count = 0;  // Of this node's log.
-  std::size_t failure_domain_count = 0;   // Of the current `members`.
+  // Of the current `members`. At most 2 if the loss of one domain would leave them without a quorum.
+  std::size_t failure_domain_count = 0;
+  std::vector<CopyHolderStatus> copy_holders;
 };
 
 // Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log
-// whose owner has not noticed the restart of a member yet.
+// whose owner has not noticed the restart of a member yet, and one log for each unnoticed restart of a
+// holder.
 std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& statuses);
 
 // Performs no I/O itself: it uses the Endpoint's peer links and the LogFileSystem's workers, and takes its
@@ -114,7 +124,7 @@ class ReplicatedLog final : public ReplicatedStore {
   // LogNode::is_draining of this node has the same effect as kDraining.
   void set_node_state(LogNodeState state);
   // Whether this node has given up every account, membership and closed generation that another node can
-  // take.
+  // take, and a serving node has each of its closed entries.
   bool is_drained() const;
   // How many copies of this node's closed entries other nodes still need. A drain lowers it.
   std::uint64_t count_missing_copies() const;

@@ -178,7 +178,7 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
   nodes_.get_controller().drain_nodes(
       scenario_.get_node_names(drain.nodes),
       {.targets = scenario_.get_node_names(drain.targets), .duration = drain.duration},
-      track_operation(event_index, finish_drain));
+      track_operation(event_index, finish_drain), /*keeps_logs=*/!context_.data.is_replicated());
 }
 
 void NodeEvents::apply_clone(std::size_t event_index, const scenario::Clone& clone) {

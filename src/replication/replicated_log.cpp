@@ -12,6 +12,7 @@
 #include "replication/departure.h"
 #include "replication/drain_witness.h"
 #include "replication/log_locator.h"
+#include "replication/member_lag_monitor.h"
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
@@ -34,6 +35,13 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
           "member_timeout, seal_timeout and answer_retention must be positive");
   return config;
+}
+
+bool can_commit_without_any_domain(const storage::FailureDomains& domains, const Group& group) {
+  return std::ranges::all_of(group.get_generation().members, [&](const Member& lost_member) {
+    return group.has_usable_quorum(
+        [&](const Peer& peer) { return !domains.share_domain(peer.get_name(), lost_member.name); });
+  });
 }
 
 OrphanedLogStatus get_orphan_status(const HeldLog& log) {
@@ -82,6 +90,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         publish_health();
         drain_witness.observe_peers(context.peers);
         serve_rewrite_requests();
+        check_copies();
         locator.run_tick();
       }
       if (is_tick) sessions.run_tick();
@@ -105,6 +114,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   ResumeCoordinator resumes{context, registry, owner};
   AccountService accounts{context, registry, owner};
   SessionCloser sessions{context, registry, owner};
+  MemberLagMonitor lag_monitor{context.config.member_timeout};
   RepairAdapter repair_adapter{context, selector};
   std::optional<storage::RangeRepairer> repairer;
   LogGroup initial_group;
@@ -122,6 +132,14 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     context.peers.set_local_health(
         {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
          is_sync_hanging || context.storage.get_failure().has_value()});
+  }
+
+  void check_copies() {
+    const TimePoint now = context.schedule.get_time();
+    repairer->check_holder_processes(now);
+    // A lagging member can miss whole generations.
+    if (const HeldLog* log = owner.find_log(); log && lag_monitor.observe_members(*log, now))
+      repairer->handle_cluster_change(now);
   }
 
   void serve_rewrite_requests() {
@@ -206,12 +224,18 @@ std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& st
   for (const ReplicationStatus& status : statuses) {
     if (!status.members.empty()) incarnations[status.members.front().name] = status.log;
   }
+  const auto is_replaced = [&](const auto& process) {
+    const auto actual = incarnations.find(process.name);
+    return actual != incarnations.end() && actual->second != process.incarnation;
+  };
   std::set<Incarnation> logs;
   for (const ReplicationStatus& status : statuses) {
     logs.insert(status.under_replicated_logs.begin(), status.under_replicated_logs.end());
     for (const LogMemberStatus& member : status.members) {
-      const auto actual = incarnations.find(member.name);
-      if (actual != incarnations.end() && actual->second != member.incarnation) logs.insert(status.log);
+      if (is_replaced(member)) logs.insert(status.log);
+    }
+    for (const CopyHolderStatus& holder : status.copy_holders) {
+      if (is_replaced(holder)) logs.insert(holder.log);
     }
   }
   return logs.size();
@@ -239,11 +263,16 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 
 bool ReplicatedLog::is_drained() const {
   const Implementation& self = *implementation_;
+  // Its seal may need this node's disk.
+  const HeldLog* log = self.owner.find_log();
+  const bool is_own_log_blocked =
+      log && !log->get_table().is_sealed() && !log->get_group().has_usable_quorum();
   return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
          self.owner.is_vote_settled() &&
          (self.repair_adapter.get_membership(self.context.config.node_name) ==
               storage::Membership::kServing ||
-          self.repairer->list_under_replicated_logs().empty());
+          (!is_own_log_blocked && !self.context.storage.has_pending_release() &&
+           self.repairer->list_under_replicated_logs().empty()));
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
@@ -302,6 +331,8 @@ ReplicationStatus ReplicatedLog::get_status() const {
   std::set<Incarnation> under_replicated_logs;
   if (self.repairer) {
     for (const Incarnation id : self.repairer->list_under_replicated_logs()) under_replicated_logs.insert(id);
+    for (const auto& [holder, id] : self.repairer->list_confirmations())
+      status.copy_holders.push_back({holder.first, holder.second, id});
   }
   std::vector<std::string> current_names;
   for (const LogMemberStatus& member : status.members) {
@@ -311,6 +342,11 @@ ReplicationStatus ReplicatedLog::get_status() const {
   if (current_names.size() < status.members.size() ||
       status.failure_domain_count < self.context.domains.get_target_count()) {
     under_replicated_logs.insert(status.log);
+  }
+  if (const HeldLog* log = self.owner.find_log()) {
+    if (self.lag_monitor.has_lagging_member(*log)) under_replicated_logs.insert(status.log);
+    if (!can_commit_without_any_domain(self.context.domains, log->get_group()))
+      status.failure_domain_count = std::min<std::size_t>(status.failure_domain_count, 2);
   }
   for (const auto& [id, log] : self.registry.get_logs()) {
     if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;

@@ -120,7 +120,8 @@ class FaultInjector:
 
     async def drain_node(self, planned: PlannedFault) -> None:
         with self.record_fault("drain"):
-            is_drained = await self.cluster.move_connections("drain", self.node)
+            options = [] if self.cluster.record.settings.is_replicated else ["--keep-logs"]
+            is_drained = await self.cluster.move_connections("drain", self.node, *options)
             if is_drained and planned.kind == "drain_and_kill":
                 with self.record_fault("kill_drained"):
                     await self.cluster.stop_server(self.node)

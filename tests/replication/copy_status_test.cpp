@@ -1,0 +1,48 @@
+// The status counts only the copies that the holders' current processes have confirmed.
+#include "group_fixture.h"
+
+namespace hst::replication_test {
+namespace {
+
+TEST(CopyStatusTest, ClosedGenerationCountsAsUnderReplicatedBeforeItsHoldersNoticeARestart) {
+  GroupFixture group;
+  group.cluster.kill_node(0);
+  group.cluster.restart_node(0);
+  group.cluster.run_for(1min);
+  ASSERT_TRUE(group.wait_for_full_replication());
+  ReplicationStatus status = group.cluster.get_log(1).get_status();
+  status.members.resize(1);  // As if the two nodes shared no group any more.
+  EXPECT_EQ(count_under_replicated_logs({status, group.cluster.get_log(2).get_status()}), 0U);
+
+  const ReplicationStatus restarted_status{.log = Incarnation{1},
+                                           .members = {{.name = "2", .incarnation = Incarnation{1}}}};
+  EXPECT_EQ(count_under_replicated_logs({status, restarted_status}), 1U);
+}
+
+TEST(CopyStatusTest, ReturnedMemberCountsOnlyAfterItHasSyncedWhatItMissed) {
+  GroupFixture group;
+  const std::size_t member = group.members[2];
+  group.cluster.get_process(member).is_paused = true;
+  group.cluster.run_for(4s);
+  ASSERT_TRUE(group.commit_order(1s, 10'000));
+  group.cluster.run_for(500ms);
+  group.cluster.set_sync_delay(member, 300ms);
+  group.cluster.get_process(member).is_paused = false;
+  const ReplicatedLog& log = group.cluster.get_log(0);
+  ASSERT_TRUE(group.cluster.run_until([&] {
+    return std::ranges::count(log.get_status().under_replicated_logs, log.get_incarnation()) == 0;
+  }));
+  for (const LogMemberStatus& status : log.get_status().members) EXPECT_LT(status.lag_size, 10'000U);
+}
+
+TEST(CopyStatusTest, DomainWithHalfOfTheVotersLimitsTheDomainCount) {
+  for (const auto& [replica_count, expected_count] : {std::pair{3U, 3U}, {4U, 2U}, {5U, 3U}}) {
+    GroupFixture group({.node_count = 6, .replica_count = replica_count, .failure_domains = "abcabc"});
+    const ReplicationStatus status = group.cluster.get_log(0).get_status();
+    EXPECT_EQ(status.failure_domain_count, expected_count) << "replica_count=" << replica_count;
+    EXPECT_TRUE(status.under_replicated_logs.empty());
+  }
+}
+
+}  // namespace
+}  // namespace hst::replication_test
