@@ -30,7 +30,7 @@ hst_add_layer(endpoint hst_peer)
 hst_add_layer(client hst_endpoint)
 hst_add_layer(io hst_client Threads::Threads)
 hst_add_layer(storage hst_wire absl::strings Threads::Threads)
-hst_add_layer(replication hst_storage)
+hst_add_layer(replication hst_storage hst_crypto)
 hst_add_layer(feed hst_endpoint hst_replication)
 hst_add_layer(c_api hst_io hst_storage)
 

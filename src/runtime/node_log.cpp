@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
+
+#include "hst/log_origin.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -18,7 +21,7 @@ constexpr std::uint64_t kReservedCapacityPercent = 5;
 
 // Returns the name of the empty file that marks the directories of `node`. Its status secret is the one value
 // that survives every rotation of credentials and differs between clusters.
-std::string verify_log_owner(const LogFileSystem& file_system, const ClusterNode& node,
+std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node,
                              const Secret& status_secret) {
   constexpr std::string_view kPrefix = "owner-";
   constexpr std::size_t kFingerprintSize = 8;
@@ -27,14 +30,25 @@ std::string verify_log_owner(const LogFileSystem& file_system, const ClusterNode
   std::string expected_name =
       fmt::format("{}{:02x}", kPrefix, fmt::join(std::span(digest).first(kFingerprintSize), ""));
   if (std::error_code error; !is_directory(node.log_directory, error)) return expected_name;
-  for (const std::string& name : file_system.list_files()) {
-    if (!name.starts_with(kPrefix) || name == expected_name) continue;
+  const std::vector<std::string> names = file_system.list_files();
+  if (std::ranges::count(names, expected_name) > 0) return expected_name;
+  // Earlier releases wrote no such file.
+  const bool has_other_owner =
+      std::ranges::any_of(names, [&](const std::string& name) { return name.starts_with(kPrefix); });
+  const LogOrigin origin =
+      has_other_owner ? LogOrigin::kForeign : determine_log_origin(file_system, status_secret);
+  if (origin == LogOrigin::kForeign || origin == LogOrigin::kCopiesOnly) {
     throw Error(
         ErrorKind::kStorage,
-        fmt::format("log_directory {0} belongs to another cluster or node: it was not written with "
-                    "{1}.status-secret. Give {1} its own directory or an empty one. If only that secret "
-                    "was replaced, delete {0}/{2}",
-                    file_system.get_path(), node.name, name));
+        fmt::format("log_directory {0} {1} to another cluster or node: none of its logs was written with "
+                    "{2}.status-secret. Give {2} its own directory or an empty one. If this is its own, "
+                    "create the empty file {0}/{3}",
+                    file_system.get_path(), origin == LogOrigin::kForeign ? "belongs" : "may belong",
+                    node.name, expected_name));
+  }
+  if (origin == LogOrigin::kUnreplicated) {
+    log_warning("adopting a log_directory that an earlier release wrote with one copy; it names no cluster",
+                {{"path", file_system.get_path()}});
   }
   return expected_name;
 }

@@ -40,6 +40,19 @@ std::uint64_t select_max_segment_size(const DeliveryLogConfig& config, std::uint
                   kMinSegmentBlockCount * block_size);
 }
 
+// Only its log group can tell which entries of an open generation are committed. The first batch without
+// replication would discard those, and the accounts and tombstones with them.
+RecoveredLog recover_compatible_log(LogFileSystem& file_system, const DeliveryLogConfig& config,
+                                    Catalog& catalog, bool is_replicated) {
+  RecoveredLog recovered = recover_log(file_system, config, catalog);
+  if (is_replicated || recovered.generations.empty()) return recovered;
+  throw Error(
+      ErrorKind::kInvalidArgument,
+      fmt::format("delivery log: {} holds replicated logs, whose last orders and accounts a start with "
+                  "one copy would discard. Set replica_count to at least 2, or use an empty directory",
+                  file_system.get_path()));
+}
+
 }  // namespace
 
 PhysicalLog::Workers::~Workers() {
@@ -54,7 +67,7 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       data_kind_(cache ? BatchKind::kItems : BatchKind::kRecords),
       directory_lock_(file_system.lock_directory()),
       incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
-      recovered_(recover_log(file_system, config, catalog_)),
+      recovered_(recover_compatible_log(file_system, config, catalog_, /*is_replicated=*/cache != nullptr)),
       retention_(file_system, catalog_, config, /*is_replicated=*/cache != nullptr),
       preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
       queue_(data_kind_, cache ? kLazyDelay : Duration::zero()),

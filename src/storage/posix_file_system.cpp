@@ -173,13 +173,31 @@ std::vector<std::string> list_directory(const Path& path) {
 
 void sync_directory_at(const Path& path) { open_path(path, O_RDONLY | O_DIRECTORY)->sync_all(); }
 
-// A new directory survives a power loss only after its parent is synced.
-void create_durable_directories(const Path& path) {
+dev_t get_device_id(const Path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) throw_storage_error("stat", path);
+  return status.st_dev;
+}
+
+void create_missing_directories(const Path& path) {
   if (::access(path.c_str(), F_OK) == 0) return;
   const Path parent = path.has_parent_path() ? path.parent_path() : ".";
-  if (parent != path) create_durable_directories(parent);
+  if (parent != path) create_missing_directories(parent);
   if (::mkdir(path.c_str(), 0750) != 0 && errno != EEXIST) throw_storage_error("create", path);
-  sync_directory_at(parent);
+}
+
+// A directory survives a power loss only after its parent is synced, which the creator of an existing one may
+// not have done. No node has created a mount point, or an entry of a parent that it may not write.
+void create_durable_directories(const Path& path) {
+  create_missing_directories(path);
+  std::error_code error;
+  Path directory = std::filesystem::canonical(path, error);
+  if (error) throw_storage_error("resolve", path, error.value());
+  while (directory.has_relative_path() &&
+         get_device_id(directory) == get_device_id(directory.parent_path())) {
+    directory = directory.parent_path();
+    if (::access(directory.c_str(), R_OK | W_OK) == 0) sync_directory_at(directory);
+  }
 }
 
 class PosixFileSystem final : public LogFileSystem {

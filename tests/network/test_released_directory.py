@@ -54,3 +54,28 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
         self.assertRegex(
             await self.run_command("ctl", "--reply-timeout", "20s", "status"), "gateway-2 +drain"
         )
+
+    async def check_refusal(self, name: str, log_directory: pathlib.Path) -> None:
+        def read_files() -> dict[str, bytes]:
+            return {path.name: path.read_bytes() for path in log_directory.iterdir()}
+
+        expected_files = read_files()
+        errors = await self.run_command("node", "--name", name, expected_status=1)
+        self.assertIn("belongs to another cluster or node", errors)
+        self.assertEqual(read_files(), expected_files)
+
+    async def test_replicated_directory_of_another_cluster_is_refused(self) -> None:
+        await self.create_cluster()
+        shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
+        (self.directory / "replicated_cluster/logs").rename(self.directory / "logs")
+        for name in self.hosts:
+            await self.check_refusal(name, self.directory / "logs" / name)
+
+    async def test_replicated_directory_of_another_node_is_refused(self) -> None:
+        await self.create_cluster()
+        shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
+        self.cluster_file = self.directory / "replicated_cluster/cluster.toml"
+        log_directory = self.cluster_file.parent / "logs/gateway-0"
+        shutil.rmtree(log_directory)
+        log_directory.with_name("gateway-2").rename(log_directory)
+        await self.check_refusal("gateway-0", log_directory)

@@ -57,9 +57,10 @@ TEST_F(LogTest, DirectoryOfAnotherClusterIsRefused) {
   run_loop_until([&] { return !node.read_output().empty() || node.get_process().poll_exit(); });
   ASSERT_THAT(node.read_errors(), HasSubstr("belongs to another cluster or node"));
 
-  for (const auto& file : std::filesystem::directory_iterator(cluster_.get_node("gateway-0").log_directory)) {
-    if (node.read_errors().find("delete " + file.path().string()) != std::string::npos) remove(file.path());
-  }
+  const std::string errors = node.read_errors();
+  const std::string owner_file_name =
+      errors.substr(errors.rfind("owner-"), std::string_view("owner-0123456789abcdef").size());
+  write_file_atomically(cluster_.get_node("gateway-0").log_directory / owner_file_name, "", 0600);
   start_node("gateway-0");
 }
 
