@@ -189,16 +189,17 @@ void print_location(OutputFormat format, const Directory& placement, const std::
                     const OperationResult& result) {
   const ClusterNode* gateway = placement.find_gateway(account);
   const auto& overrides = placement.get_state().overrides;
-  const bool has_override = overrides.contains(account);
+  const auto override_entry = overrides.find(escape_account(account));
+  const bool has_override = override_entry != overrides.end();
   Output output{.json = {{"account", account},
                          {"placement", gateway != nullptr ? Json(gateway->name) : Json()},
-                         {"override", has_override ? Json(overrides.at(account)) : Json()},
+                         {"override", has_override ? Json(override_entry->second) : Json()},
                          {"is_revoked", placement.is_account_revoked(account)},
                          {"state_owner", Json()},
                          {"connections", Json::array()},
                          {"attempts", Json::array()}},
                 .text = fmt::format("placement={} override={}\n", gateway != nullptr ? gateway->name : "none",
-                                    has_override ? overrides.at(account) : "none")};
+                                    has_override ? override_entry->second : "none")};
   if (placement.is_account_revoked(account)) output.text += "the account is revoked\n";
   std::multimap<Duration, std::pair<std::string, PastAttempt>, std::greater<>> attempts_by_age;
   for (const auto& [name, reply] : result.replies) {

@@ -55,6 +55,7 @@ int CtlSession::show_status() {
 }
 
 int CtlSession::locate_account() {
+  controller_.require_stored_directory();
   const OperationResult result = query_nodes(controller_.get_node_names(), LocateRequest{get_account()});
   print_location(format_, controller_.get_directory(), get_account(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
@@ -122,7 +123,7 @@ int CtlSession::rebalance_connections() {
   if (options_.is_by_load) plan = plan_load_leveling(std::move(loads), options_.load_tolerance);
   if (!plan.empty() && !options_.is_dry_run) {
     DirectoryChange change;
-    for (const AccountMove& move : plan) change.overrides[move.load.account] = move.target;
+    for (const AccountMove& move : plan) change.overrides[escape_account(move.load.account)] = move.target;
     controller_.update_directory(change);
   }
   OperationResult result =
@@ -136,12 +137,14 @@ int CtlSession::clear_overrides() {
     throw_invalid_input("give either ACCOUNT or --all");
   DirectoryChange change;
   if (options_.should_clear_all) {
+    controller_.require_stored_directory();
     for (const auto& [account, gateway] : controller_.get_directory().get_state().overrides)
       change.overrides[account] = "";
   } else {
-    change.overrides[get_account()] = "";
+    change.overrides[escape_account(get_account())] = "";
   }
   controller_.update_directory(change);
+  if (controller_.has_unsaved_change()) return finish_command();
   print_count(format_, "remaining_override_count", controller_.get_directory().get_state().overrides.size());
   return finish_command();
 }
@@ -172,8 +175,7 @@ int CtlSession::set_revocation(bool is_revoked) {
   if (is_revoked &&
       entry == make_key_revocation(load_operator_credentials(cluster_)->get_identity().key_fingerprint))
     throw_invalid_input("this command uses that certificate; replace operator.pem first");
-  const DirectoryChange change{.revocations = {{entry, is_revoked}}};
-  controller_.update_directory(change);
+  const DirectoryChange change = controller_.update_directory({.revocations = {{entry, is_revoked}}});
   // Unlike other changes, it has failed unless every node confirms it.
   const OperationResult result = query_nodes(controller_.get_node_names(), UpdateDirectoryRequest{change});
   if (is_revoked && is_certificate) {

@@ -47,6 +47,8 @@ class ClusterController {
   ClusterController& operator=(const ClusterController&) = delete;
 
   const Directory& get_directory() const { return directory_; }
+  // Throws Error if etcd was unavailable, so that get_directory() lacks the marks, overrides and accounts.
+  void require_stored_directory() const;
   NodeNames get_node_names(std::optional<NodeRole> role = {}) const;
   // `callback` receives the partial result of an operation that moves connections.
   void set_progress_callback(Callback callback) { progress_callback_ = std::move(callback); }
@@ -75,8 +77,9 @@ class ClusterController {
   void rebalance_connections(const RebalanceRequest& request, const Callback& callback);
 
   // Saves `change`, which blocks, and sends it to every node ahead of later requests, because a node may not
-  // share the store. If the store fails, it logs an error and still sends the change.
-  void update_directory(const DirectoryChange& change);
+  // share the store. If the store fails, it logs an error and still sends the change. Returns `change` with
+  // its revision.
+  DirectoryChange update_directory(const DirectoryChange& change);
   // Sets the drain marks of the nodes that use the key of `identity`, and returns their names. A node that no
   // request has reached counts if `identity` has its name.
   NodeNames mark_certificate_users(const PeerIdentity& identity);
@@ -105,6 +108,7 @@ class ClusterController {
   EventLoop& loop_;
   std::unique_ptr<DirectoryStore> store_;
   Directory directory_;
+  bool has_stored_directory_;
   std::shared_ptr<ControlClient> client_;  // Posted callbacks hold weak references, to detect destruction.
   std::optional<std::set<std::string>> scope_;
   std::set<std::string> paused_nodes_;
@@ -112,7 +116,8 @@ class ClusterController {
   bool has_unsaved_change_ = false;
 };
 
-// Writes the node list of `cluster` to its etcd. Throws Error.
+// Writes the node list of `cluster` to its etcd, and with the first one the revocations of the directory
+// file. Throws Error.
 void publish_members(const ClusterConfig& cluster);
 
 }  // namespace hst

@@ -77,10 +77,13 @@ struct RecoverRequest {
   std::vector<std::string> running_nodes;  // Those that the operator reaches, and that have a working disk.
 };
 
+// Answered with RevocationList. It is the only request that a member's certificate may issue.
+struct RevocationsRequest {};
+
 struct ControlRequest {
-  using Body =
-      std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
-                   UpdateDirectoryRequest, RecoverRequest, ApplicationRequest, DisconnectRequest>;
+  using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
+                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest,
+                            DisconnectRequest, RevocationsRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -150,9 +153,14 @@ struct RecoveredLogs {
   std::vector<Incarnation> logs;  // Their seals are in progress.
 };
 
+struct RevocationList {
+  std::vector<std::string> entries;
+  bool is_complete = false;  // The node has compared it with other nodes' lists since its start.
+};
+
 struct ControlReply {
   using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress,
-                            ApplicationReply, RecoveredLogs, Disconnected>;
+                            ApplicationReply, RecoveredLogs, Disconnected, RevocationList>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };
@@ -160,6 +168,7 @@ struct ControlReply {
 // Whether every member of the node's log group is current. True without replication.
 bool has_complete_log_group(const NodeStatus& status);
 bool is_operator(const PeerIdentity& peer, const ServerSettings& settings = {});
+bool is_member(const PeerIdentity& peer, const Directory& directory);
 // An operator or a consumer.
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings);
 // Throws Error if a value is out of range.

@@ -18,6 +18,10 @@ inline constexpr std::size_t kMaxAccountSize = 64;
 
 // An account name has 1 to kMaxAccountSize bytes and no ASCII control character.
 bool is_valid_account(std::string_view account);
+// The directory and the control protocol carry only UTF-8. In any other name, this replaces each byte above
+// 0x7f with ESC and two hexadecimal digits. It returns UTF-8 unchanged.
+std::string escape_account(std::string_view account);
+std::string unescape_account(std::string_view text);
 
 enum class NodeRole : std::uint8_t { kAdmission, kGateway };
 std::string_view to_string(NodeRole role);
@@ -62,7 +66,9 @@ struct ClusterNode {
 };
 
 // The entries of the revocation list.
-inline std::string make_account_revocation(const std::string& account) { return "account:" + account; }
+inline std::string make_account_revocation(const std::string& account) {
+  return "account:" + escape_account(account);
+}
 inline std::string make_key_revocation(const std::string& key_fingerprint) {
   return "key:" + key_fingerprint;
 }
@@ -72,9 +78,10 @@ inline std::string make_keep_logs_mark(const std::string& node_name) { return "k
 
 struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
-  // Account to gateway name. An empty name removes the override.
+  // From the result of escape_account() to a gateway name. An empty name removes the override.
   std::map<std::string, std::string> overrides;
   std::map<std::string, bool> revocations;  // Entry to whether it is in the revocation list.
+  std::int64_t revision = 0;  // At which the store saved the change. Zero if it has not, or has no revisions.
 
   bool operator==(const DirectoryChange&) const = default;
 };
@@ -84,9 +91,10 @@ struct DirectoryState {
   std::set<std::string, std::less<>> drain_marks;
   std::map<std::string, std::string, std::less<>> overrides;
   std::set<std::string, std::less<>> revocations;
+  std::int64_t revision = 0;  // Of the store, if it has revisions. It is not compared.
 
   void apply_change(const DirectoryChange& change);
-  bool operator==(const DirectoryState&) const = default;
+  bool operator==(const DirectoryState& other) const;
 };
 
 // An immutable index of a DirectoryState. The pointers that it returns live as long as it does.

@@ -15,7 +15,8 @@ class DirectoryStore {
 
   virtual ~DirectoryStore() = default;
   virtual DirectoryState load_state() = 0;
-  virtual void save_change(const DirectoryChange& change) = 0;
+  // Returns the value for DirectoryChange::revision.
+  virtual std::int64_t save_change(const DirectoryChange& change) = 0;
   // Reports the current state and each later one until `stop` is requested. Logs failures and retries.
   virtual void watch_state(const std::stop_token& stop, const StateCallback& callback) = 0;
 

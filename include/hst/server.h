@@ -59,6 +59,8 @@ struct ServerConfig {
   // Receives an operator's change. It must call Server::set_directory() and, once the change is durable, the
   // SaveCallback. By default the change is applied in memory.
   std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
+  // For RevocationList::is_complete. By default the list is complete.
+  std::function<bool()> has_complete_revocations;
   LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
   // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
   // and the shutdown. It must outlive the Server.

@@ -4,6 +4,7 @@
 
 #include "cluster/control_client.h"
 #include "cluster/etcd_store.h"
+#include "cluster/file_store.h"
 #include "cluster/operator_store.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
@@ -75,6 +76,7 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
     : loop_(loop),
       store_(std::make_unique<OperatorStore>(cluster, reply_timeout)),
       directory_(store_->load_state()),
+      has_stored_directory_(!cluster.etcd || directory_.get_state().revision > 0),
       client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
   // The nodes would refuse the requests, but not the changes that a command writes to the store.
   if (directory_.is_key_revoked(load_operator_credentials(cluster)->get_identity().key_fingerprint))
@@ -82,6 +84,11 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
 }
 
 ClusterController::~ClusterController() = default;
+
+void ClusterController::require_stored_directory() const {
+  if (!has_stored_directory_)
+    throw Error(ErrorKind::kSystem, "this command must read the directory, but etcd is unavailable");
+}
 
 ClusterController::NodeNames ClusterController::get_node_names(std::optional<NodeRole> role) const {
   NodeNames names;
@@ -218,9 +225,10 @@ void ClusterController::send_change(const std::string& name, const DirectoryChan
   client_->send_request(*directory_.find_node(name), UpdateDirectoryRequest{change}, handle_reply);
 }
 
-void ClusterController::update_directory(const DirectoryChange& change) {
+DirectoryChange ClusterController::update_directory(const DirectoryChange& change) {
+  DirectoryChange saved_change = change;
   try {
-    store_->save_change(change);
+    saved_change.revision = store_->save_change(change);
   } catch (const std::exception& error) {
     has_unsaved_change_ = true;
     log_error("cannot save the directory change; the nodes apply it only temporarily",
@@ -229,7 +237,8 @@ void ClusterController::update_directory(const DirectoryChange& change) {
   DirectoryState state = directory_.get_state();
   state.apply_change(change);
   directory_ = Directory{std::move(state)};
-  for (const std::string& name : get_node_names()) send_change(name, change);
+  for (const std::string& name : get_node_names()) send_change(name, saved_change);
+  return saved_change;
 }
 
 ClusterController::NodeNames ClusterController::mark_certificate_users(const PeerIdentity& identity) {
@@ -249,6 +258,13 @@ void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& po
                                     const Callback& callback, bool keeps_logs) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
+  // A node with a keep-logs mark is drained without a copy, so the store must not have one during this drain.
+  DirectoryChange removals;
+  for (const std::string& name : nodes) {
+    if (!keeps_logs && directory_.has_drain_mark(make_keep_logs_mark(name)))
+      removals.drain_marks[make_keep_logs_mark(name)] = false;
+  }
+  if (!removals.drain_marks.empty()) update_directory(removals);
   DirectoryChange change = make_mark_change(nodes, true, keeps_logs);
   for (const std::string& name : nodes) {
     auto own_mark = change.drain_marks.extract(name);
@@ -284,7 +300,7 @@ void ClusterController::move_connections(const NodeNames& nodes, const MoveReque
 void ClusterController::move_account(const std::string& account, const std::string& gateway, Duration timeout,
                                      const Callback& callback) {
   check_nodes({gateway}, NodeRole::kGateway);
-  update_directory({.overrides = {{account, gateway}}});
+  update_directory({.overrides = {{escape_account(account), gateway}}});
   NodeNames sources = get_node_names(NodeRole::kGateway);
   std::erase(sources, gateway);
   move_connections(sources, {.accounts = {account}, .policy = {.targets = {gateway}, .timeout = timeout}},
@@ -309,7 +325,14 @@ void publish_members(const ClusterConfig& cluster) {
     throw_invalid_input("{} has no [etcd] table; the nodes read the membership from that file",
                         cluster.path.string());
   }
-  EtcdStore{*cluster.etcd, {}}.save_members(cluster.nodes);
+  EtcdStore store{*cluster.etcd, {}};
+  if (store.load_state().members.empty()) {
+    DirectoryChange change;
+    for (const std::string& entry : load_directory_file(cluster.directory_file).revocations)
+      change.revocations[entry] = true;
+    store.save_change(change);
+  }
+  store.save_members(cluster.nodes);
 }
 
 }  // namespace hst

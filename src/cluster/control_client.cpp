@@ -35,9 +35,13 @@ bool is_last_reply(const ControlReply::Body& reply) {
 }
 
 ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
+    : ControlClient(loop, cluster, reply_timeout, load_operator_credentials(cluster)) {}
+
+ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout,
+                             std::shared_ptr<const Credentials> credentials)
     : loop_(loop),
       reply_timeout_(reply_timeout),
-      endpoint_(make_operator_endpoint_config(cluster, load_operator_credentials(cluster)), read_clock()),
+      endpoint_(make_operator_endpoint_config(cluster, std::move(credentials)), read_clock()),
       driver_(loop, endpoint_, make_operator_socket_config(cluster),
               [this](const Event& event) { handle_event(event); }) {}
 
@@ -79,6 +83,14 @@ void ControlClient::abort_connection(ConnectionHandle handle) {
 }
 
 void ControlClient::handle_event(const Event& event) {
+  // An endpoint with a node's certificate also accepts connections and handoffs.
+  if (!connections_.contains(event.handle)) {
+    const Reason refusal{ReasonCode::kWrongRole, "this port accepts no connection"};
+    if (std::holds_alternative<Accepted>(event.details)) endpoint_.abort(event.handle, refusal);
+    if (std::holds_alternative<HandoffOffered>(event.details))
+      endpoint_.refuse_handoff(event.handle, refusal);
+    return;
+  }
   std::visit(
       Overloaded{[&](const Connected& connected) {
                    ++handshake_count_;

@@ -23,7 +23,13 @@ class ControlClient {
   using ReplyCallback = std::function<void(const ControlReply::Body&)>;
 
   ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout);
+  ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout,
+                std::shared_ptr<const Credentials> credentials);
   ~ControlClient();
+
+  void set_credentials(std::shared_ptr<const Credentials> credentials) {
+    endpoint_.set_credentials(std::move(credentials));
+  }
 
   // `callback` receives each reply. A timeout or a lost connection is reported as RequestFailed.
   void send_request(const ClusterNode& node, const ControlRequest::Body& request, ReplyCallback callback);

@@ -10,6 +10,15 @@
 namespace hst {
 namespace {
 
+constexpr Duration kExpiryRetryInterval = std::chrono::seconds{2};
+
+// The store's watcher logs an outage.
+std::optional<DirectoryState> try_load_state(DirectoryStore& store) try {
+  return store.load_state();
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 // The store's watcher logs an invalid file.
 std::optional<DirectoryState> load_directory_file_if_valid(const std::filesystem::path& path) try {
   return load_directory_file(path);
@@ -35,18 +44,16 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
       directory_file_(cluster.etcd ? "" : cluster.directory_file),
       view_file_(std::move(view_file)),
       stored_state_{.members = cluster.nodes},
-      store_(view_file_.empty() ? std::make_unique<OperatorStore>(cluster) : open_directory_store(cluster)) {
+      store_(view_file_.empty() ? std::make_unique<OperatorStore>(cluster) : open_directory_store(cluster)),
+      expiry_store_(open_directory_store(cluster)) {
   if (!directory_file_.empty()) {
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
-    try {
-      local_changes_ = saved_changes_ =
-          LocalChanges::load_file(view_file_, directory_file_, state.value_or(DirectoryState{}));
-    } catch (const std::exception& error) {
-      log_warning("ignoring the saved drain marks and overrides", {{"error", error.what()}});
-    }
+    restore_local_changes(state.value_or(DirectoryState{}));
     merge_directory_file(std::move(state));
-  } else if (node != nullptr) {
-    restore_etcd_cache(*node);
+  } else {
+    restore_local_changes({});
+    if (node != nullptr) restore_etcd_cache(*node);
+    merge_etcd_state();
   }
   update_view();
   change_callback_ = std::move(change_callback);
@@ -58,13 +65,56 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
 }
 
 void DirectoryWatcher::apply_change(const DirectoryChange& change, SaveCallback callback) {
-  local_changes_.add_change(change);
-  update_view();
   if (callback) save_callbacks_.push_back(std::move(callback));
-  if (!directory_file_.empty()) return reload_directory_file();
-  // An unrevoke that etcd has already reported must not hide its next revocation of the same entry.
-  local_changes_.add_revocations(stored_state_);
+  if (!directory_file_.empty()) {
+    local_changes_.add_change(change);
+    update_view();
+    return reload_directory_file();
+  }
+  pending_changes_.add_change(change, read_clock());
+  merge_etcd_state();
   update_etcd_cache();
+  schedule_expiry({});
+}
+
+void DirectoryWatcher::restore_local_changes(const DirectoryState& stored) try {
+  local_changes_ = saved_changes_ = LocalChanges::load_file(view_file_, directory_file_, stored);
+} catch (const std::exception& error) {
+  has_damaged_file_ = true;
+  log_warning("ignoring the saved drain marks, overrides and revocations", {{"error", error.what()}});
+}
+
+void DirectoryWatcher::merge_etcd_state() {
+  DirectoryState kept;
+  kept.apply_change(local_changes_.get_change());
+  // A change that the stored state includes still lifts a kept revocation, but not one of that state.
+  pending_changes_.apply_changes(kept);
+  pending_changes_.remove_reported_changes(stored_state_);
+  kept.revocations.insert(stored_state_.revocations.begin(), stored_state_.revocations.end());
+  pending_changes_.apply_changes(kept);
+  local_changes_ = {};
+  local_changes_.add_revocations(kept);
+  update_view();
+}
+
+void DirectoryWatcher::schedule_expiry(TimePoint earliest_time) {
+  const TimePoint expiry = pending_changes_.get_next_expiry();
+  if (expiry == kNever || std::exchange(is_expiry_scheduled_, true)) return;
+  expiry_timer_ = loop_.add_timer(std::max(expiry, earliest_time), [this] { check_expired_changes(); });
+}
+
+void DirectoryWatcher::check_expired_changes() {
+  expiry_worker_.post_task([this, start_time = read_clock()] {
+    post_to_loop([this, start_time, state = try_load_state(*expiry_store_)] {
+      if (state == stored_state_) {
+        pending_changes_.remove_expired_changes(start_time);
+        merge_etcd_state();
+        update_etcd_cache();
+      }
+      is_expiry_scheduled_ = false;
+      schedule_expiry(read_clock() + kExpiryRetryInterval);
+    });
+  });
 }
 
 void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
@@ -74,13 +124,16 @@ void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
   if (std::ranges::count(state->members, node.name, &ClusterNode::name) == 0) state->members.push_back(node);
   set_stored_state(*std::move(state));
 } catch (const std::exception& error) {
+  has_damaged_file_ = true;
   log_warning("ignoring the saved copy of the directory", {{"error", error.what()}});
 }
 
 void DirectoryWatcher::update_etcd_cache() {
   if (view_file_.empty()) return;
-  start_save([directory = view_file_.parent_path(), state = directory_.get_state()] {
-    save_etcd_cache(directory, state);
+  // The view file carries the revocations from one kind of store to the other.
+  start_save([path = view_file_, changes = local_changes_, state = directory_.get_state()] {
+    changes.save_file(path);
+    save_etcd_cache(path.parent_path(), state);
   });
 }
 
@@ -95,10 +148,8 @@ void DirectoryWatcher::handle_stored_state(DirectoryState state) {
     stored_state_.members = std::move(state.members);
     return reload_directory_file();
   }
-  stored_state_.members = state.members;
-  if (state != stored_state_) local_changes_.remove_marks_and_overrides();
   set_stored_state(std::move(state));
-  update_view();
+  merge_etcd_state();
   update_etcd_cache();
 }
 
@@ -106,7 +157,6 @@ void DirectoryWatcher::set_stored_state(DirectoryState state) {
   // The first list can be empty, and then changes nothing else in the view.
   if (!has_revocation_list_ && change_callback_) post_to_loop(change_callback_);
   stored_state_ = std::move(state);
-  local_changes_.add_revocations(stored_state_);
   has_revocation_list_ = true;
 }
 
@@ -123,6 +173,7 @@ void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state)
   if (state) {
     state->members = std::move(stored_state_.members);
     set_stored_state(*std::move(state));
+    local_changes_.add_revocations(stored_state_);
     local_changes_.remove_superseded(stored_state_);
   }
   update_view();
@@ -131,6 +182,11 @@ void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state)
 
 void DirectoryWatcher::save_local_changes() {
   saved_changes_ = local_changes_;
+  // The shared file has made them durable, so a full or failed disk must not fail the node's drain.
+  if (local_changes_.is_redundant()) {
+    for (SaveCallback& callback : save_callbacks_)
+      callback = [callback](const std::string&) { callback({}); };
+  }
   start_save([path = view_file_, changes = local_changes_] { changes.save_file(path); });
 }
 
@@ -145,8 +201,9 @@ void DirectoryWatcher::start_save(std::function<void()> save_files) {
 void DirectoryWatcher::update_view() {
   DirectoryState state{{}, stored_state_.drain_marks, stored_state_.overrides, stored_state_.revocations};
   state.apply_change(local_changes_.get_change());
+  pending_changes_.apply_changes(state);
   // One change arrives several times, and a copy of a large cluster's members takes a millisecond.
-  const auto& [members, drain_marks, overrides, revocations] = directory_.get_state();
+  const auto& [members, drain_marks, overrides, revocations, revision] = directory_.get_state();
   const auto has_host_name = [](const ClusterNode& node) { return !node.named_addresses.empty(); };
   if (std::tie(drain_marks, overrides, revocations, members) ==
           std::tie(state.drain_marks, state.overrides, state.revocations, stored_state_.members) &&

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/local_changes.h"
+#include "cluster/pending_changes.h"
 #include "hst/address_watcher.h"
 #include "hst/directory_store.h"
 #include "hst/event_loop.h"
@@ -14,8 +15,9 @@
 namespace hst {
 
 // A node's view of the directory: the store's state, which background threads keep current, with the node's
-// LocalChanges. While the store is unavailable or invalid, its last state stays; the first is the saved one,
-// or the cluster file's membership. Only the constructor and the destructor wait for a disk.
+// LocalChanges and, with etcd, its PendingChanges. While the store is unavailable or invalid, its last state
+// stays; the first is the saved one, or the cluster file's membership. Only the constructor and the
+// destructor wait for a disk.
 class DirectoryWatcher {
  public:
   // `error` is empty on success.
@@ -27,13 +29,16 @@ class DirectoryWatcher {
   // operator's program.
   DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster, std::filesystem::path view_file,
                    std::function<void()> change_callback, const ClusterNode* node = nullptr);
+  ~DirectoryWatcher() { loop_.cancel_timer(expiry_timer_); }
 
   // Valid until the next change: keep node names across callbacks, not pointers.
   const Directory& get_directory() const { return directory_; }
   // False while the view is only the cluster file's membership. Its change counts as one of the view.
   bool has_revocation_list() const { return has_revocation_list_; }
-  // Adds a local change. With etcd, which every node shares, a mark or override lasts only until the next
-  // change there. `callback` runs later, on the loop, when the view file is synced or has failed.
+  // Whether a saved file, which may have had revocations, was unreadable at the start.
+  bool has_damaged_file() const { return has_damaged_file_; }
+  // Adds a local change. With etcd, which every node shares, only a revocation outlasts the PendingChanges.
+  // `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
   // Resolves the members' host names now, in the background.
   void refresh_addresses() { addresses_.request_refresh(); }
@@ -47,7 +52,13 @@ class DirectoryWatcher {
   // `state` is empty if the directory file is invalid.
   void merge_directory_file(std::optional<DirectoryState> state);
   void save_local_changes();
+  void restore_local_changes(const DirectoryState& stored);
   void restore_etcd_cache(const ClusterNode& node);
+  // Applies the stored state and the pending changes to the node's revocations, and updates the view.
+  void merge_etcd_state();
+  void schedule_expiry(TimePoint earliest_time);
+  // Reads etcd, and removes the expired changes if the watch has reported the same state.
+  void check_expired_changes();
   void update_etcd_cache();
   // Runs `save_files` on the worker, and then the waiting SaveCallbacks on the loop.
   void start_save(std::function<void()> save_files);
@@ -61,6 +72,10 @@ class DirectoryWatcher {
   bool has_revocation_list_ = false;
   LocalChanges local_changes_;
   LocalChanges saved_changes_;
+  bool has_damaged_file_ = false;
+  PendingChanges pending_changes_;
+  TimerId expiry_timer_;
+  bool is_expiry_scheduled_ = false;
   std::vector<SaveCallback> save_callbacks_;
   std::uint64_t reload_count_ = 0;
   Directory directory_{stored_state_};
@@ -68,6 +83,9 @@ class DirectoryWatcher {
   std::unique_ptr<DirectoryStore> store_;
   AddressWatcher addresses_{[this] { post_to_loop([this] { update_view(); }); }};
   BackgroundWorker worker_;
+  // For check_expired_changes(). A store is not thread-safe, and a silent etcd must not delay a save.
+  std::unique_ptr<DirectoryStore> expiry_store_;
+  BackgroundWorker expiry_worker_;
   std::jthread watcher_;
 };
 

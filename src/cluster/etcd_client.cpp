@@ -207,16 +207,18 @@ EtcdSnapshot EtcdClient::read_snapshot() {
   return snapshot;
 }
 
-void EtcdClient::write_values(const std::map<std::string, std::string>& values) {
+std::int64_t EtcdClient::write_values(const std::map<std::string, std::string>& values) {
+  std::int64_t revision = 0;
   for (auto entry = values.begin(); entry != values.end();) {
     std::map<std::string, std::string> batch;
     for (; entry != values.end() && batch.size() + 1 < kMaxTransactionSize; ++entry)
       batch[config_.prefix + entry->first] = entry->second;
-    while (!try_transaction(batch)) continue;
+    while ((revision = try_transaction(batch)) == 0) continue;
   }
+  return revision;
 }
 
-bool EtcdClient::try_transaction(std::map<std::string, std::string> values) {
+std::int64_t EtcdClient::try_transaction(std::map<std::string, std::string> values) {
   const std::string id_key = config_.prefix + kLastTransactionKey;
   std::random_device random;
   const std::string id = values[id_key] = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
@@ -225,11 +227,12 @@ bool EtcdClient::try_transaction(std::map<std::string, std::string> values) {
   const Json transaction = make_transaction(values, decode_integer(range.at("header"), "revision"), id_key);
   const std::size_t first_endpoint_index = endpoint_index_;
   Json response = Json::parse(post_request("/v3/kv/txn", transaction.dump()));
-  if (response.value("succeeded", false)) return true;
+  if (response.value("succeeded", false)) return decode_integer(response.at("header"), "revision");
   const bool was_repeated = endpoint_index_ != first_endpoint_index;
-  if (!was_repeated) return false;
+  if (!was_repeated) return 0;
   const Json& last_transaction = response["responses"][0]["response_range"]["kvs"][0];
-  if (last_transaction.is_object() && decode_bytes(last_transaction, "value") == id) return true;
+  if (last_transaction.is_object() && decode_bytes(last_transaction, "value") == id)
+    return decode_integer(last_transaction, "mod_revision");
   throw_etcd_error(
       "a write's outcome is unknown, and the directory has changed since; check it, and repeat the command "
       "if necessary");

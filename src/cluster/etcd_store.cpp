@@ -18,16 +18,16 @@ Duration choose_retry_delay() { return std::chrono::milliseconds{500 + std::rand
 }  // namespace
 
 DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) const {
-  DirectoryState state{.members = default_members_};
+  DirectoryState state{.members = default_members_, .revision = snapshot.revision};
   for (const auto& [key, value] : snapshot.values) {
     if (key == kMembersKey) {
       state.members = read_cluster_nodes(TomlValue::parse_text(value, "etcd key members"), {});
     } else if (key.starts_with(kDrainMarkPrefix)) {
       state.drain_marks.insert(key.substr(kDrainMarkPrefix.size()));
     } else if (key.starts_with(kRevocationPrefix)) {
-      state.revocations.insert(key.substr(kRevocationPrefix.size()));
+      state.revocations.insert(escape_account(key.substr(kRevocationPrefix.size())));
     } else if (key.starts_with(kOverridePrefix)) {
-      state.overrides[key.substr(kOverridePrefix.size())] = value;
+      state.overrides[escape_account(key.substr(kOverridePrefix.size()))] = value;
     }
   }
   return state;
@@ -35,16 +35,16 @@ DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) const {
 
 DirectoryState EtcdStore::load_state() { return decode_state(client_.read_snapshot()); }
 
-void EtcdStore::save_change(const DirectoryChange& change) {
+std::int64_t EtcdStore::save_change(const DirectoryChange& change) {
   std::map<std::string, std::string> values;
   for (const auto& [name, is_marked] : change.drain_marks) {
     values[std::string{kDrainMarkPrefix} + name] = is_marked ? "true" : "";
   }
   for (const auto& [account, gateway] : change.overrides)
-    values[std::string{kOverridePrefix} + account] = gateway;
+    values[std::string{kOverridePrefix} + unescape_account(account)] = gateway;
   for (const auto& [entry, is_revoked] : change.revocations)
-    values[std::string{kRevocationPrefix} + entry] = is_revoked ? "true" : "";
-  client_.write_values(values);
+    values[std::string{kRevocationPrefix} + unescape_account(entry)] = is_revoked ? "true" : "";
+  return client_.write_values(values);
 }
 
 void EtcdStore::save_members(const std::vector<ClusterNode>& members) {

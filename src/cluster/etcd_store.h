@@ -13,7 +13,7 @@ class EtcdStore final : public DirectoryStore {
       : client_(std::move(config)), default_members_(std::move(default_members)) {}
 
   DirectoryState load_state() override;
-  void save_change(const DirectoryChange& change) override;
+  std::int64_t save_change(const DirectoryChange& change) override;
   void watch_state(const std::stop_token& stop, const StateCallback& callback) override;
   // Replaces the membership atomically, so that no node places accounts on a partial list.
   void save_members(const std::vector<ClusterNode>& members);

@@ -1,5 +1,6 @@
 #include "cluster/file_store.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -14,6 +15,10 @@ namespace {
 
 // Polling, because inotify misses changes on network file systems and by default allows a user 128 instances.
 constexpr Duration kPollInterval = std::chrono::milliseconds{500};
+
+constexpr std::size_t kMaxFileSize = std::size_t{64} << 20;
+// A comment, because earlier releases reject an unknown key.
+constexpr std::string_view kRevisionPrefix = "\n# revision ";
 
 using FileVersion = std::array<std::int64_t, 4>;
 
@@ -47,8 +52,17 @@ DirectoryState read_directory(const TomlValue& root) {
   return state;
 }
 
+std::int64_t read_revision(std::string_view text) {
+  const std::size_t offset = text.find(kRevisionPrefix);
+  if (offset == std::string_view::npos) return 0;
+  text.remove_prefix(offset + kRevisionPrefix.size());
+  std::uint32_t revision = 0;
+  return absl::SimpleAtoi(std::string{text.substr(0, text.find('\n'))}, &revision) ? revision : 0;
+}
+
 std::string format_directory(const DirectoryState& state) {
-  std::string text = "# \"hst ctl\" rewrites this file and does not keep comments.\ndrained = [\n";
+  std::string text = "# \"hst ctl\" rewrites this file and does not keep comments.";
+  text += fmt::format("{}{}\ndrained = [\n", kRevisionPrefix, state.revision);
   for (const std::string& name : state.drain_marks) text += fmt::format("  {},\n", quote_toml(name));
   if (!state.revocations.empty()) text += "]\nrevoked = [\n";
   for (const std::string& entry : state.revocations) text += fmt::format("  {},\n", quote_toml(entry));
@@ -62,7 +76,11 @@ std::string format_directory(const DirectoryState& state) {
 }  // namespace
 
 DirectoryState load_directory_file(const std::filesystem::path& path) {
-  return exists(path) ? read_directory(TomlValue::load_file(path)) : DirectoryState{};
+  if (!exists(path)) return {};
+  const std::string text = read_file(path, kMaxFileSize);
+  DirectoryState state = read_directory(TomlValue::parse_text(text, path));
+  state.revision = read_revision(text);
+  return state;
 }
 
 void write_directory_file(const std::filesystem::path& path, const DirectoryState& state) {
@@ -77,14 +95,16 @@ DirectoryState FileStore::load_state() {
   return state;
 }
 
-void FileStore::save_change(const DirectoryChange& change) {
+std::int64_t FileStore::save_change(const DirectoryChange& change) {
   // A separate file carries the lock, because each write replaces the directory file.
   create_directories(directory_file_.parent_path());
   const OwnedDescriptor lock = open_descriptor(directory_file_.string() + ".lock", O_RDWR | O_CREAT);
   if (flock(lock.get(), LOCK_EX) != 0) throw_from_errno("cannot lock " + directory_file_.string());
   DirectoryState state = load_directory_file(directory_file_);
   state.apply_change(change);
+  ++state.revision;
   write_directory_file(directory_file_, state);
+  return state.revision;
 }
 
 void FileStore::watch_state(const std::stop_token& stop, const StateCallback& callback) {

@@ -15,7 +15,7 @@ class FileStore final : public DirectoryStore {
       : cluster_file_(std::move(cluster_file)), directory_file_(std::move(directory_file)) {}
 
   DirectoryState load_state() override;
-  void save_change(const DirectoryChange& change) override;
+  std::int64_t save_change(const DirectoryChange& change) override;
   void watch_state(const std::stop_token& stop, const StateCallback& callback) override;
 
  private:

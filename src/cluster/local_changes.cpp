@@ -9,6 +9,7 @@ namespace hst {
 namespace {
 
 using OverrideMap = std::map<std::string, std::string>;
+using RevisionMap = std::map<std::string, SavedRevision>;
 
 struct MarkList {
   const char* key;
@@ -34,6 +35,40 @@ std::string format_override_table(std::string_view key, const OverrideMap& overr
   return text;
 }
 
+RevisionMap read_revision_table(const TomlValue& root, std::string_view key) {
+  RevisionMap revisions;
+  if (const auto table = root.find(key)) {
+    for (const std::string& name : table->get_keys())
+      revisions[name] = {static_cast<std::int64_t>(table->get(name).as_integer(1, INT64_MAX)), true};
+  }
+  return revisions;
+}
+
+std::string format_revision_table(std::string_view key, const RevisionMap& revisions) {
+  std::string text = fmt::format("\n[{}]\n", key);
+  for (const auto& [name, saved] : revisions) {
+    if (saved.is_shared) text += fmt::format("{} = {}\n", quote_toml(name), saved.revision);
+  }
+  return text;
+}
+
+// Returns whether the file supersedes the entry `name`, or nothing if the node does not share that file with
+// the `hst ctl` that saved the entry. `is_stored` says whether the file has the entry's value.
+std::optional<bool> check_shared_entry(RevisionMap& revisions, const std::string& name,
+                                       std::int64_t file_revision, bool is_stored) {
+  const auto entry = revisions.find(name);
+  if (entry == revisions.end()) return std::nullopt;
+  SavedRevision& saved = entry->second;
+  const bool is_current = file_revision >= saved.revision;
+  saved.is_shared = is_stored ? saved.is_shared || is_current : saved.is_shared && is_current;
+  return saved.is_shared ? std::optional{!is_stored} : std::nullopt;
+}
+
+void set_revision(RevisionMap& revisions, const std::string& name, std::int64_t revision) {
+  revisions.erase(name);
+  if (revision > 0) revisions[name] = {revision};
+}
+
 }  // namespace
 
 LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
@@ -55,6 +90,8 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   }
   read_override_table(root, "overrides", changes.change_.overrides);
   read_override_table(root, "replaced_overrides", changes.replaced_overrides_);
+  changes.mark_revisions_ = read_revision_table(root, "mark_revisions");
+  changes.override_revisions_ = read_revision_table(root, "override_revisions");
   return changes;
 }
 
@@ -69,15 +106,28 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
     }
     text += "]\n";
   }
+  text += format_revision_table("mark_revisions", mark_revisions_) +
+          format_revision_table("override_revisions", override_revisions_);
   write_file_atomically(path, text + format_override_table("overrides", change_.overrides) +
                                   format_override_table("replaced_overrides", replaced_overrides_));
 }
 
+bool LocalChanges::is_redundant() const {
+  const auto is_shared = [](const auto& entry) { return entry.second.is_shared; };
+  return change_.revocations.empty() &&
+         std::ranges::count_if(mark_revisions_, is_shared) == std::ssize(change_.drain_marks) &&
+         std::ranges::count_if(override_revisions_, is_shared) == std::ssize(change_.overrides);
+}
+
 void LocalChanges::add_change(const DirectoryChange& change) {
-  for (const auto& [name, is_marked] : change.drain_marks) change_.drain_marks[name] = is_marked;
+  for (const auto& [name, is_marked] : change.drain_marks) {
+    change_.drain_marks[name] = is_marked;
+    set_revision(mark_revisions_, name, is_marked ? change.revision : 0);
+  }
   for (const auto& [entry, is_revoked] : change.revocations) change_.revocations[entry] = is_revoked;
   for (const auto& [account, gateway] : change.overrides) {
     change_.overrides[account] = gateway;
+    set_revision(override_revisions_, account, gateway.empty() ? 0 : change.revision);
     replaced_overrides_.erase(account);
   }
 }
@@ -89,14 +139,25 @@ void LocalChanges::add_revocations(const DirectoryState& stored) {
 }
 
 void LocalChanges::remove_superseded(const DirectoryState& stored) {
-  std::erase_if(change_.drain_marks,
-                [&](const auto& mark) { return stored.drain_marks.contains(mark.first) == mark.second; });
+  std::erase_if(change_.drain_marks, [&](const auto& mark) {
+    const bool is_stored = stored.drain_marks.contains(mark.first) == mark.second;
+    return check_shared_entry(mark_revisions_, mark.first, stored.revision, is_stored).value_or(is_stored);
+  });
   std::erase_if(change_.overrides, [&](const auto& entry) {
     const auto& [account, gateway] = entry;
     const std::string stored_gateway = stored.overrides.contains(account) ? stored.overrides.at(account) : "";
+    if (const auto is_superseded =
+            check_shared_entry(override_revisions_, account, stored.revision, stored_gateway == gateway)) {
+      replaced_overrides_.erase(account);
+      return *is_superseded;
+    }
     return stored_gateway == gateway ||
            stored_gateway != replaced_overrides_.try_emplace(account, stored_gateway).first->second;
   });
+  std::erase_if(mark_revisions_,
+                [&](const auto& entry) { return !change_.drain_marks.contains(entry.first); });
+  std::erase_if(override_revisions_,
+                [&](const auto& entry) { return !change_.overrides.contains(entry.first); });
   std::erase_if(replaced_overrides_,
                 [&](const auto& entry) { return !change_.overrides.contains(entry.first); });
 }

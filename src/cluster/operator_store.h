@@ -14,7 +14,7 @@ class OperatorStore final : public DirectoryStore {
       : cluster_(cluster), reply_timeout_(reply_timeout), store_(open_directory_store(cluster)) {}
 
   DirectoryState load_state() override;
-  void save_change(const DirectoryChange& change) override { store_->save_change(change); }
+  std::int64_t save_change(const DirectoryChange& change) override { return store_->save_change(change); }
   void watch_state(const std::stop_token& stop, const StateCallback& callback) override;
 
  private:

@@ -79,6 +79,22 @@ bool is_rejected(X509& certificate) {
   return false;
 }
 
+// OpenSSL skips what it does not recognize as PEM, which would leave the key of a reject entry trusted.
+void check_reject_entries(std::string_view pem) {
+  constexpr std::string_view kLabel = "BEGIN TRUSTED CERTIFICATE";
+  bool is_unreadable = pem.find('\0') < pem.find_last_not_of('\0');
+  for (std::size_t offset = pem.find(kLabel); offset != std::string_view::npos;
+       offset = pem.find(kLabel, offset + 1)) {
+    const std::string_view prefix = pem.substr(0, offset);
+    is_unreadable |= !prefix.ends_with("\n-----") && prefix != "-----" && prefix != "\xEF\xBB\xBF-----";
+  }
+  if (is_unreadable) {
+    throw Error(
+        ErrorKind::kCredentials,
+        "authority_pem has an unreadable entry; each BEGIN line must start in the first column, in ASCII");
+  }
+}
+
 class TlsCredentials final : public Credentials {
  public:
   explicit TlsCredentials(const TlsConfig& config) : context_(create_tls_context(config.key_exchange_group)) {
@@ -106,6 +122,7 @@ class TlsCredentials final : public Credentials {
   void load_authorities(const TlsConfig& config) {
     X509_STORE_set_flags(&get_authorities(), X509_V_FLAG_PARTIAL_CHAIN);
     const auto certificates = parse_certificates(config.authority_pem, "authority_pem");
+    check_reject_entries(config.authority_pem);
     std::set<std::string> revoked_keys;
     for (int index = 0; index < sk_X509_num(certificates.get()); ++index) {
       X509* certificate = sk_X509_value(certificates.get(), index);

@@ -135,7 +135,12 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
       .authenticator = authenticator_ ? authenticator_.get() : &token_authenticator_,
       .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
       .handler_clock = read_clock,
-      .directory_change_callback = std::bind_front(&DirectoryWatcher::apply_change, &directory_),
+      .directory_change_callback =
+          [this](const DirectoryChange& change, ServerConfig::SaveCallback callback) {
+            revocation_poller_->handle_change(change);
+            directory_.apply_change(change, std::move(callback));
+          },
+      .has_complete_revocations = [this] { return revocation_poller_->is_complete(); },
       .process_id = static_cast<std::uint64_t>(getpid())};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
@@ -154,7 +159,9 @@ void NodeProcess::bind_sockets() {
       .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)};
   driver_.emplace(loop_, server_->get_endpoint(), config,
-                  [this](Event& event) { server_->handle_event(event); });
+                  [this](Event& event) { client_gate_.handle_event(event); });
+  revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
+                             std::bind_front(&NodeProcess::handle_revocation_round, this));
   if (self_.socket_type == SocketType::kXdp) {
     auto sockets = open_xdp_sockets(loop_, config.bind_address, config.buffer_size);
     log_info("AF_XDP sockets opened", {{"queue_count", sockets.size()}});
@@ -166,6 +173,21 @@ void NodeProcess::bind_sockets() {
         loop_, name == self_.named_addresses.end() ? to_string(*self_.metrics_address) : name->second.text,
         [this] { return format_metrics(); }, [this] { return find_unreadiness(); });
   }
+}
+
+bool NodeProcess::has_saved_revocations() const {
+  std::error_code error;  // An absent directory has no entries.
+  const auto is_file = [](const std::filesystem::directory_entry& entry) { return entry.is_regular_file(); };
+  return !directory_.has_damaged_file() &&
+         std::ranges::any_of(std::filesystem::directory_iterator{self_.log_directory, error}, is_file);
+}
+
+// The first node of a new cluster has an empty disk too, and nobody to ask.
+void NodeProcess::handle_revocation_round(std::size_t list_count) {
+  if (client_gate_.is_open()) return;
+  if (list_count > 0 || !directory_.has_damaged_file()) return client_gate_.release_events();
+  log_warning(
+      "clients wait until another node supplies the revocations, because the saved ones are unreadable");
 }
 
 void NodeProcess::handle_signal(int signal) {
@@ -214,6 +236,7 @@ std::optional<std::string> NodeProcess::find_unreadiness() const {
   if (const NodeState state = server_->get_state(); state != NodeState::kServing)
     return std::string{to_string(state)};
   if (!server_->can_commit()) return "no_quorum";
+  if (!client_gate_.is_open()) return "revocations_unknown";
   return std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "cluster/directory_watcher.h"
+#include "cluster/revocation_poller.h"
+#include "runtime/client_gate.h"
 #include "runtime/handshake_workers.h"
 #include "runtime/metrics_server.h"
 #include "runtime/node_credentials.h"
@@ -46,6 +48,8 @@ class NodeProcess final : private Runtime {
   void check_factory_is_running(std::string_view function_name) const;
   ServerConfig make_server_config(const NodeOptions& options);
   void bind_sockets();
+  bool has_saved_revocations() const;
+  void handle_revocation_round(std::size_t list_count);
   void handle_signal(int signal);
   void reload_credentials();
   void save_members();
@@ -64,6 +68,9 @@ class NodeProcess final : private Runtime {
   NodeCredentials& credentials_ = configuration_.credentials;
   TokenAuthenticator token_authenticator_{credentials_};
   DirectoryWatcher directory_;
+  ClientGate client_gate_{has_saved_revocations(),
+                          [this](const Event& event) { server_->handle_event(event); }};
+  std::optional<RevocationPoller> revocation_poller_;
   std::unique_ptr<Application> application_;
   std::unique_ptr<Authenticator> authenticator_;
   std::vector<FileSystemWrapper> file_system_wrappers_;

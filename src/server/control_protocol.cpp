@@ -40,7 +40,8 @@ struct nlohmann::adl_serializer<std::optional<std::string>> {
 namespace hst {
 
 // Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations,
+                                                revision)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, sets_drain_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, policy)
@@ -70,6 +71,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PastAttempt, connection, source,
                                                 wait_duration, prepare_duration, freeze_duration, age)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DisconnectRequest, account)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Disconnected, connection_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationList, entries, is_complete)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections, attempts, owns_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnmovedConnection, id, account, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveProgress, is_finished, selected_count, moved_count,
@@ -82,22 +84,35 @@ using TypeNames = std::span<const std::string_view>;
 
 // In the order of the variants' alternatives.
 constexpr std::string_view kRequestTypes[] = {
-    "status",    "locate",           "drain",   "undrain",     "move",
-    "rebalance", "update_directory", "recover", "application", "disconnect"};
-constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",    "location",
-                                            "progress",     "application", "recovered", "disconnected"};
+    "status",           "locate",  "drain",       "undrain",    "move",       "rebalance",
+    "update_directory", "recover", "application", "disconnect", "revocations"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",       "status",
+                                            "location",     "progress",     "application",
+                                            "recovered",    "disconnected", "revocations"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
 static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
 
 constexpr double kMinRate = 1e-6;
 constexpr double kMaxRate = 1e9;
 
+// Applies escape_account() or unescape_account(). A DirectoryChange has escaped names already.
+template <typename Body>
+Body convert_accounts(Body body, std::string (*convert_account)(std::string_view)) {
+  if constexpr (requires { body.account; }) body.account = convert_account(body.account);
+  if constexpr (std::is_same_v<Body, MoveRequest>) {
+    for (std::string& account : body.accounts) account = convert_account(account);
+  } else if constexpr (std::is_same_v<Body, NodeStatus>) {
+    for (AccountLoad& load : body.busiest_accounts) load.account = convert_account(load.account);
+  }
+  return body;
+}
+
 template <typename Message>
 std::string encode_message(const Message& message, TypeNames type_names) {
   Json object;
   std::visit(
       [&]<typename Body>(const Body& body) {
-        if constexpr (!std::is_empty_v<Body>) object = body;
+        if constexpr (!std::is_empty_v<Body>) object = convert_accounts(body, escape_account);
       },
       message.body);
   object["id"] = message.id;
@@ -128,7 +143,7 @@ Message decode_message(std::string_view line, TypeNames type_names) try {
                                             std::make_index_sequence<std::variant_size_v<Variant>>{})};
   std::visit(
       [&]<typename Body>(Body& body) {
-        if constexpr (!std::is_empty_v<Body>) object.get_to(body);
+        if constexpr (!std::is_empty_v<Body>) body = convert_accounts(object.get<Body>(), unescape_account);
       },
       message.body);
   return message;
@@ -182,6 +197,11 @@ bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
   return peer.role == PeerRole::kClient &&
          std::ranges::any_of(settings.operators,
                              [&](const std::string& name) { return peer.has_name(name); });
+}
+
+bool is_member(const PeerIdentity& peer, const Directory& directory) {
+  const auto is_listed = [&](const std::string& name) { return directory.find_node(name) != nullptr; };
+  return peer.role == PeerRole::kServer && std::ranges::any_of(peer.get_names(), is_listed);
 }
 
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings) {

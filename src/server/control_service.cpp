@@ -80,7 +80,7 @@ void ControlService::close_revoked_connections() {
 
 void ControlService::handle_event(const Event& event) {
   const auto entry = channels_.find(event.handle);
-  if (entry == channels_.end() || (feed_ && feed_->handle_event(event))) return;
+  if (entry == channels_.end() || (feed_ && !is_node(event.handle) && feed_->handle_event(event))) return;
   if (std::holds_alternative<Closed>(event.details)) {
     channels_.erase(entry);
     operators_.erase(event.handle);
@@ -157,7 +157,8 @@ void ControlService::collect_metrics(MetricWriter& writer) const {
 }
 
 void ControlService::handle_line(ConnectionHandle handle, std::string_view line) {
-  if (const PeerIdentity& client = operators_.at(handle); !is_operator(client, context_.settings)) {
+  if (const PeerIdentity& client = operators_.at(handle);
+      !is_node(handle) && !is_operator(client, context_.settings)) {
     log_warning("control request rejected", {{"reason", "not an operator"}, {"client", client.name}});
     context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "this certificate may only read the feed"});
     return;
@@ -170,7 +171,14 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
     context_.endpoint.close(handle, error.what());
     return;
   }
-  const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
+  const bool lists_revocations = std::holds_alternative<RevocationsRequest>(request.body);
+  if (is_node(handle) && !lists_revocations) {
+    log_warning("control request rejected",
+                {{"reason", "not an operator"}, {"client", operators_.at(handle).name}});
+    context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "a node may only list the revocations"});
+    return;
+  }
+  const bool is_query = lists_revocations || std::holds_alternative<StatusRequest>(request.body) ||
                         std::holds_alternative<LocateRequest>(request.body);
   if (!is_query || is_log_enabled(LogLevel::kDebug)) {
     const PeerIdentity& client = operators_.at(handle);
@@ -293,6 +301,12 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Locate
 
 ControlReply::Body ControlService::handle_request(const Requester&, const DisconnectRequest& request) {
   return Disconnected{disconnector_.disconnect_account(request.account)};
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest&) {
+  const auto& entries = context_.directory.get_state().revocations;
+  return RevocationList{{entries.begin(), entries.end()},
+                        !config_.has_complete_revocations || config_.has_complete_revocations()};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {

@@ -32,7 +32,7 @@ class ControlService {
     return {ReasonCode::kUnauthorized, "the client's certificate is revoked"};
   }
 
-  // Requires may_read_feed(client).
+  // Requires may_read_feed(client) or is_member(client).
   void add_connection(ConnectionHandle handle, const PeerIdentity& client);
   void close_revoked_connections();
   // Ignores the events of other handles.
@@ -51,6 +51,7 @@ class ControlService {
   };
   using ReplySender = std::function<void(ControlReply::Body)>;
 
+  bool is_node(ConnectionHandle handle) const { return operators_.at(handle).role == PeerRole::kServer; }
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
@@ -71,6 +72,7 @@ class ControlService {
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const LocateRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DisconnectRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const RevocationsRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const UndrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const MoveRequest& request);

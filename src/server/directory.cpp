@@ -1,15 +1,20 @@
 #include "hst/directory.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <cmath>
 #include <limits>
 
 #include "support/mix_bits.h"
+#include "support/utf8.h"
 
 namespace hst {
 namespace {
+
+constexpr char kEscapeCharacter = '\x1b';  // No account name contains it.
 
 // FNV-1a, then mixed. Unlike std::hash and absl::Hash, it is equal in every process and version.
 std::uint64_t hash_text(std::string_view text) {
@@ -39,6 +44,27 @@ std::string_view to_string(NodeRole role) { return role == NodeRole::kAdmission 
 bool is_valid_account(std::string_view account) {
   return !account.empty() && account.size() <= kMaxAccountSize &&
          std::ranges::none_of(account, absl::ascii_iscntrl);
+}
+
+std::string escape_account(std::string_view account) {
+  if (std::ranges::all_of(account, absl::ascii_isascii) || remove_invalid_utf8(account) == account)
+    return std::string{account};
+  std::string text;
+  for (const char byte : account) {
+    text += absl::ascii_isascii(byte)
+                ? std::string{byte}
+                : fmt::format("{}{:02x}", kEscapeCharacter, static_cast<std::uint8_t>(byte));
+  }
+  return text;
+}
+
+std::string unescape_account(std::string_view text) {
+  std::string account{text};
+  for (std::size_t index = 0; index + 2 < account.size(); ++index) {
+    if (account[index] == kEscapeCharacter)
+      account.replace(index, 3, absl::HexStringToBytes(account.substr(index + 1, 2)));
+  }
+  return account;
 }
 
 SocketAddress ClusterNode::get_address(AddressKind kind) const {
@@ -80,6 +106,11 @@ void DirectoryState::apply_change(const DirectoryChange& change) {
   }
 }
 
+bool DirectoryState::operator==(const DirectoryState& other) const {
+  return std::tie(members, drain_marks, overrides, revocations) ==
+         std::tie(other.members, other.drain_marks, other.overrides, other.revocations);
+}
+
 Directory::Directory(DirectoryState state) : state_(std::move(state)) {
   for (std::size_t index = 0; index < state_.members.size(); ++index) {
     const ClusterNode& node = state_.members[index];
@@ -111,7 +142,7 @@ const ClusterNode* Directory::find_node(std::string_view name) const {
 // with a probability proportional to the weight.
 const ClusterNode* Directory::find_gateway(std::string_view account, const GatewayFilter& is_eligible) const {
   const auto passes_filter = [&](const ClusterNode& node) { return !is_eligible || is_eligible(node); };
-  if (const auto entry = state_.overrides.find(account); entry != state_.overrides.end()) {
+  if (const auto entry = state_.overrides.find(escape_account(account)); entry != state_.overrides.end()) {
     const ClusterNode* node = find_node(entry->second);
     if (node != nullptr && is_candidate(*node) && passes_filter(*node)) return node;
   }

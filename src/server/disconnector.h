@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "server/session_runner.h"
 
 namespace hst::server {
@@ -15,8 +17,14 @@ class Disconnector {
   std::uint64_t disconnect_account(std::string_view account) const {
     std::uint64_t connection_count = 0;
     for (SessionHost* host : context_.sessions.find_hosts(account)) {
-      if (close_host(*host, {ReasonCode::kUnauthorized, "an operator disconnected the account"}))
-        ++connection_count;
+      if (close_host(*host, get_disconnect_reason())) ++connection_count;
+    }
+    // The source of an offered connection may have committed already.
+    for (SessionHost& host : context_.sessions.get_hosts()) {
+      if (host.phase != SessionPhase::kOffered) continue;
+      if (!host.disconnected_accounts)
+        host.disconnected_accounts = std::make_unique<std::vector<std::string>>();
+      host.disconnected_accounts->emplace_back(account);
     }
     return connection_count;
   }
@@ -25,7 +33,18 @@ class Disconnector {
     if (context_.directory.is_account_revoked(host.state.account)) close_host(host, get_revocation_reason());
   }
 
+  void handle_activation(SessionHost& host) const {
+    check_revocation(host);
+    const auto accounts = std::move(host.disconnected_accounts);
+    if (accounts && std::ranges::count(*accounts, host.state.account) > 0)
+      close_host(host, get_disconnect_reason());
+  }
+
  private:
+  static Reason get_disconnect_reason() {
+    return {ReasonCode::kUnauthorized, "an operator disconnected the account"};
+  }
+
   bool close_host(SessionHost& host, const Reason& reason) const {
     if (!host.is_owned() || host.state.close_reason) return false;
     if (host.session) {

@@ -83,7 +83,7 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
 void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
   if (context.directory.is_key_revoked(peer.key_fingerprint)) {
     context.endpoint.abort(handle, ControlService::get_revocation_reason());
-  } else if (may_read_feed(peer, context.settings)) {
+  } else if (may_read_feed(peer, context.settings) || is_member(peer, context.directory)) {
     control.add_connection(handle, peer);
   } else if (context.self.role == NodeRole::kGateway) {
     context.endpoint.abort(handle,
@@ -154,7 +154,7 @@ void EventRouter::handle_activation(SessionHost& host) const {
   host.phase = SessionPhase::kActive;
   host.activation_time = context.get_time();
   context.sessions.index_account(host);
-  disconnector.check_revocation(host);
+  disconnector.handle_activation(host);
   context.accounts.handle_activation(host);
   if (!host.session) return admission.move_to_gateway(host);
   reconciler.check_placement(host);

@@ -68,7 +68,7 @@ class Server::Implementation {
       return !directory.is_key_revoked(fingerprint);
     };
     result.recording_filter = [this](const PeerIdentity& peer) {
-      return !may_read_feed(peer, config.settings);
+      return !may_read_feed(peer, config.settings) && !is_member(peer, directory);
     };
     return result;
   }

@@ -70,6 +70,8 @@ class SessionHost {
   AccountKey account_key;
   absl::InlinedVector<MoveOperation*, 2> scheduled_operations;  // Those that have yet to request its move.
   TimePoint activation_time;
+  // The accounts that an operator disconnected in the phase kOffered, in which the account may be unknown.
+  std::unique_ptr<std::vector<std::string>> disconnected_accounts;
   SessionState state;
   std::unique_ptr<ChangeEncoder> changes;  // Set while an activated session is resumable.
   SessionRunner* runner = nullptr;

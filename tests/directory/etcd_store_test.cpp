@@ -232,5 +232,66 @@ TEST_F(EtcdStoreTest, RejectsServerOfAnotherAuthority) {
               testing::HasSubstr(kVerificationError));
 }
 
+// The loop does not run between the writes, so the watch reports them only after the operator's request.
+TEST_F(EtcdStoreTest, LateWatchEventsUndoNoRequest) {
+  const std::string entry = make_account_revocation("mallory");
+  DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  for (const bool is_revoked : {true, false}) {
+    DirectoryChange change{.revocations = {{entry, is_revoked}}};
+    change.revision = store.save_change(change);
+    view.apply_change(change);
+  }
+  store.save_change({.drain_marks = {{"a", true}}});
+  view.apply_change({.drain_marks = {{"unsaved", true}}});
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark("a"); }));
+  EXPECT_FALSE(view.get_directory().is_account_revoked("mallory"));
+  EXPECT_TRUE(view.get_directory().has_drain_mark("unsaved"));
+}
+
+TEST_F(EtcdStoreTest, LateRequestUndoesNoNewerChange) {
+  DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  const auto save_marks = [&](bool is_marked) {
+    DirectoryChange change{.drain_marks = {{"a", is_marked}},
+                           .revocations = {{"account:mallory", is_marked}}};
+    change.revision = store.save_change(change);
+    return change;
+  };
+  const DirectoryChange older = save_marks(false);
+  view.apply_change(save_marks(true));
+  view.apply_change(older);
+  EXPECT_EQ(view.get_directory().get_state(), store.load_state());
+  store.save_change({.drain_marks = {{"b", true}}});
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark("b"); }));
+  view.apply_change(older);
+  EXPECT_EQ(view.get_directory().get_state(), store.load_state());
+}
+
+TEST_F(EtcdStoreTest, ChangesOfAnOutageRevertWhenEtcdIsBack) {
+  store.save_change({.revocations = {{"account:mallory", true}}});
+  const DirectoryState expected = store.load_state();
+  DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  etcd.reset();
+  view.apply_change({.drain_marks = {{"a", true}}, .revocations = {{"account:mallory", false}}});
+  EXPECT_NE(view.get_directory().get_state(), expected);
+  start_etcd("data");
+  EXPECT_TRUE(run_until(loop, [&] { return view.get_directory().get_state() == expected; }));
+}
+
+TEST_F(EtcdStoreTest, RevocationsOutlastAChangeOfTheStore) {
+  const ClusterConfig file_cluster =
+      write_cluster_file(directory.get_path() / "cluster.toml", cluster.nodes, "");
+  std::size_t expected_count = 0;
+  for (const ClusterConfig& current : {file_cluster, cluster, file_cluster}) {
+    DirectoryWatcher view{loop, current, directory.get_path() / "view.toml", {}, &current.nodes.front()};
+    EXPECT_EQ(view.get_directory().get_state().revocations.size(), expected_count);
+    bool is_saved = false;
+    view.apply_change({.revocations = {{make_account_revocation(std::to_string(++expected_count)), true}}},
+                      [&](const std::string& error) { is_saved = error.empty(); });
+    ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
+  }
+}
+
 }  // namespace
 }  // namespace hst

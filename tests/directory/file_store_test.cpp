@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/directory_watcher.h"
+#include "support/files.h"
 #include "tests/directory/gateways.h"
 #include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
@@ -188,6 +189,27 @@ TEST_F(FileStoreTest, ConcurrentWritersLoseNoChange) {
   }
   writers.clear();
   EXPECT_EQ(store->load_state().overrides.size(), 16);
+}
+
+TEST_F(FileStoreTest, CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit) {
+  const auto has_changes_after = [&](const DirectoryChange& change) {
+    bool is_saved = false;
+    view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+    EXPECT_TRUE(run_until(loop, [&] { return is_saved; }));
+    const bool has_mark = view.get_directory().has_drain_mark("gateway-1");
+    EXPECT_EQ(view.get_directory().get_state().overrides.contains("alice"), has_mark);
+    EXPECT_EQ(has_mark_after_restart("gateway-1"), has_mark);
+    return has_mark;
+  };
+  for (const bool is_edit : {false, true}) {
+    DirectoryChange change{.drain_marks = {{"gateway-1", true}}, .overrides = {{"alice", "gateway-2"}}};
+    change.revision = store->save_change(change);
+    ASSERT_TRUE(has_changes_after(change));
+    const std::string text = read_file(cluster.directory_file);
+    directory.write_file("directory.toml",
+                         text.substr(0, is_edit ? text.find("drained") : 0) + "drained = []");
+    EXPECT_EQ(has_changes_after({}), !is_edit);
+  }
 }
 
 }  // namespace

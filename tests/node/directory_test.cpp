@@ -190,5 +190,59 @@ TEST_F(DirectoryTest, GatewayIsNoPlacementWhileItUsesARevokedCertificate) {
   exchange_order(log_on(account));
 }
 
+TEST_F(DirectoryTest, CommandsThatReadTheDirectoryFailWhileEtcdIsDown) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  etcd_.reset();
+  const auto is_refusal = testing::FieldsAre(1, "", HasSubstr("etcd is unavailable"));
+  EXPECT_THAT(run_command({"ctl", "locate", "alice", "--reply-timeout", "20s"}), is_refusal);
+  EXPECT_THAT(run_command({"ctl", "clear-override", "--all", "--reply-timeout", "20s"}), is_refusal);
+}
+
+TEST_F(DirectoryTest, NodeCopiesTheRevocationsThatItHasLostOrMissed) {
+  start_cluster(3);
+  const std::filesystem::path log_directory = cluster_.get_node("admission-0").log_directory;
+  const std::function<void()> faults[] = {
+      [&] {
+        for (const char* name : {"gateway-0", "gateway-1", "gateway-2"})
+          send_request(name, UpdateDirectoryRequest{{.revocations = {{"account:mallory", true}}}});
+      },
+      [&] { remove_all(log_directory); },
+      [&] { write_file_atomically(log_directory / "directory-view.toml", "revoked = ["); }};
+  for (const auto& inject_fault : faults) {
+    stop_node("admission-0", SIGKILL);
+    inject_fault();
+    start_node("admission-0");
+    wait_for_log_text("admission-0", "revocations copied");
+    wait_for_log_groups();
+    EXPECT_EQ(wait_for_close_reason(start_logon("mallory")), "the account is revoked");
+  }
+}
+
+TEST_F(DirectoryTest, NodeWithUnreadableRevocationsServesNoOperatorUntilAnotherNodeAnswers) {
+  create_cluster(1);
+  write_file_atomically(cluster_.get_node("gateway-0").log_directory / "directory-view.toml", "revoked = [");
+  start_node("gateway-0");
+  wait_for_log_text("gateway-0", "clients wait until another node");
+  EXPECT_THAT(run_command({"ctl", "status", "--reply-timeout", "500ms"}).errors,
+              HasSubstr("no node replied"));
+  start_node("admission-0");
+  EXPECT_EQ(get_status("gateway-0").state, NodeState::kServing);
+}
+
+TEST_F(DirectoryTest, CommandsTakeAnAccountNameThatIsNotUtf8Literally) {
+  start_cluster(2);
+  const std::string account = "Jos\xe9";
+  Terminal& terminal = log_on(account);
+  Terminal& other_terminal = log_on("Jos");
+  for (const std::string name : {"gateway-0", "gateway-1"}) {
+    ASSERT_EQ(run_command({"ctl", "move", account, name, "--reply-timeout", "20s"}).exit_status, 0);
+    EXPECT_THAT(run_command({"ctl", "locate", account, "--reply-timeout", "20s"}).output,
+                HasSubstr(fmt::format("placement={0} override={0}\nnode={0} ", name)));
+  }
+  ASSERT_EQ(run_command({"ctl", "revoke", account, "--reply-timeout", "20s"}).exit_status, 0);
+  EXPECT_EQ(wait_for_close_reason(terminal), "the account is revoked");
+  exchange_order(other_terminal);
+}
+
 }  // namespace
 }  // namespace hst::node

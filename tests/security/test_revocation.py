@@ -1,6 +1,7 @@
 import json
 import shutil
 import subprocess
+import textwrap
 
 from secured_cluster import TIMEOUT, SecuredClusterTestCase
 
@@ -89,6 +90,15 @@ class RevocationTest(SecuredClusterTestCase):
             self.assertIn(
                 expected_text, self.run_command("connect --account alice", "order", expected_status)
             )
+
+    async def test_an_unreadable_reject_entry_is_an_error(self) -> None:
+        authority_file = self.credentials / "authority.pem"
+        self.start_cluster()
+        authority = authority_file.read_bytes()
+        entry = self.run_openssl("x509 -in nodes/admission-0.pem -addreject anyExtendedKeyUsage").decode()
+        for content in (textwrap.indent(entry, "  ").encode(), entry.encode("utf-16-le")):
+            authority_file.write_bytes(authority + content)
+            self.assertIn("unreadable entry", self.run_command("connect --account alice", "order", 1))
 
     async def test_locate_shows_the_path_and_the_attempts(self) -> None:
         self.start_cluster()

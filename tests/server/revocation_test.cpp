@@ -46,5 +46,25 @@ TEST_F(RevocationTest, AResumeIsRejected) {
   EXPECT_THAT(get_admission().probe.activations, ElementsAre());
 }
 
+// The source is paused, so only the target gets the request, before it is active.
+TEST_F(RevocationTest, ADisconnectReachesAConnectionBetweenTwoGateways) {
+  start_cluster(2);
+  TestTerminal& terminal = log_on("alice");
+  TestTerminal& other_terminal = log_on("bob");
+  TestNode& source = get_gateway(0);
+  Server& target = *get_gateway(1).server;
+  source.server->move_sessions({source.get_session("alice").get_id(), source.get_session("bob").get_id()}, {},
+                               [](const MoveProgress&) {});
+  run_until([&] { return target.get_endpoint().get_statistics().connection_count == 2; });
+  source.is_paused = true;
+  send_request(get_gateway(1), DisconnectRequest{"alice"});
+  ASSERT_EQ(target.get_connection_count(), 0);
+  source.is_paused = false;
+  run_until([&] { return terminal.closed.has_value(); });
+  EXPECT_EQ(terminal.closed->reason, "an operator disconnected the account");
+  run_for(1s);
+  EXPECT_FALSE(other_terminal.closed);
+}
+
 }  // namespace
 }  // namespace hst::server

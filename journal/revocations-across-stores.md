@@ -1,0 +1,12 @@
+# Adopting etcd lifted every revocation
+
+**Found** by an independent model testing access control. After `publish` and a rolling restart, a revoked account traded and a revoked
+operator issued requests.
+
+**Cause.** With etcd a node read only its copy of etcd, and `publish` copied only the members.
+
+**Fix.** A node keeps its revocations in `directory-view.toml` with either store, and the first `publish` copies those of the directory
+file. The cost is one more file write for each change. A cluster that adopted etcd earlier regains the revocations that are still in that
+file.
+
+**Test.** `EtcdStoreTest.RevocationsOutlastAChangeOfTheStore`.

@@ -1,0 +1,20 @@
+# A lost disk readmitted a revoked party
+
+**Found** by an independent model testing access control. After one node restarted with an empty disk, or one flipped bit in
+`directory-view.toml`, a revoked operator read new orders and drained it. A node that was unreachable during `revoke` never learned of it
+either.
+
+**Cause.** Nodes never exchanged their revocations.
+
+**Fix.** Each node polls up to eight others at its start and every 30 s, and adds what half of the answers list. A node without a usable
+saved list delays its clients until the first round has ended.
+
+Versioned entries, which would also spread an `unrevoke`, were rejected by reasoning: a revoked operator who finds one uninformed node could
+then lift its own revocation everywhere. With the union of the lists, one revoked node could revoke everybody.
+
+One gap remains. A node with an empty disk that gets no answer within 1 s cannot tell itself from the first node of a new cluster, and
+serves clients until a later round succeeds. The costs are one more UDP socket, up to eight handshakes in 30 s, and up to 1 s before a new
+node answers.
+
+**Test.** `DirectoryTest`: `NodeCopiesTheRevocationsThatItHasLostOrMissed` and
+`NodeWithUnreadableRevocationsServesNoOperatorUntilAnotherNodeAnswers`.

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "hst/control.h"
+
+namespace hst {
+
+// Selects revocations from the lists of several nodes. An entry needs half of the votes, because a node may
+// have missed an unrevoke, or be revoked itself.
+class RevocationVotes {
+ public:
+  void add_list(const RevocationList& list) { lists_.push_back(list); }
+  std::size_t count_lists() const { return lists_.size(); }
+  std::size_t count_complete_lists() const {
+    return std::ranges::count_if(lists_, &RevocationList::is_complete);
+  }
+
+  // Without a complete list, as when all nodes start together, an empty one may be that of an empty disk.
+  std::vector<std::string> select_entries() const {
+    const bool has_complete_list = count_complete_lists() > 0;
+    std::size_t voter_count = 0;
+    std::map<std::string, std::size_t> vote_counts;
+    for (const RevocationList& list : lists_) {
+      if (has_complete_list ? !list.is_complete : list.entries.empty()) continue;
+      ++voter_count;
+      for (const std::string& entry : std::set(list.entries.begin(), list.entries.end()))
+        ++vote_counts[entry];
+    }
+    std::vector<std::string> entries;
+    for (const auto& [entry, vote_count] : vote_counts) {
+      if (2 * vote_count >= voter_count) entries.push_back(entry);
+    }
+    return entries;
+  }
+
+ private:
+  std::vector<RevocationList> lists_;
+};
+
+}  // namespace hst
