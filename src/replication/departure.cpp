@@ -37,6 +37,26 @@ bool is_move_due(const Context& context, const HeldLog& log) {
   return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 
+// Whether the log would lose its quorum with this node, because another member has a fault.
+bool is_needed_after_fault(const Context& context, const Group& group) {
+  const auto is_remote = [&](const Peer& peer) { return &peer != &context.peers.get_local_peer(); };
+  if (!group.get_local_slot() || group.has_usable_quorum(is_remote)) return false;
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    if (slot != group.get_local_slot() && group.get_member_state(slot) != LogMemberState::kCurrent)
+      return true;
+  }
+  return false;
+}
+
+bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
+  return std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
+    const std::optional<std::size_t> slot = log.get_generation().find_slot(node.name);
+    return slot && (!node.is_draining || node.keeps_logs) &&
+           context.peers.is_usable(log.get_group().get_member(*slot)) &&
+           (log.get_id() != context.incarnation || !lag_monitor.is_lagging(log, *slot));
+  });
+}
+
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.
 bool is_seal_delivered(const Context& context, const HeldLog& log) {
   const Group& group = log.get_group();
@@ -84,8 +104,20 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
 bool has_left_groups(const Context& context, const LogRegistry& registry) {
   return std::ranges::none_of(registry.get_logs(), [&](const auto& entry) {
     const HeldLog& log = entry.second;
-    return (has_other_running_owner(context, log) && is_replaceable(context, log)) ||
+    return (has_other_running_owner(context, log) &&
+            (is_replaceable(context, log) || is_needed_after_fault(context, log.get_group()))) ||
            is_move_due(context, log);
+  });
+}
+
+bool is_disk_needed(const Context& context, const LogRegistry& registry,
+                    const MemberLagMonitor& lag_monitor) {
+  return std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
+    const HeldLog& log = entry.second;
+    if (log.get_table().is_sealed() || has_other_running_owner(context, log)) return false;
+    // Without a quorum, this process cannot seal its log when it stops.
+    return (log.get_id() == context.incarnation && !log.get_group().has_usable_quorum()) ||
+           !has_serving_copy(context, log, lag_monitor);
   });
 }
 

@@ -41,17 +41,17 @@ class MemberLagMonitor {
     return false;
   }
 
- private:
-  std::uint64_t get_required_index(const std::string& name) const {
-    const auto entry = required_indexes_.find(name);
-    return entry == required_indexes_.end() ? overdue_index_ : std::max(overdue_index_, entry->second);
-  }
-
   // Repair covers the earlier generations.
   bool is_lagging(const HeldLog& log, std::size_t slot) const {
     const Leader* leader = log.get_consensus().find_leader();
     return leader && std::max(leader->get_synced_index(slot), log.get_replica().get_begin_index()) <
                          get_required_index(log.get_generation().members[slot].name);
+  }
+
+ private:
+  std::uint64_t get_required_index(const std::string& name) const {
+    const auto entry = required_indexes_.find(name);
+    return entry == required_indexes_.end() ? overdue_index_ : std::max(overdue_index_, entry->second);
   }
 
   const Duration member_timeout_;

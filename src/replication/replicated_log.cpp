@@ -263,15 +263,12 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 
 bool ReplicatedLog::is_drained() const {
   const Implementation& self = *implementation_;
-  // Its seal may need this node's disk.
-  const HeldLog* log = self.owner.find_log();
-  const bool is_own_log_blocked =
-      log && !log->get_table().is_sealed() && !log->get_group().has_usable_quorum();
   return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
          self.owner.is_vote_settled() &&
          (self.repair_adapter.get_membership(self.context.config.node_name) ==
               storage::Membership::kServing ||
-          (!is_own_log_blocked && !self.context.storage.has_pending_release() &&
+          (!is_disk_needed(self.context, self.registry, self.lag_monitor) &&
+           !self.context.storage.has_pending_release() &&
            self.repairer->list_under_replicated_logs().empty()));
 }
 

@@ -9,6 +9,8 @@ namespace {
 // a further write that a crash interrupted before its first sector.
 constexpr Duration kMaxWriteDelay = std::chrono::milliseconds(5);
 constexpr Duration kMaxInterruptedWriteDelay = std::chrono::seconds(1);
+// A large batch takes several writes, and the last one sets the change time. This allows for 2 MB/s.
+constexpr Duration kMaxWriteDelayPerByte = std::chrono::nanoseconds(500);
 
 // The incarnation whose segments are being read.
 struct IncarnationScan {
@@ -62,7 +64,10 @@ class LogScanner {
                                 get_segment_name(header.number)));
     }
     current_->last_write_time = segment.last_write_time.value_or(current_->last_write_time);
-    current_->is_last_segment_changed = has_late_change(segment, kMaxWriteDelay);
+    const std::uint32_t last_batch_size =
+        segment.batches.empty() ? 0 : segment.batches.back().header.body_size;
+    current_->is_last_segment_changed =
+        has_late_change(segment, kMaxWriteDelay + last_batch_size * kMaxWriteDelayPerByte);
     current_->is_last_segment_restored =
         segment.status.identity != header.identity || has_late_change(segment, kMaxInterruptedWriteDelay) ||
         (current_->is_last_segment_changed && !segment.status.is_last_change_write);

@@ -44,5 +44,25 @@ TEST(CopyStatusTest, DomainWithHalfOfTheVotersLimitsTheDomainCount) {
   }
 }
 
+TEST(CopyStatusTest, DrainWaitsWhileAnotherLogNeedsTheNodeForItsQuorum) {
+  GroupFixture group;
+  group.cluster.kill_node(2);
+  group.cluster.run_for(4s);
+  group.cluster.set_drain_mark(1, true);
+  const auto is_drained = [&] { return group.cluster.get_log(1).is_drained(); };
+  EXPECT_FALSE(group.cluster.run_until(is_drained, 1min));
+  group.cluster.restart_node(2);
+  EXPECT_TRUE(group.cluster.run_until(is_drained));
+}
+
+TEST(CopyStatusTest, DrainWaitsWhileOnlyDrainingNodesHaveTheOpenGeneration) {
+  GroupFixture group;
+  for (const std::size_t index : group.members) group.cluster.set_drain_mark(index, true);
+  const auto is_drained = [&] { return group.cluster.get_log(0).is_drained(); };
+  EXPECT_FALSE(group.cluster.run_until(is_drained));
+  group.cluster.set_drain_mark(2, false);
+  EXPECT_TRUE(group.cluster.run_until(is_drained));
+}
+
 }  // namespace
 }  // namespace hst::replication_test
