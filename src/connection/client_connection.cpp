@@ -189,6 +189,7 @@ void ClientConnection::handle_non_owner_packet(Epoch epoch, const Packet& packet
   const auto* vote = packet.find_frame<VoteFrame>();
   const bool is_overruled = vote != nullptr && vote->vote == Vote::kAbortVote;
   if (packet.header.acknowledgement || is_overruled) context_.count_drop(DropReason::kStaleEpoch);
+  if (packet.find_frame<CloseFrame>()) retired_channels_.handle_close(epoch);
   if (candidate_ && &channel == &candidate_->channel && packet.find_frame<CloseFrame>()) {
     candidate_->has_ended = true;
     end_if_no_owner_is_left();
@@ -321,9 +322,9 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   if (cause != CloseCause::kCompleted && group_.profile.resolves_final_offset) {
     const ConnectionInfo info = get_info();
     const bool is_failure = cause != CloseCause::kClosedLocally && cause != CloseCause::kClosedByPeer;
-    resolver_ = std::make_unique<FinalOffsetResolver>(
-        context_, OffsetRange{info.saved_offset, info.sent_offset},
-        cause == CloseCause::kClosedLocally && !has_consented() ? kFenceDelay : 0s);
+    resolver_ =
+        std::make_unique<FinalOffsetResolver>(context_, OffsetRange{info.saved_offset, info.sent_offset},
+                                              cause == CloseCause::kClosedLocally ? kFenceDelay : 0s);
     if (failover_ && is_failure) {
       failover_->save_stream(get_resume_point(), stream_.get_send_buffer());
       if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
@@ -335,7 +336,10 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
                            info.saved_offset > checkpoint_offset_ ? info.saved_offset : StreamOffset{});
     if (has_consented()) resolver_->add_owner(candidate_->owner, {});
   }
+  const bool must_inform_target = cause == CloseCause::kClosedLocally && has_consented();
   if (candidate_) candidate_->handoff.handle_connection_end();
+  if (must_inform_target)
+    retired_channels_.add_closing_channel(std::move(candidate_->channel), context_.now + kFenceDelay);
   candidate_.reset();
   handshake_.reset();
   return cause;
@@ -444,7 +448,9 @@ void ClientConnection::attach_frames(Writer& frames) {
 }
 
 std::optional<Transmit> ClientConnection::poll_non_owner_channels(MutableByteView buffer) {
-  if (const auto transmit = retired_channels_.poll_transmit(context_, stream_, buffer)) return transmit;
+  if (const auto transmit =
+          retired_channels_.poll_transmit(context_, stream_, close_state_.get(), peer_capabilities_, buffer))
+    return transmit;
   if (!candidate_) return std::nullopt;
   OutgoingPacket packet = candidate_->channel.start_packet(context_, stream_);
   candidate_->handoff.write_target_frames(context_.now, /*is_source_lost=*/owner_end_ != nullptr,

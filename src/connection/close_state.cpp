@@ -45,14 +45,17 @@ void CloseState::apply_timeout() {
 void CloseState::write_frames(const RepeatSchedule& schedule, StreamOffset saved_offset,
                               Capabilities peer_capabilities, Writer& frames) {
   if (phase_ < Phase::kClosing) return;
-  if (close_timer_.poll_due(context_.now, schedule) || is_reply_due_) {
-    frames.write_tagged(CloseFrame{saved_offset, is_deliberate(),
-                                   /*requests_reply=*/close_timer_.is_running(), reason_.text});
-    const bool has_details = reason_.code != ReasonCode::kUnspecified || reason_.retry_delay > 0s;
-    if (has_details && peer_capabilities.contains(Capability::kReasonCodes))
-      frames.write_tagged(ReasonFrame{reason_.code, reason_.retry_delay});
-  }
+  if (close_timer_.poll_due(context_.now, schedule) || is_reply_due_)
+    write_close_frames(saved_offset, /*requests_reply=*/close_timer_.is_running(), peer_capabilities, frames);
   is_reply_due_ = false;
+}
+
+void CloseState::write_close_frames(StreamOffset saved_offset, bool requests_reply,
+                                    Capabilities peer_capabilities, Writer& frames) const {
+  frames.write_tagged(CloseFrame{saved_offset, is_deliberate(), requests_reply, reason_.text});
+  const bool has_details = reason_.code != ReasonCode::kUnspecified || reason_.retry_delay > 0s;
+  if (has_details && peer_capabilities.contains(Capability::kReasonCodes))
+    frames.write_tagged(ReasonFrame{reason_.code, reason_.retry_delay});
 }
 
 void CloseState::enter_phase(Phase phase) {

@@ -35,6 +35,8 @@ class CloseState {
   void apply_timeout();
   void write_frames(const RepeatSchedule& schedule, StreamOffset saved_offset, Capabilities peer_capabilities,
                     Writer& frames);
+  void write_close_frames(StreamOffset saved_offset, bool requests_reply, Capabilities peer_capabilities,
+                          Writer& frames) const;
 
   Phase get_phase() const { return phase_; }
   CloseCause get_cause() const { return cause_; }

@@ -84,24 +84,32 @@ void OwnershipRecorder::record_session(SessionRecord::Kind kind, std::string acc
   append_session_record({.kind = kind, .account = account_, .cause = CloseCause::kOwnerLost});
 }
 
-void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept) {
+void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept,
+                                              bool target_records_sessions) {
   if (!has_open_session()) return;
+  // A target without session records removes its row when it hands off. No log reaches the greatest position,
+  // so the absence of that row is then answered as unknown instead of as never activated.
   Successor target{epoch,
                    accept.target_ticket.incarnation,
-                   accept.target_ticket.store_position,
+                   target_records_sessions ? accept.target_ticket.store_position : UINT64_MAX,
                    accept.target_group.version,
                    {}};
   for (const LogMember& member : accept.target_group.members) target.member_names.push_back(member.name);
-  Bytes encoded_target;
-  append_values(encoded_target, target);
+  handoff_target_ = std::make_unique<Bytes>();
+  append_values(*handoff_target_, target);
   append_session_record(
-      {.account = account_, .cause = CloseCause::kOwnerLost, .handoff_target = encoded_target});
-  has_handoff_target_ = true;
+      {.account = account_, .cause = CloseCause::kOwnerLost, .handoff_target = *handoff_target_});
+}
+
+void OwnershipRecorder::record_client_close() {
+  if (!handoff_target_) return;
+  append_session_record(
+      {.account = account_, .cause = CloseCause::kClosedByPeer, .handoff_target = *handoff_target_});
 }
 
 // The target's log group would forget the attempt after answer_retention.
 void OwnershipRecorder::record_handoff_abort() {
-  if (std::exchange(has_handoff_target_, false))
+  if (std::exchange(handoff_target_, nullptr))
     append_session_record({.account = account_, .cause = CloseCause::kOwnerLost});
 }
 

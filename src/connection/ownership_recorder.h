@@ -27,7 +27,9 @@ class OwnershipRecorder {
   bool has_open_session() const { return !account_.empty(); }
   bool has_ended_session() const { return has_ended_session_; }
   // The target can become the owner from now on.
-  void record_handoff_target(Epoch epoch, const AcceptMessage& accept);
+  void record_handoff_target(Epoch epoch, const AcceptMessage& accept, bool target_records_sessions);
+  // The client has closed during a handoff, which ends the session unless the target is activated.
+  void record_client_close();
   void record_handoff_abort();
 
   void handle_input() { is_state_current_ = false; }
@@ -53,7 +55,7 @@ class OwnershipRecorder {
   const bool is_resumable_;
   bool is_state_current_ = false;
   bool has_ended_session_ = false;
-  bool has_handoff_target_ = false;
+  std::unique_ptr<Bytes> handoff_target_;  // As in SessionRecord. Null outside a handoff.
   std::uint32_t checkpoint_version_ = 0;
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;

@@ -14,8 +14,19 @@ void RetiredChannels::add_channel(Channel channel, TimePoint expiry_time) {
   entries_.push_back({std::move(channel), expiry_time});
 }
 
+void RetiredChannels::add_closing_channel(Channel channel, TimePoint expiry_time) {
+  add_channel(std::move(channel), expiry_time);
+  entries_.back().close_timer.start();
+}
+
+void RetiredChannels::handle_close(Epoch epoch) {
+  for (Entry& entry : entries_) {
+    if (entry.channel.get_epoch() == epoch) entry.close_timer.stop();
+  }
+}
+
 void RetiredChannels::remove_expired(TimePoint now) {
-  if (entries_.empty() || now < entries_.front().expiry_time) return;
+  if (entries_.empty() || now < std::min(entries_.front().expiry_time, entries_.back().expiry_time)) return;
   std::erase_if(entries_, [&](const Entry& entry) { return now >= entry.expiry_time; });
   entries_.shrink_to_fit();
 }
@@ -25,9 +36,14 @@ void RetiredChannels::repeat_votes() {
 }
 
 std::optional<Transmit> RetiredChannels::poll_transmit(EndpointContext& context, const Stream& stream,
+                                                       const CloseState* close_state,
+                                                       Capabilities peer_capabilities,
                                                        MutableByteView buffer) {
   for (Entry& entry : entries_) {
     OutgoingPacket packet = entry.channel.start_packet(context, stream);
+    if (entry.close_timer.poll_due(context.now, stream.get_repeat_schedule()))
+      close_state->write_close_frames(/*saved_offset=*/{}, /*requests_reply=*/true, peer_capabilities,
+                                      packet.frames);
     if (const auto transmit = entry.channel.send_control_packet(context, stream, packet, buffer))
       return transmit;
   }
@@ -49,7 +65,8 @@ bool RetiredChannels::is_confirmed() const {
 TimePoint RetiredChannels::get_deadline() const {
   TimePoint deadline = kNever;
   for (const Entry& entry : entries_)
-    deadline = std::min({deadline, entry.expiry_time, entry.channel.get_votes().get_deadline()});
+    deadline = std::min({deadline, entry.expiry_time, entry.channel.get_votes().get_deadline(),
+                         entry.close_timer.get_deadline()});
   return deadline;
 }
 

@@ -160,6 +160,7 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
     cause = CloseCause::kNeverActivated;
   } else if (SourceHandoff* source = find_machine<Leaving>()) {
     source->handle_connection_end();
+    if (cause == CloseCause::kClosedByPeer && ownership_recorder_) ownership_recorder_->record_client_close();
     if (source->get_state() == SourceHandoff::kUnknown) cause = CloseCause::kOutcomeUnknown;
     if (source->get_state() == SourceHandoff::kReleased) {
       cause = source->get_release_cause().value_or(CloseCause::kHandedOffUnconfirmed);
@@ -501,8 +502,9 @@ void ServerConnection::handle_forwarded_chunk(const ChunkMessage& chunk) {
 
 void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
   const auto* accept = std::get_if<AcceptMessage>(&body);
-  if (accept != nullptr && ownership_recorder_ && find_machine<Leaving>() != nullptr)
-    ownership_recorder_->record_handoff_target(last_epoch_, *accept);
+  if (const SourceHandoff* source = find_machine<Leaving>();
+      accept != nullptr && ownership_recorder_ && source != nullptr)
+    ownership_recorder_->record_handoff_target(last_epoch_, *accept, source->does_target_record_sessions());
   apply_input<Leaving>([&](SourceHandoff& source) { source.handle_target_message(body); });
 }
 

@@ -26,6 +26,7 @@ class SourceHandoff {
   bool freeze(ByteView application_state, bool requests_early_vote);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
   // Requires is_frozen(). The target applies an EndRequestMessage if the handoff commits.
+  bool does_target_record_sessions() const { return peer_->has_session_records(); }
   void send_to_target(const PeerMessage::Body& body) { peer_->send_message(LinkKind::kControl, body); }
   // No other call may follow.
   std::unique_ptr<PeerSender> take_target() {

@@ -79,6 +79,11 @@ class PeerRouter::Sender final : public PeerSender {
     return std::exchange(polled_answer_count_, count) < count && count <= max_earlier_answer_count_;
   }
 
+  bool has_session_records() const override {
+    return peer_->control_link &&
+           peer_->control_link->get_peer_capabilities().contains(Capability::kStoreVersion2);
+  }
+
   void end_attempt() override {
     peer_->attempts.erase(attempt_);
     peer_->bulk_users.erase(user_);

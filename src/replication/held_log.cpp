@@ -174,6 +174,11 @@ void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
   }
 }
 
+// Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
+void HeldLog::handle_remote_expiry() {
+  if (recovered_commit_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
+}
+
 SealReply HeldLog::answer_seal_query(const SealQuery& query) {
   if (seal_monitor_) seal_monitor_->handle_query(query);
   const bool is_seal_synced =
@@ -399,13 +404,10 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   context_.schedule.request_tick();
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   if (seal_monitor_) return;
-  if (index < recovered_commit_index_) {
-    // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
-    seal_monitor_.emplace(context_,
-                          std::max<Duration>(context_.file_system.get_time() - seal_entry_.time, 0s));
-    return;
-  }
-  seal_monitor_.emplace(context_, 0s);
+  // The wall clock may have changed since an earlier process stored the seal, so the other holders supply its
+  // age.
+  seal_monitor_.emplace(context_);
+  if (index < recovered_commit_index_) return;
   context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
                                          command.may_lack_entries ? ", and may lack committed records" : ""));
 }

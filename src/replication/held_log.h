@@ -74,6 +74,8 @@ class HeldLog {
 
   // `message` has a header with this generation or an earlier one.
   void handle_message(Peer& sender, const GroupHeader& header, const Message& message);
+  // Another holder's copy of this sealed generation has expired.
+  void handle_remote_expiry();
   SealReply answer_seal_query(const SealQuery& query);
   void handle_seal_reply(const Peer& sender, const SealReply& reply);
   // This node is a member of `generation`, which it does not have yet.

@@ -159,7 +159,7 @@ void LogRegistry::handle_redirect(const Peer& sender, const Redirect& redirect) 
   // A holder answers until its own copy expires, which it would not if it has missed an account's retirement.
   if (log->get_table().is_sealed() && redirect.sealed_end_index &&
       generation.number == log->get_generation().number && log->get_table().get_account_rows().empty())
-    return;
+    return log->handle_remote_expiry();
   if (redirect.sealed_end_index || !generation.find_slot(context_.config.node_name)) {
     retire_log(*log, redirect);
   } else {

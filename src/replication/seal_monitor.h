@@ -8,9 +8,7 @@ namespace hst::replication {
 
 class SealMonitor {
  public:
-  // `age` is the time since the commit of the seal.
-  SealMonitor(Context& context, Duration age)
-      : context_(context), seal_time_(context.schedule.get_time() - age) {}
+  explicit SealMonitor(Context& context) : context_(context), seal_time_(context.schedule.get_time()) {}
 
   // Whether the log has been sealed for answer_retention.
   bool has_expired() const { return get_age() >= context_.config.answer_retention; }

@@ -43,7 +43,10 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
   const std::optional<Successor> successor = find_possible_successor(*row);
   if (task.due_time == kNever ||
       (successor && (!task.successor || task.successor->epoch != successor->epoch))) {
-    task.due_time = now + (successor || row->state ? context_.config.resume_timeout : 0s);
+    // A client that has closed neither resumes nor awaits the target of its handoff.
+    const bool has_client_closed = row->session->cause == CloseCause::kClosedByPeer && !row->successor;
+    task.due_time =
+        now + ((successor || row->state) && !has_client_closed ? context_.config.resume_timeout : 0s);
     task.successor = successor;
     task.is_successor_void = false;
   }

@@ -34,20 +34,27 @@ TEST(SealTimeoutTest, DeadOwnerIsSealedOnTimeAlthoughAMemberWasCutOff) {
 }
 
 TEST(SealTimeoutTest, NewMemberThatKnowsOnlyTheOwnersPreviousProcessDoesNotSeal) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    SCOPED_TRACE(seed);
-    GroupFixture group({.node_count = 4, .seed = seed});
+  for (const std::size_t slot : {1, 2}) {
+    SCOPED_TRACE(slot);
+    GroupFixture group({.node_count = 4});
+    TestCluster& cluster = group.cluster;
     std::size_t spare_index = 0;
     while (group.is_member(spare_index)) ++spare_index;
-    group.cluster.set_link_cut(0, spare_index, true);
-    group.cluster.restart_node(0);
-    group.cluster.run_for(5s);
+    cluster.set_link_cut(0, spare_index, true);
+    cluster.restart_node(0);
+    cluster.run_for(5s);
     group.ownership = group.workload.open_connection(0);
     ASSERT_TRUE(group.commit_order(1s));
-    // The new member can win an election against slower disks.
-    for (const std::size_t member : group.members)
-      group.cluster.set_sync_delay(member, 1ms * group.cluster.generate_random(20));
-    expect_commit_after_pause(group, 8s);
+    cluster.get_process(0).is_paused = true;
+    cluster.run_for(5s);
+    // If that member leads, the new one campaigns.
+    cluster.kill_node(group.members[slot]);
+    cluster.run_for(3s);
+    EXPECT_EQ(
+        group.workload.query_process(cluster.get_process(spare_index), group.ownership, QueryKind::kProbe),
+        kPending);
+    cluster.set_link_cut(0, spare_index, false);
+    expect_commit_after_pause(group, 1s);
   }
 }
 

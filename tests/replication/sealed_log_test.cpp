@@ -130,6 +130,22 @@ TEST(SealedLogTest, ExpiresOnNewMembersAtItsUsualTime) {
   }
 }
 
+TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
+  SealedLogFixture group({.answer_retention = 20s});
+  TestCluster& cluster = group.cluster;
+  group.restart_owner();
+  cluster.get_disk(0).set_clock_offset(10min);
+  const auto query_after_restart = [&] {
+    cluster.restart_node(0);
+    cluster.run_for(3s);
+    return cluster.get_log(0).answer_query(group.ownership, {}, QueryKind::kProbe, {});
+  };
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(query_after_restart(), make_delivered(100));
+  cluster.kill_node(0);
+  cluster.run_for(5s);
+  EXPECT_EQ(query_after_restart(), kUnknown);
+}
+
 TEST(SealedLogTest, KeepsItsMembersWhileAVoterHasStoreVersion1) {
   SealedLogFixture group;
   const auto set_store_versions = [&](std::uint32_t version) {

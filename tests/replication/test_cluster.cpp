@@ -150,8 +150,16 @@ void TestCluster::set_failure_domain(std::size_t node_index, const std::string& 
   publish_directory();
 }
 
-void TestCluster::remove_from_directory(std::size_t node_index) {
-  directory_.erase(std::ranges::find(directory_, get_node_name(node_index), &LogNode::name));
+LogNode TestCluster::remove_from_directory(std::size_t node_index) {
+  const auto entry = std::ranges::find(directory_, get_node_name(node_index), &LogNode::name);
+  LogNode node = *entry;
+  directory_.erase(entry);
+  publish_directory();
+  return node;
+}
+
+void TestCluster::add_to_directory(const LogNode& node) {
+  directory_.push_back(node);
   publish_directory();
 }
 

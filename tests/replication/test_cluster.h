@@ -90,7 +90,9 @@ class TestCluster {
   }
   void set_drain_mark(std::size_t node_index, bool is_draining);
   void set_failure_domain(std::size_t node_index, const std::string& domain);
-  void remove_from_directory(std::size_t node_index);
+  // Returns the removed entry.
+  LogNode remove_from_directory(std::size_t node_index);
+  void add_to_directory(const LogNode& node);
 
   // Does what an Endpoint does after each input. It restarts a process that needs that.
   void poll_process(Process& process);
