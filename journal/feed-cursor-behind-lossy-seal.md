@@ -8,4 +8,4 @@
 
 **Fix.** The consumer reads the last entry of each ended log before it completes that log, which costs at most one read. A replay reports a lossy seal as an uncertain end.
 
-**Test.** `ReplicatedFeedTest.SealAfterLostDisksBlocksUnlessSkipped`.
+**Test.** `ReplicatedFeedTest.SealAfterLostDisksBlocksUnlessSkipped` and `LostEntriesTest.ReplayReportsALossySeal`.

@@ -7,5 +7,6 @@
 **Cause.** The consumer assumed that other nodes know the logs of every drained node.
 
 **Fix.** Such a node counts as any other unreachable one. Cost: status 1 while two of them that could share a group are down.
+An ordinary drain that is interrupted has the same effect, so a node now tells its peers when its drain has copied its logs, and only then do they vouch for it. A mark in the directory was rejected: an older `hst ctl` leaves it set after an undrain.
 
-**Test.** The case "drains that copy nothing" of `CompletenessTest`.
+**Test.** The case "drains that copy nothing" of `CompletenessTest`, and `WitnessTest.DrainCountsOnlyOnceItHasCopiedTheLogs`.

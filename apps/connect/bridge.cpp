@@ -50,9 +50,9 @@ Bridge::~Bridge() {
   loop_.unwatch_descriptor(socket_.get());
 }
 
-void Bridge::abort(const std::string& reason) {
+void Bridge::abort(const Reason& reason) {
   if (!is_copying()) return;
-  if (!result_.failure) result_.failure = reason;
+  if (!result_.failure) result_.failure = reason.text;
   close_socket(SocketCloser::Ending::kReset);
   connector_.abort(reason);
 }

@@ -37,7 +37,7 @@ class Bridge {
   Bridge& operator=(const Bridge&) = delete;
 
   // The result follows when the final offset is resolved.
-  void abort(const std::string& reason);
+  void abort(const Reason& reason);
   // After abort(): resets the socket without waiting for its peer to read.
   void discard_output();
   // Ends the wait for the final offset: calls handle_result now, unless that has run.

@@ -68,12 +68,13 @@ void set_termination_signal_mask(int operation) {
 // the exit status.
 class TerminationHandler {
  public:
-  TerminationHandler(EventLoop& loop, const std::function<void(const std::string& reason)>& abort_connections)
+  TerminationHandler(EventLoop& loop, const std::function<void(const Reason& reason)>& abort_connections)
       : watcher_(loop, get_termination_signals(), [this, &loop, abort_connections](int signal) {
           // When a terminal closes, both the shell and the kernel may send SIGHUP.
           if (signal == SIGHUP && signal_count_ > 0) return;
           if (++signal_count_ > 1) return loop.stop();
-          abort_connections(fmt::format("the client received SIG{}", sigabbrev_np(signal)));
+          abort_connections({signal == SIGHUP ? ReasonCode::kUnspecified : ReasonCode::kShuttingDown,
+                             fmt::format("the client received SIG{}", sigabbrev_np(signal))});
         }) {
     set_termination_signal_mask(SIG_UNBLOCK);
   }
@@ -102,7 +103,7 @@ int run_on_standard_streams(VenueClient& client) {
   Bridge bridge(client, streams.take_socket(),
                 {print_line, [&](const BridgeResult&) { loop.stop(); }, [&] { has_bridge_ended = true; }});
   abort_bridge = [&](const std::string& reason) { bridge.abort(reason); };
-  const TerminationHandler termination(loop, abort_bridge);
+  const TerminationHandler termination(loop, [&](const Reason& reason) { bridge.abort(reason); });
   loop.run();
   client.flush_packets();
 
@@ -131,7 +132,7 @@ int run_on_standard_streams(VenueClient& client) {
 int run_listener(VenueClient& client, const SocketAddress& address, bool allows_other_users) {
   BridgeListener listener(client, address, allows_other_users);
   const TerminationHandler termination(client.get_loop(),
-                                       [&](const std::string& reason) { listener.shut_down(reason); });
+                                       [&](const Reason& reason) { listener.shut_down(reason.text); });
   fmt::print("listening on {}\n", to_string(listener.get_local_address()));
   std::fflush(stdout);
   client.get_loop().run();

@@ -26,7 +26,7 @@ FeedCursor load_cursor(const std::filesystem::path& path) {
 
 CursorFile::CursorFile(const std::filesystem::path& path) {
   if (path.empty()) return;
-  path_ = weakly_canonical(absolute(path));  // A save must not replace a symbolic link.
+  path_ = resolve_symbolic_link(absolute(path));
   create_directories(path_.parent_path());
   if (::access(path_.parent_path().c_str(), W_OK) != 0) throw_from_errno("cannot write " + path_.string());
   // Each save replaces the cursor file's inode, so another file has the lock.

@@ -79,6 +79,12 @@ class Engine {
     }
   }
 
+  // Otherwise retention could remove entries without orders that a restarted engine would wait for.
+  void save_idle_cursor() {
+    if (batch_.empty() && std::exchange(has_unsaved_cursor_, false))
+      journal_.commit_inputs({}, feed_.get_cursor());
+  }
+
  private:
   void handle_record(const hst::FeedRecord& record) {
     for (std::string_view lines = hst::to_text(record.data); !lines.empty();) {
@@ -90,14 +96,17 @@ class Engine {
 
   // The end follows the session's last order, also if its gateway has died. A logoff leaves the orders open.
   void handle_event(const hst::SessionEvent& event) {
-    if (event.kind == hst::SessionEvent::Kind::kEnd && event.cause != hst::CloseCause::kCompleted &&
-        event.cause != hst::CloseCause::kClosedByPeer)
+    const bool is_logoff =
+        event.cause == hst::CloseCause::kCompleted || (event.cause == hst::CloseCause::kClosedByPeer &&
+                                                       event.reason_code == hst::ReasonCode::kShuttingDown);
+    if (event.kind == hst::SessionEvent::Kind::kEnd && !is_logoff)
       batch_.emplace_back(Disconnect{std::string{event.account}, event.connection});
   }
 
   // No fill leaves before its order's position in the sequence is durable, so a restart repeats the same
   // trades.
   void commit_batch() {
+    has_unsaved_cursor_ = batch_.empty();
     if (batch_.empty()) return;
     journal_.commit_inputs(batch_, feed_.get_cursor());
     for (const EngineInput& input : std::exchange(batch_, {})) apply_input(input);
@@ -114,6 +123,7 @@ class Engine {
   FillPublisher publisher_;
   Journal journal_;
   std::vector<EngineInput> batch_;
+  bool has_unsaved_cursor_ = false;
   std::vector<std::string> blockers_;
   hst::Feed feed_;
 };
@@ -131,6 +141,7 @@ int main(int argument_count, char** arguments) try {
   while (true) {
     const hst::TimePoint report_time = hst::read_clock() + std::chrono::seconds{1};
     while (hst::read_clock() < report_time) loop.run_once(report_time);
+    engine.save_idle_cursor();
     engine.report_persistent_blockers();
   }
 } catch (const std::exception& error) {

@@ -58,6 +58,10 @@ struct FeedCursor {
   // A skipped range may have held the link to an unread entry, so only offsets order the backlog.
   bool has_skipped_links = false;
   bool precedes_all_logs = false;  // The consumer has started, and has found no log yet.
+  // It has passed all other records without delivering them.
+  std::uint32_t share_index = 0;
+  std::uint32_t share_count = 1;
+  std::uint64_t account_hash = 0;  // Zero for all accounts.
 
   bool operator==(const FeedCursor&) const = default;
 };

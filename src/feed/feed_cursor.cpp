@@ -54,6 +54,8 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
   }
   if (cursor.has_skipped_links) text += kSkippedLinksFlag;
   if (cursor.precedes_all_logs) text += kStartedFlag;
+  if (cursor.share_count != 1) text += fmt::format("%{}:{}", cursor.share_count, cursor.share_index);
+  if (cursor.account_hash != 0) text += fmt::format("#{:016x}", cursor.account_hash);
   return text + fmt::format("/{:016x}", storage::compute_checksum(to_bytes(text)));
 }
 
@@ -75,6 +77,9 @@ FeedCursor parse_feed_cursor(std::string_view text) {
   }
   cursor.has_skipped_links = consume_flag(rest, kSkippedLinksFlag);
   cursor.precedes_all_logs = consume_flag(rest, kStartedFlag);
+  cursor.share_count = static_cast<std::uint32_t>(parse_cursor_field(rest, '%', 10).value_or(1));
+  cursor.share_index = static_cast<std::uint32_t>(parse_cursor_field(rest, ':', 10).value_or(0));
+  cursor.account_hash = parse_cursor_field(rest, '#', 16).value_or(0);
   if (format_feed_cursor(cursor) != text) {
     throw Error(ErrorKind::kInvalidArgument,
                 text.starts_with(kCursorPrefix)

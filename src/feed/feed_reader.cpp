@@ -16,6 +16,26 @@ Subscription make_subscription(const FeedOptions& options) {
           Subscription::Extension{options.event_callback != nullptr, std::move(name)}};
 }
 
+// A selection can only become narrower, because the cursor has passed the records outside the previous one.
+void set_cursor_selection(FeedCursor& cursor, const FeedOptions& options) {
+  const std::uint64_t hash =
+      options.account.empty() ? 0 : storage::compute_checksum(to_bytes(options.account));
+  const std::uint32_t count = std::max(cursor.share_count, 1U);
+  const bool is_within_share =
+      (options.share_count % count == 0 && options.share_index % count == cursor.share_index) ||
+      (!options.account.empty() && hash % count == cursor.share_index);
+  if (!is_within_share || (cursor.account_hash != 0 && cursor.account_hash != hash)) {
+    throw Error(
+        ErrorKind::kInvalidArgument,
+        fmt::format("feed: the cursor was saved for another account or share, so it has passed records "
+                    "of account={:?} share_index={} share_count={}; use a separate cursor",
+                    options.account, options.share_index, options.share_count));
+  }
+  cursor.share_index = options.share_index;
+  cursor.share_count = options.share_count;
+  cursor.account_hash = hash;
+}
+
 void move_events_to_entries(ReadReply& reply) {
   if (!reply.extension) return;
   std::span<SelectedEvent> events = reply.extension->events;
@@ -48,6 +68,7 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
   if (event_callback_ && replica_count == 1)
     throw Error(ErrorKind::kInvalidArgument,
                 "feed: a cluster with replica_count=1 records no session events");
+  set_cursor_selection(cursor_, options);
   for (auto& [id, position] : cursor_.positions) {
     // Earlier releases marked an abandoned log in this way.
     if (position.committed_position == UINT64_MAX) {

@@ -1,8 +1,8 @@
 #include "feed/feed_session.h"
 
 #include "hst/log_payload.h"
-#include "replication/entry.h"
 #include "storage/records.h"
+#include "storage/seal_command.h"
 
 namespace hst::feed {
 namespace {
@@ -16,13 +16,6 @@ constexpr std::size_t kMaxRunningReadCount = 4;
 constexpr std::size_t kMaxRequestSize = 1024;
 // A name and a share.
 constexpr std::size_t kMaxConsumerNameSize = core::kMaxNameSize + 32;
-
-bool is_lossy_seal(const storage::Entry& entry) {
-  if (entry.kind != replication::kCommandEntryKind) return false;
-  const std::optional<replication::Command> command = replication::decode_command(entry.data);
-  const auto* seal = command ? std::get_if<replication::SealCommand>(&*command) : nullptr;
-  return seal != nullptr && seal->may_lack_entries;
-}
 
 }  // namespace
 
@@ -94,6 +87,7 @@ void FeedSession::send_inventory() {
 NodeReport FeedSession::make_node_report() {
   NodeReport report{.time = source_.get_time(),
                     .has_last_record = has_last_record_,
+                    .history_logs = source_.get_recent_processes(),
                     .contacts = source_.list_peer_contacts()};
   if (!list_members_) return report;
   if (std::vector<std::string> names = list_members_(); names != reported_members_)
@@ -140,7 +134,7 @@ bool FeedSession::finish_read(Incarnation log) {
     extension.events.insert(extension.events.end(), selected.events.begin(), selected.events.end());
     reply.entries.push_back(std::move(selected));
     // Unconfirmed records always precede such a seal, and must stop the consumer as it does.
-    extension.ends_with_lossy_seal = entry.is_unconfirmed() || is_lossy_seal(entry);
+    extension.ends_with_lossy_seal = entry.is_unconfirmed() || storage::is_lossy_seal(entry);
     if (extension.ends_with_lossy_seal) break;
   }
   channel_.write_message(reply);

@@ -7,6 +7,7 @@
 
 #include "replication/generation.h"
 #include "storage/entry.h"
+#include "storage/seal_command.h"
 #include "wire/peer_messages.h"
 #include "wire/successor.h"
 
@@ -21,9 +22,9 @@ inline OwnershipKey to_key(const OwnershipId& ownership) { return {ownership.con
 inline constexpr ConnectionId kAccountConnection{0};
 inline OwnershipKey make_account_key(Epoch epoch) { return {kAccountConnection, epoch}; }
 
+using storage::kCommandEntryKind;
 using storage::kRecordsEntryKind;
 using storage::kSnapshotEntryKind;
-inline constexpr std::uint8_t kCommandEntryKind = 2;
 
 // The owner shares a batch with its entry until that is committed.
 using SharedBytes = std::shared_ptr<const Bytes>;
@@ -62,12 +63,7 @@ struct RetireCommand {
   HST_WIRE_FIELDS(ownership)
 };
 
-// Fences every ownership. Only ResumeCommands, RetireCommands and a MoveCommand follow it.
-struct SealCommand {
-  static constexpr std::uint8_t kType = 3;
-  bool may_lack_entries = false;  // A quorum of the members may have lost their copies.
-  HST_WIRE_FIELDS(may_lack_entries)
-};
+using storage::SealCommand;
 
 // Removes the ownerships that have ended before `end_index`. Only the owner appends it.
 struct ExpireCommand {

@@ -241,10 +241,18 @@ struct SealReply {
   HST_WIRE_FIELDS(log, progress)
 };
 
+// From a node whose drain copies its logs, to peers from store version 3 on.
+struct DrainReport {
+  static constexpr std::uint8_t kType = 43;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  bool is_finished = false;
+  HST_WIRE_FIELDS(is_finished)
+};
+
 using Message =
     std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
                  GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
-                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply>;
+                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply, DrainReport>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -9,6 +9,7 @@
 #include "hst/error.h"
 #include "hst/events.h"
 #include "replication/account_service.h"
+#include "replication/contact_witness.h"
 #include "replication/departure.h"
 #include "replication/drain_witness.h"
 #include "replication/log_locator.h"
@@ -67,6 +68,14 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
 
   bool is_attached() const { return repairer.has_value(); }
 
+  bool is_drained() const {
+    return has_left_groups(context, registry) && accounts.count_dependent_rows() == 0 &&
+           owner.is_vote_settled() &&
+           (repair_adapter.get_membership(context.config.node_name) == storage::Membership::kServing ||
+            (!is_disk_needed(context, registry, lag_monitor) && !context.storage.has_pending_release() &&
+             repairer->list_under_replicated_logs().empty()));
+  }
+
   void handle_node_change() {
     context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
@@ -88,6 +97,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       if (is_tick) {
         context.peers.close_unused_links();
         publish_health();
+        contact_witness.observe_peers(context.peers, schedule);
         drain_witness.observe_peers(context.peers);
         serve_rewrite_requests();
         check_copies();
@@ -103,10 +113,16 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     }
     repairer->advance_time(schedule.get_time());
     schedule.request_update_at(repairer->get_next_deadline());
+    drain_reporter.report_drain(
+        context.peers,
+        repair_adapter.get_membership(context.config.node_name) == storage::Membership::kDraining,
+        [this] { return is_drained(); });
   }
 
   Context context;
+  DrainReporter drain_reporter;
   DrainWitness drain_witness;
+  ContactWitness contact_witness;
   LogRegistry registry{context};
   LogLocator locator{context, registry};
   MemberSelector selector{context};
@@ -173,6 +189,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             },
             [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
+            [&](const DrainReport& report) { drain_witness.handle_report(sender, report); },
             [&](const RepairMessage& repair) {
               repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
             },
@@ -182,6 +199,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void handle_reconnection(Peer& peer) override {
+    drain_reporter.handle_reconnection(context.peers, peer);
     registry.handle_reconnection(peer);
     locator.handle_reconnection(peer);
     repairer->handle_cluster_change(context.schedule.get_time());
@@ -198,6 +216,10 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
 
   std::vector<std::string> list_draining_peers() const override {
     return drain_witness.list_draining_peers();
+  }
+
+  std::vector<storage::PeerContact> list_peer_contacts() const override {
+    return contact_witness.list_contacts(context.schedule);
   }
 
   storage::IndexRange get_committed_range(Incarnation id) const override {
@@ -261,16 +283,7 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
   implementation_->context.schedule.request_tick();
 }
 
-bool ReplicatedLog::is_drained() const {
-  const Implementation& self = *implementation_;
-  return has_left_groups(self.context, self.registry) && self.accounts.count_dependent_rows() == 0 &&
-         self.owner.is_vote_settled() &&
-         (self.repair_adapter.get_membership(self.context.config.node_name) ==
-              storage::Membership::kServing ||
-          (!is_disk_needed(self.context, self.registry, self.lag_monitor) &&
-           !self.context.storage.has_pending_release() &&
-           self.repairer->list_under_replicated_logs().empty()));
-}
+bool ReplicatedLog::is_drained() const { return implementation_->is_drained(); }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
   return implementation_->repairer->count_missing_copies() + implementation_->accounts.count_dependent_rows();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/records.h"
+#include "storage/seal_command.h"
 
 namespace hst::storage {
 namespace {
@@ -90,6 +91,12 @@ bool EntryReplayer::replay_entries(const LogDescription& log, std::uint64_t& ind
     const std::optional<Extent> extent = holder.catalog.find_extent(log.log, index);
     if (!extent) continue;
     for (const Entry& entry : holder.reader.read_entries(*extent)) {
+      if (is_lossy_seal(entry)) {
+        summary_.uncertain_ends.push_back(
+            fmt::format("log {:016x}: a quorum of its group has lost its disks, so records before entry {} "
+                        "may be missing",
+                        log.log.get_value(), index));
+      }
       if (entry.is_unconfirmed()) {
         summary_.uncertain_ends.push_back(fmt::format(
             "log {:016x}: entry {} is unconfirmed, because a quorum of its group has lost its disks",

@@ -200,6 +200,7 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
     const IncarnationSummary& newest = log.incarnations.back();
     recovered.predecessor = {newest.incarnation, newest.is_complete ? newest.end_position : 0};
   }
+  recovered.processes = {file_system, recovered.segments};
   recovered.history = std::move(log.history);
   recovered.warnings = std::move(log.damage);
   for (auto& [incarnation, warning] : log.staleness_warnings)

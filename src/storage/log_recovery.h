@@ -6,6 +6,7 @@
 #include "storage/catalog.h"
 #include "storage/delivery_index.h"
 #include "storage/log_scanner.h"
+#include "storage/process_history.h"
 
 namespace hst::storage {
 
@@ -27,6 +28,7 @@ struct RecoveredLog {
   std::map<Incarnation, DeliveryIndex> indexes;  // Of the complete incarnations without replication.
   std::vector<RecoveredGeneration> generations;
   DiskHistory history;
+  ProcessHistory processes;  // Unlike `history`, it includes the segments that recovery does not scan.
   std::vector<std::string> warnings;
 };
 

@@ -3,14 +3,26 @@
 #include "hst/error.h"
 
 namespace hst {
+namespace {
+
+// The catalog ends a log without replication at its last readable batch. If `end_position` is zero, one
+// missing entry stands for the unknown number of later ones.
+void add_lost_suffix(storage::LogDescription& log, std::uint64_t end_position) {
+  const bool has_expired = log.expired_index > 0 && log.expired_index >= log.end_index;
+  log.end_index = end_position == 0 ? log.end_index + 1 : std::max(log.end_index, end_position);
+  if (has_expired) log.expired_index = log.end_index;
+}
+
+}  // namespace
 
 LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storage::Catalog& catalog,
-                     const storage::Retention& retention, const storage::EntryCache* cache,
-                     std::function<void()> read_callback)
+                     const storage::Retention& retention, const storage::ProcessHistory& processes,
+                     const storage::EntryCache* cache, std::function<void()> read_callback)
     : incarnation_(incarnation),
       file_system_(file_system),
       catalog_(catalog),
       retention_(retention),
+      processes_(processes),
       cache_(cache),
       read_callback_(std::move(read_callback)),
       reader_(file_system),
@@ -22,6 +34,8 @@ std::vector<storage::LogDescription> LogSource::list_logs() const {
   for (storage::LogDescription& log : logs) {
     // Its entries name no predecessors, which a consumer must know to order them.
     if (log.has_unreplicated_origin) log.holder_names.clear();
+    if (const auto end_position = processes_.find_end_position(log.log); end_position && !log.is_replicated())
+      add_lost_suffix(log, *end_position);
     if (!cache_) continue;
     log.member = cache_->get_member_status(log.log);
     log.ranges.push_back(cache_->get_committed_range(log.log));

@@ -6,6 +6,7 @@
 #include "storage/catalog.h"
 #include "storage/entry_reader.h"
 #include "storage/mailbox.h"
+#include "storage/process_history.h"
 #include "storage/retention.h"
 
 namespace hst {
@@ -49,12 +50,13 @@ class LogSource {
  public:
   // `cache` may be null. `read_callback` runs on any thread after a read has finished.
   LogSource(LogFileSystem& file_system, Incarnation incarnation, storage::Catalog& catalog,
-            const storage::Retention& retention, const storage::EntryCache* cache,
-            std::function<void()> read_callback);
+            const storage::Retention& retention, const storage::ProcessHistory& processes,
+            const storage::EntryCache* cache, std::function<void()> read_callback);
 
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
+  const std::vector<Incarnation>& get_recent_processes() const { return processes_.get_recent_processes(); }
   LogFileSystem& get_file_system() { return file_system_; }
   SystemTime get_time() const { return file_system_.get_time(); }
   SystemTime get_removed_commit_time() const { return retention_.get_removed_commit_time(); }
@@ -82,6 +84,7 @@ class LogSource {
   LogFileSystem& file_system_;
   storage::Catalog& catalog_;
   const storage::Retention& retention_;
+  const storage::ProcessHistory& processes_;
   const storage::EntryCache* const cache_;
   const std::function<void()> read_callback_;
   storage::EntryReader reader_;  // The worker's own.

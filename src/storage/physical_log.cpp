@@ -74,7 +74,8 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       writer_(file_system, preparer_, catalog_, config.retention_age),
       compactor_(file_system, catalog_, retention_, config.uncompacted_size),
       sync_durations_(kMaxSyncDurationCount),
-      source_(file_system, incarnation_, catalog_, retention_, cache, [this] { report_progress(); }),
+      source_(file_system, incarnation_, catalog_, retention_, recovered_.processes, cache,
+              [this] { report_progress(); }),
       workers_{create_worker(&PhysicalLog::run_sync_step), create_worker(&PhysicalLog::run_maintenance_step),
                create_worker(&PhysicalLog::run_compaction_step)} {
   // Without replication, nothing could replace a damaged range.
@@ -99,6 +100,7 @@ std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*st
 void PhysicalLog::start_incarnation() {
   file_system_.remove_file(SegmentCompaction::kFileName);  // Retention can start the next compaction.
   recovered_.history.add_process(incarnation_);
+  recovered_.processes.add_process(incarnation_, recovered_.predecessor);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
   retention_.set_active_size(preparer_.get_first_segment_size());

@@ -6,6 +6,7 @@
 #include "hst/delivery_log.h"
 #include "hst/error.h"
 #include "storage/entry_replayer.h"
+#include "storage/expiry_mark.h"
 #include "storage/live_writer.h"
 #include "storage/log_scanner.h"
 
@@ -66,6 +67,9 @@ class Replay {
     // A writer that takes the lock after this test writes only to segments that are not in the earlier
     // listing.
     const std::vector<std::uint64_t> numbers = list_all_segments(file_system);
+    // Retention stores its mark before it removes a segment.
+    const std::optional<ExpiryMark> expiry_mark = find_expiry_mark(file_system);
+    const std::uint64_t max_expired_number = expiry_mark ? expiry_mark->segment_number : UINT64_MAX;
     const bool is_live = file_system.is_locked();
     try {
       if (!is_live) sync_last_segments(file_system, numbers);
@@ -78,13 +82,14 @@ class Replay {
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
           catalog.apply_batch(segment, batch);
           // The first checkpoint refers to segments that have expired.
-          if (std::exchange(is_first_batch, false)) catalog.remove_missing_segments(numbers);
+          if (std::exchange(is_first_batch, false))
+            catalog.remove_missing_segments(numbers, max_expired_number);
           callback(segment, batch);
         });
-    catalog.remove_missing_segments(numbers);
+    catalog.remove_missing_segments(numbers, max_expired_number);
 
     if (is_live && !log.incarnations.empty()) add_live_log(file_system, log.incarnations.back().incarnation);
-    summary_.is_prefix_removed = summary_.is_prefix_removed || log.is_prefix_removed;
+    summary_.is_prefix_removed |= log.is_prefix_removed && max_expired_number > 0;
     std::ranges::move(log.damage, std::back_inserter(summary_.damage));
     stale_ends_.insert(log.staleness_warnings.begin(), log.staleness_warnings.end());
     if (log.is_copy) {

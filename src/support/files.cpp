@@ -46,17 +46,28 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   throw_invalid_input("cannot read {}: {}", path.native(), std::generic_category().message(errno));
 }
 
+std::filesystem::path resolve_symbolic_link(std::filesystem::path path) {
+  // stat(2) rejects a cycle, and another user's link in a shared directory.
+  struct stat status{};
+  for (std::error_code error; is_symlink(path, error); path = path.parent_path() / read_symlink(path)) {
+    if (stat(path.c_str(), &status) != 0 && errno != ENOENT)
+      throw_from_errno("cannot follow " + path.string());
+  }
+  return path;
+}
+
 void write_file_atomically(const std::filesystem::path& path, std::string_view content, unsigned mode) {
   const std::string operation = "cannot write " + path.string();
-  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  const std::filesystem::path target_path = resolve_symbolic_link(path);
+  const std::filesystem::path directory = std::filesystem::absolute(target_path).parent_path();
   std::filesystem::create_directories(directory);
 
   // mkostemp uses mode 0600, so a secret is never readable by others.
-  std::string temporary_path = path.string() + ".XXXXXX";
+  std::string temporary_path = target_path.string() + ".XXXXXX";
   const OwnedDescriptor file{mkostemp(temporary_path.data(), O_CLOEXEC)};
   if (file.get() < 0) throw_from_errno(operation);
   if (fchmod(file.get(), mode) != 0 || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      std::rename(temporary_path.c_str(), target_path.c_str()) != 0) {
     const int error_number = errno;
     unlink(temporary_path.c_str());
     errno = error_number;

@@ -33,6 +33,9 @@ OwnedDescriptor open_descriptor(const std::filesystem::path& path, int flags,
                                 unsigned mode = kPublicFileMode);
 // An unreadable file, or one above `max_size`, is ErrorKind::kInvalidArgument.
 std::string read_file(const std::filesystem::path& path, std::size_t max_size = std::size_t{1} << 30);
+// `path`, or the final target if it is a symbolic link. That target need not exist.
+std::filesystem::path resolve_symbolic_link(std::filesystem::path path);
+// It replaces the target of a symbolic link.
 // Readers see the old or the new content, also after a power loss. Creates missing parent directories.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content,
                            unsigned mode = kPublicFileMode);

@@ -254,6 +254,22 @@ TEST_F(ExchangeTest, OfflineTraderGetsItsFillAndItsCreditAtTheNextLogon) {
   EXPECT_EQ(start_terminal("third", "alice").read_output(), "accepted 0 0\n");
 }
 
+TEST_F(ExchangeTest, OrdersAreCancelledAfterTheirTerminalHasHungUp) {
+  start_engine();
+  cluster.start_cluster(0);
+  const auto previous_handler = std::signal(SIGHUP, SIG_DFL);  // The test may run under nohup.
+  start_terminal("first", "alice").get_process().send_signal(SIGHUP);
+  std::signal(SIGHUP, previous_handler);
+  EXPECT_TRUE(
+      wait_until([&] { return count_occurrences(read_file(journal_path), "disconnect\talice") == 1; }));
+}
+
+TEST_F(ExchangeTest, EngineSavesItsCursorWithoutOrders) {
+  start_engine();
+  cluster.start_cluster(0);
+  EXPECT_TRUE(wait_until([&] { return read_file(journal_path).starts_with("cursor\t"); }));
+}
+
 TEST_F(ExchangeTest, IncompleteOrOversizedLineFailsTheConnection) {
   cluster.start_cluster(0);
   for (const std::string& input : {std::string{"buy 1 1 1"}, "buy 1 1 1" + std::string(256, ' ') + "\n"}) {

@@ -146,6 +146,28 @@ TEST_F(FeedSkipTest, CursorAheadOfAllNodesIsNamedAndOtherTrafficIsNoProgress) {
   EXPECT_EQ(reader->get_status().backlog_progress_count, status.backlog_progress_count);
 }
 
+TEST_F(FeedSkipTest, CursorAcceptsOnlyTheSameOrANarrowerSelection) {
+  commit_orders("a", "alice", "v");
+  const auto is_accepted = [&](const FeedOptions& first, const FeedOptions& second) {
+    start_consumer(first);
+    run_for(1s);
+    try {
+      restart_consumer(second);
+    } catch (const Error&) {
+      return false;
+    }
+    return true;
+  };
+  const FeedOptions odd_share{.share_index = 1, .share_count = 2};
+  EXPECT_TRUE(is_accepted({}, {.account = "alice"}));
+  EXPECT_TRUE(is_accepted({.account = "alice"}, {.account = "alice"}));
+  EXPECT_FALSE(is_accepted({.account = "alice"}, {.account = "bob"}));
+  EXPECT_FALSE(is_accepted({.account = "alice"}, {}));
+  EXPECT_TRUE(is_accepted(odd_share, {.share_index = 3, .share_count = 4}));
+  EXPECT_FALSE(is_accepted(odd_share, {.share_index = 2, .share_count = 4}));
+  EXPECT_FALSE(is_accepted(odd_share, {.share_index = 1, .share_count = 3}));
+}
+
 TEST_F(OneCopySkipTest, SkippingConsumerDeliversAWholeBacklogBeforeAHandoff) {
   commit_long_backlog();
   commit_orders("b", "alice", "y");

@@ -381,7 +381,8 @@ TEST(FenceTest, FencedOrderOnARestartedOwnersDiskIsNotReplayedAfterTwoEmptyDisks
   group.expect_no_further_commit();
   for (const std::size_t member : group.members) {
     EXPECT_THAT(replay_cluster_logs({&group.cluster.get_disk(member)}, [](const auto&) {}).uncertain_ends,
-                testing::ElementsAre(testing::HasSubstr("unconfirmed")));
+                testing::AllOf(testing::Contains(testing::HasSubstr("unconfirmed")).Times(1),
+                               testing::Each(testing::HasSubstr("has lost its disks"))));
   }
 }
 

@@ -1,0 +1,11 @@
+# A replay took deleted segments for expired ones
+
+**Found by.** An independent model testing storage.
+
+**Symptom.** Without any retention, `hst log --name` omitted 204 of 360 orders, blamed retention and exited with status 0.
+
+**Cause.** Unlike recovery, it did not read the expiry mark.
+
+**Fix.** It reads the mark after listing the segments, and reports entries beyond it as missing. A directory with one copy has no mark, so it still cannot tell.
+
+**Test.** `LostEntriesTest.ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`.

@@ -1,0 +1,27 @@
+#include "storage/process_history.h"
+
+namespace hst::storage {
+
+ProcessHistory::ProcessHistory(LogFileSystem& file_system, std::span<const SegmentSummary> segments) {
+  Incarnation previous_process;
+  for (const SegmentSummary& segment : segments) {
+    if (std::exchange(previous_process, segment.incarnation) == segment.incarnation) continue;
+    visit_first_batch(file_system, segment.number, [&](const SegmentHeader& header, const Batch& batch) {
+      if (is_incarnation_start(batch.header.kind))
+        add_process(header.incarnation, load_value<Predecessor>(batch.body));
+    });
+  }
+}
+
+void ProcessHistory::add_process(Incarnation process, const Predecessor& predecessor) {
+  end_positions_[predecessor.incarnation] = predecessor.end_position;
+  if (predecessor.end_position == 0) recent_processes_.clear();
+  if (predecessor.end_position == 0 || !recent_processes_.empty()) recent_processes_.push_back(process);
+}
+
+std::optional<std::uint64_t> ProcessHistory::find_end_position(Incarnation process) const {
+  const auto entry = end_positions_.find(process);
+  return entry == end_positions_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+}  // namespace hst::storage

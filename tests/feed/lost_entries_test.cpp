@@ -1,0 +1,61 @@
+// Entries that a node has lost are reported by its replay and by the feed.
+#include "tests/feed/feed_harness.h"
+
+namespace hst {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::HasSubstr;
+
+TEST(LostEntriesTest, DamagedEndOfAOneCopyLogBlocksUnlessSkipped) {
+  FeedHarness harness(/*has_replication=*/false);
+  FeedHarness::Node& node = harness.nodes.at("a");
+  for (int index = 0; index < 50; ++index) harness.commit_orders("a", "alice", "x");
+  node.log.reset();
+  const std::vector<std::uint64_t> numbers = storage::parse_segment_numbers(node.disk.list_files());
+  for (const std::uint64_t number : std::span(numbers).last(3))
+    node.disk.remove_file(storage::get_segment_name(number));
+  // The second restart finds the first one's verdict in a segment that it does not scan.
+  node.config.recovery_size = 1;
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    harness.restart_node("a");
+    for (int index = 0; index < 50; ++index) harness.commit_orders("a", "bob", "y");
+    harness.start_consumer();
+    harness.run_for(2s);
+    EXPECT_FALSE(harness.reader->is_caught_up());
+    EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("no reachable node holds entry")));
+  }
+  harness.restart_consumer({.skip_missing_records = true});
+  harness.run_for(2s);
+  EXPECT_TRUE(harness.reader->is_caught_up());
+  EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
+}
+
+TEST(LostEntriesTest, ReplayDoesNotTakeDeletedSegmentsForExpiredOnes) {
+  FeedHarness harness(/*has_replication=*/true);
+  FeedHarness::Node& node = harness.nodes.at("a");
+  for (int index = 0; index < 50; ++index) harness.commit_orders("a", "alice", "x");
+  for (const std::uint64_t number : {1, 2}) node.disk.remove_file(storage::get_segment_name(number));
+  const ReplaySummary summary = replay_delivery_log(node.disk, [](const ReplayedRecord&) {});
+  EXPECT_FALSE(summary.is_prefix_removed);
+  EXPECT_THAT(summary.uncertain_ends, Contains(HasSubstr("entries [0, ")));
+}
+
+TEST(LostEntriesTest, ReplayReportsALossySeal) {
+  for (const bool may_lack_entries : {false, true}) {
+    FeedHarness harness(/*has_replication=*/true);
+    harness.commit_entry("a",
+                         {.kind = replication::kCommandEntryKind,
+                          .data = replication::encode_command(replication::SealCommand{may_lack_entries})},
+                         /*is_copied=*/false);
+    harness.restart_node("a");
+    const ReplaySummary summary =
+        replay_delivery_log(harness.nodes.at("a").disk, [](const ReplayedRecord&) {});
+    EXPECT_THAT(summary.uncertain_ends,
+                Contains(HasSubstr("has lost its disks")).Times(may_lack_entries ? 1 : 0));
+  }
+}
+
+}  // namespace
+}  // namespace hst

@@ -1,0 +1,46 @@
+// What a node tells the feed about its peers.
+#include <gmock/gmock.h>
+
+#include "storage/log_source.h"
+#include "tests/replication/test_cluster.h"
+
+namespace hst::replication_test {
+namespace {
+
+TEST(WitnessTest, DrainCountsOnlyOnceItHasCopiedTheLogs) {
+  TestCluster cluster({.node_count = 4});
+  cluster.run_for(5s);
+  const std::size_t witness_index = cluster.list_members(0).at(1);
+  const LogSource& witness = cluster.get_log(witness_index).get_source();
+  for (std::size_t index = 0; index < 4; ++index) cluster.set_sync_delay(index, 1s);
+  cluster.set_drain_mark(0, true);
+  cluster.get_log(0).set_node_state(LogNodeState::kDraining);
+  cluster.run_for(600ms);
+  ASSERT_FALSE(cluster.get_log(0).is_drained());
+  EXPECT_THAT(witness.list_draining_peers(), testing::IsEmpty());
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_log(0).is_drained(); }, 2min));
+  cluster.run_for(600ms);
+  EXPECT_THAT(witness.list_draining_peers(), testing::ElementsAre("0"));
+}
+
+TEST(WitnessTest, MessagesQueuedDuringAPauseAreNoRecentContact) {
+  TestCluster cluster({});
+  const auto get_contact_age = [&] {
+    for (const auto& [name, age] : cluster.get_log(1).get_source().list_peer_contacts()) {
+      if (name == "0") return age;
+    }
+    return Duration::max();
+  };
+  cluster.run_for(5s);
+  EXPECT_LT(get_contact_age(), 2s);
+  cluster.get_process(1).is_paused = true;
+  cluster.run_for(2s);
+  cluster.get_process(0).is_paused = true;
+  cluster.run_for(5s);
+  cluster.get_process(1).is_paused = false;
+  cluster.run_for(1s);
+  EXPECT_GE(get_contact_age(), 6s);
+}
+
+}  // namespace
+}  // namespace hst::replication_test
