@@ -1,8 +1,10 @@
 #include "apps/ctl/ctl_session.h"
 
 #include <algorithm>
+#include <set>
 
 #include "hst/cluster_credentials.h"
+#include "hst/server.h"
 #include "hst/token.h"
 #include "support/command.h"
 #include "support/errors.h"
@@ -35,6 +37,27 @@ DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<st
   return change;
 }
 
+// Every quorum needs a node of a second failure domain, even a drained one, so that node cannot be removed.
+void check_second_domain_remains(const std::vector<LogNode>& nodes,
+                                 const std::vector<std::string>& drained_names) {
+  std::set<std::string> remaining_domains;
+  std::set<std::string> drained_domains;
+  for (const LogNode& node : nodes) {
+    if (std::ranges::count(drained_names, node.name) > 0) {
+      drained_domains.insert(node.failure_domain);
+    } else if (!node.is_draining || node.keeps_logs) {
+      remaining_domains.insert(node.failure_domain);
+    }
+  }
+  if (remaining_domains.size() != 1 || drained_domains.empty() || drained_domains == remaining_domains)
+    return;
+  throw Error(
+      ErrorKind::kSystem,
+      fmt::format("only failure_domain={:?} would remain, which cannot commit without the drained nodes; use "
+                  "--keep-logs if they will return, or first give all nodes that failure_domain",
+                  *remaining_domains.begin()));
+}
+
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
@@ -63,6 +86,8 @@ int CtlSession::locate_account() {
 
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  if (!options_.keeps_logs && cluster_.settings.replica_count > 1)
+    check_second_domain_remains(list_log_nodes(controller_.get_directory().get_state()), nodes);
   return finish_moves(run_operation([&](const Callback& callback) {
                         controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
                       }),
