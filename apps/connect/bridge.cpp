@@ -58,7 +58,12 @@ void Bridge::abort(const Reason& reason) {
 }
 
 void Bridge::discard_output() {
+  const bool has_lost_output = closer_ && !closer_->is_output_delivered();
   closer_.reset();
+  if (has_lost_output && has_result_ && !result_.failure) {
+    result_.failure = "the local peer did not receive every reply";
+    callbacks_.handle_result(result_);
+  }
   report_end_if_due();
 }
 

@@ -21,10 +21,11 @@ std::string format_failure(const BridgeResult& result);
 // no input before the logon reply, so a logon can be retried at another admission node.
 class Bridge {
  public:
-  // None runs inside a call of the Bridge other than report_result().
+  // None runs inside a call of the Bridge other than report_result() and discard_output().
   struct Callbacks {
     // Receives a line with "resumed" and "final_offset=N".
     std::function<void(const std::string&)> handle_resume;
+    // A failure follows a success if the socket's peer then does not take the remaining bytes.
     std::function<void(const BridgeResult&)> handle_result;
     // Follows the result once the socket has taken every received byte and is closed. May destroy the Bridge.
     std::function<void()> handle_end;

@@ -58,7 +58,10 @@ void BridgeListener::shut_down(const std::string& reason) {
 }
 
 void BridgeListener::abandon_bridges() {
-  for (auto& [bridge_id, bridge] : bridges_) bridge.report_result();
+  for (auto& [bridge_id, bridge] : bridges_) {
+    bridge.report_result();
+    bridge.discard_output();
+  }
   bridges_.clear();
   if (!unprinted_lines_.empty()) client_.get_loop().run();
 }

@@ -64,7 +64,8 @@ SocketCloser::~SocketCloser() {
 void SocketCloser::transfer_bytes() {
   if (!output_.empty()) {
     const ssize_t size = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
-    if (size >= 0 || errno != EAGAIN) output_ = size >= 0 ? output_.subspan(size) : ByteView{};
+    has_lost_output_ = size < 0 && errno != EAGAIN;
+    if (size >= 0 || has_lost_output_) output_ = size >= 0 ? output_.subspan(size) : ByteView{};
   }
   if (output_.empty() && ending_ == Ending::kEof) shutdown(socket_.get(), SHUT_WR);
   if (discard_limit_ > 0) {
@@ -84,6 +85,7 @@ void SocketCloser::poll_socket(Duration interval) {
     return;
   }
   loop_.unwatch_descriptor(socket_.get());
+  has_lost_output_ |= get_unacknowledged_size() > 0;
   if (ending_ == Ending::kEof) set_reset_on_close(socket_, false);
   socket_ = OwnedDescriptor{};
   std::exchange(callback_, {})();

@@ -25,6 +25,9 @@ class SocketCloser {
   SocketCloser(const SocketCloser&) = delete;
   SocketCloser& operator=(const SocketCloser&) = delete;
 
+  // Whether the socket is closed, and the peer's kernel has acknowledged every byte.
+  bool is_output_delivered() const { return socket_.get() < 0 && !has_lost_output_; }
+
  private:
   void transfer_bytes();
   void poll_socket(Duration interval);
@@ -36,6 +39,7 @@ class SocketCloser {
   Bytes output_storage_;
   ByteView output_;
   Ending ending_;
+  bool has_lost_output_ = false;
   std::function<void()> callback_;
   std::size_t discard_limit_;  // How much more input to discard.
   TimerId timer_;

@@ -95,10 +95,11 @@ OwnedDescriptor create_listening_socket(const SocketAddress& address) {
   const std::string error_message = fmt::format("cannot listen on TCP address {}", to_string(address));
   OwnedDescriptor result{socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   const int is_enabled = 1;
-  // Accepted sockets inherit TCP_NODELAY.
+  // Accepted sockets inherit the options. Without SO_OOBINLINE, recv() would skip an urgent byte.
   if (result.get() < 0 ||
       setsockopt(result.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) != 0 ||
       setsockopt(result.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) != 0 ||
+      setsockopt(result.get(), SOL_SOCKET, SO_OOBINLINE, &is_enabled, sizeof is_enabled) != 0 ||
       bind(result.get(), reinterpret_cast<sockaddr*>(&storage), size) != 0 ||
       listen(result.get(), SOMAXCONN) != 0) {
     throw_from_errno(error_message);

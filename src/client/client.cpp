@@ -68,7 +68,10 @@ void Client::discard_events(const Connector& connector) {
 
 void Client::dispatch_events(const std::function<void()>& produce_events) {
   is_dispatching_ = true;
-  const absl::Cleanup end_dispatch = [this] { is_dispatching_ = false; };
+  const absl::Cleanup end_dispatch = [this] {
+    is_dispatching_ = false;
+    if (!events_.empty() && wakeup_callback_) wakeup_callback_();  // A handler has thrown.
+  };
   produce_events();
   while (next_event_index_ < events_.size()) {
     const auto [connector, event] = std::move(events_[next_event_index_++]);

@@ -29,11 +29,12 @@ Connector::~Connector() {
 
 WriteResult Connector::write(ByteView data) {
   if (awaits_stream()) return {is_finish_requested_ || close_reason_ ? Status::kClosed : Status::kOk};
+  if (close_reason_) return {Status::kClosed};
   return get_endpoint().write(handle_, data);
 }
 
 std::size_t Connector::get_send_capacity() const {
-  return has_stream() ? get_endpoint().get_send_capacity(handle_) : 0;
+  return has_stream() && !close_reason_ ? get_endpoint().get_send_capacity(handle_) : 0;
 }
 
 Status Connector::request_writable() {
@@ -76,7 +77,8 @@ Status Connector::finish() {
 Status Connector::close(const Reason& reason) {
   if (phase_ == Phase::kLoggingOn) return abort(reason);
   close_reason_ = std::make_unique<Reason>(reason);
-  return awaits_stream() ? Status::kOk : get_endpoint().close(handle_, reason);
+  // A close during the handshake of a resume would end it before a server has the session.
+  return awaits_stream() || phase_ == Phase::kResuming ? Status::kOk : get_endpoint().close(handle_, reason);
 }
 
 Status Connector::abort(const Reason& reason) {
@@ -147,7 +149,6 @@ void Connector::emit_event(ConnectorEvent event) { client_.queue_event(*this, st
 void Connector::open_stream(Phase phase) {
   phase_ = phase;
   if (is_finish_requested_) get_endpoint().finish(handle_);
-  if (close_reason_) get_endpoint().close(handle_, *close_reason_);
   emit_event(Writable{});
 }
 

@@ -81,6 +81,7 @@ void Connector::finish_resume() {
   phase_ = Phase::kOpen;
   emit_event(Resumed{to_application_offset(outage_->offsets.final_offset.value())});
   outage_.reset();
+  if (close_reason_) get_endpoint().close(handle_, *close_reason_);
 }
 
 void Connector::consume_duplicates() {

@@ -1,5 +1,6 @@
 #include "cluster/file_store.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -39,7 +40,9 @@ DirectoryState read_directory(const TomlValue& root) {
   }
   if (const auto entries = root.find("revoked")) {
     for (const TomlValue& value : entries->as_list()) {
-      const std::string& entry = *state.revocations.insert(value.as_string()).first;
+      std::string entry = value.as_string();
+      if (entry.starts_with(make_key_revocation(""))) absl::AsciiStrToLower(&entry);
+      state.revocations.insert(entry);
       if (!entry.starts_with(make_account_revocation("")) && !entry.starts_with(make_key_revocation("")))
         value.fail(R"(must start with "account:" or "key:")");
     }

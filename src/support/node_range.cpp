@@ -37,8 +37,10 @@ void expand_pattern(const std::string& pattern, std::vector<std::string>& names)
     if (names.size() + (last - first) >= kMaxNameCount) {
       throw_invalid_input("{:?} expands to more than {} names", pattern, kMaxNameCount);
     }
+    const std::string first_text{absl::StripAsciiWhitespace(bounds.front())};
+    const std::size_t width = first_text.starts_with('0') ? first_text.size() : 1;
     for (std::uint64_t index = first; index <= last; ++index) {
-      names.push_back(pattern.substr(0, bracket_index) + std::to_string(index));
+      names.push_back(fmt::format("{}{:0{}}", pattern.substr(0, bracket_index), index, width));
     }
   }
 }

@@ -25,6 +25,7 @@ struct ScriptedServer {
   std::vector<Duration> accept_times;
   std::size_t request_count = 0;
   ConnectionHandle session;
+  std::string close_reason;  // Of `session`.
 };
 
 class ConnectorTest : public testing::Test {
@@ -93,6 +94,8 @@ class ConnectorTest : public testing::Test {
   }
 
   void handle_server_event(ScriptedServer& server, const Event& event) {
+    if (const auto* closed = std::get_if<Closed>(&event.details); closed && event.handle == server.session)
+      server.close_reason = closed->reason;
     if (std::holds_alternative<HandoffOffered>(event.details)) {
       server.session = event.handle;
       server.endpoint->accept_handoff(event.handle);
@@ -421,6 +424,34 @@ TEST_F(LimitedMemoryConnectorTest, ConsumingRetainedInputReleasesItsDuplicates) 
   EXPECT_EQ(connector->consume(backlog.size()), Status::kOk);
   run_for(5s);
   EXPECT_EQ(to_text(connector->peek()), "late");
+}
+
+TEST_F(ResumingConnectorTest, CloseDuringAnOutageReachesTheNewOwner) {
+  for (const bool precedes_resume : {true, false}) {
+    log_on_and_receive("");
+    time_out_connection();
+    if (precedes_resume) connector->close("logoff");
+    ASSERT_EQ(connector->resume(), Status::kOk);
+    if (!precedes_resume) connector->close("logoff");
+    EXPECT_EQ(connector->write(to_bytes("late")).status, Status::kClosed);
+    EXPECT_EQ(wait_for_event<Closed>().cause, CloseCause::kClosedLocally);
+    wait_for_event<FinalOffsetResolved>();
+    run_for(1s);
+    EXPECT_EQ(servers[0].close_reason, "logoff");
+  }
+}
+
+TEST_F(ConnectorTest, EventsBehindAThrowingHandlerRequestAWakeup) {
+  add_servers(1);
+  bool is_wakeup_requested = false;
+  client.set_wakeup_callback([&] { is_wakeup_requested = true; });
+  connector.emplace(client, options, now, [&](const ConnectorEvent&) {
+    is_wakeup_requested = false;
+    throw std::runtime_error("the handler failed");
+  });
+  EXPECT_THROW(run_for(1s), std::runtime_error);
+  EXPECT_TRUE(is_wakeup_requested);
+  client.set_wakeup_callback({});
 }
 
 }  // namespace

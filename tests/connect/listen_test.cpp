@@ -303,5 +303,22 @@ TEST(ListenEndTest, SecondSignalReportsTheUnresolvedConnections) {
               HasSubstr("saved_offset=5 sent_offset=5 final_offset=unknown"));
 }
 
+TEST_F(ListenTest, UrgentByteStaysInTheStream) {
+  TcpClient client(address);
+  ASSERT_EQ(send(client.get_socket().get(), "100", 3, MSG_OOB), 3);
+  client.send_text("\n");
+  client.finish_sending();
+  EXPECT_EQ(client.read_until_end(), "100\n");
+}
+
+TEST_F(ListenTest, RepliesThatAreLostAfterTheCompletionAreReported) {
+  TcpClient client(address);
+  client.send_text(generate_input(400 << 10));  // Exceeds the client's receive buffer.
+  client.finish_sending();
+  ASSERT_TRUE(wait_for_error_text("TCP connection completed"));
+  client.reset_connection();
+  EXPECT_TRUE(wait_for_error_text("did not receive every reply: saved_offset=409600"));
+}
+
 }  // namespace
 }  // namespace hst

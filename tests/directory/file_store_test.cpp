@@ -212,5 +212,12 @@ TEST_F(FileStoreTest, CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit) {
   }
 }
 
+TEST_F(FileStoreTest, FingerprintsIgnoreCaseAndRangesKeepLeadingZeros) {
+  directory.write_file("directory.toml",
+                       "drained = ['g-[09-10]', 'g-[0]']\nrevoked = ['key:AB', 'account:AB']");
+  EXPECT_THAT(store->load_state().drain_marks, testing::ElementsAre("g-0", "g-09", "g-10"));
+  EXPECT_THAT(store->load_state().revocations, testing::ElementsAre("account:AB", "key:ab"));
+}
+
 }  // namespace
 }  // namespace hst
