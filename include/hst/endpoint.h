@@ -165,6 +165,8 @@ class Endpoint {
   // Limits the connection's buffers to `size` bytes, as max_buffered_bytes limits all. If `partner` has a
   // quota, they share that one. Call it once for each handle: a handoff does not move the quota.
   Status set_buffer_quota(ConnectionHandle handle, std::size_t size, ConnectionHandle partner = {});
+  // Like get_receive_budget_state(), for that quota.
+  ReceiveBudgetState get_receive_quota_state(ConnectionHandle handle) const;
   // Says how long the connection's input currently waits for the application. Its peer then batches its
   // messages, as it does for get_queue_delay().
   void set_input_delay(ConnectionHandle handle, Duration delay);

@@ -45,9 +45,11 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
   validate_logon_options(options);
   if (!options.first_server_index) options.first_server_index = generate_random_index();
   server_index_ = static_cast<std::uint32_t>(*options.first_server_index % options.servers.size());
-  const auto start_handshake = [this,
-                                failover_timeout = options.failover_timeout](const ServerAddress& server) {
-    const ConnectionHandle handle = get_endpoint().connect(server.address, server.name, {failover_timeout});
+  ConnectOptions connect_options{options.failover_timeout};
+  for (const ServerAddress& server : options.servers)
+    connect_options.lookup_addresses.push_back(server.address);
+  const auto start_handshake = [this, connect_options](const ServerAddress& server) {
+    const ConnectionHandle handle = get_endpoint().connect(server.address, server.name, connect_options);
     client_.add_route(handle, *this);
     if (id_ == ConnectionHandle{}) id_ = handle;
     return handle;

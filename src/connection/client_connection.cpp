@@ -16,16 +16,20 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
                                    const SocketAddress& address, const std::string& server_name,
                                    const ConnectOptions& options)
     : Connection(context, group, handle, Side::kClient),
+      lookup_addresses_{address},
       failover_(options.failover_timeout ? std::make_unique<Failover>(context, *options.failover_timeout)
                                          : nullptr),
       handshake_(std::make_unique<ClientHandshake>(
           context, get_route(), address, server_name, group_.profile,
           failover_ ? failover_->make_parameters() : ClientParameters{{kLocalCapabilities}},
-          context.config.liveness_timeout)) {}
+          context.config.liveness_timeout)) {
+  std::ranges::remove_copy(options.lookup_addresses, std::back_inserter(lookup_addresses_), address);
+}
 
 ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle,
                                    const ResumeState& state, std::unique_ptr<ClientHandshake> early_handshake)
     : Connection(context, context.application, handle, Side::kClient),
+      lookup_addresses_(state.lookup_addresses),
       failover_(std::make_unique<Failover>(context, get_route(), state)),
       handshake_(std::move(early_handshake)),
       checkpoint_offset_(state.point.saved_offset) {
@@ -322,9 +326,9 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   if (cause != CloseCause::kCompleted && group_.profile.resolves_final_offset) {
     const ConnectionInfo info = get_info();
     const bool is_failure = cause != CloseCause::kClosedLocally && cause != CloseCause::kClosedByPeer;
-    resolver_ =
-        std::make_unique<FinalOffsetResolver>(context_, OffsetRange{info.saved_offset, info.sent_offset},
-                                              cause == CloseCause::kClosedLocally ? kFenceDelay : 0s);
+    resolver_ = std::make_unique<FinalOffsetResolver>(
+        context_, OffsetRange{info.saved_offset, info.sent_offset},
+        cause == CloseCause::kClosedLocally ? kFenceDelay : 0s, lookup_addresses_);
     if (failover_ && is_failure) {
       failover_->save_stream(get_resume_point(), stream_.get_send_buffer());
       if (failover_->get_former_owner()) resolver_->add_owner(*failover_->get_former_owner());
@@ -437,7 +441,7 @@ ResumePoint ClientConnection::get_resume_point() const {
 void ClientConnection::report_final_offset(FinalOffsetResolved result) {
   const PossibleOwner* predecessor = resolver_->find_last_active_owner();
   if (failover_ && result.final_offset && predecessor != nullptr)
-    result.resume_state = failover_->make_resume_state(*predecessor, *result.final_offset);
+    result.resume_state = failover_->make_resume_state(*predecessor, *result.final_offset, lookup_addresses_);
   emit_event(std::move(result));
   resolver_.reset();
   failover_.reset();

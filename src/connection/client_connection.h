@@ -95,6 +95,7 @@ class ClientConnection final : public Connection {
   void report_final_offset(FinalOffsetResolved result);
   std::optional<Transmit> poll_non_owner_channels(MutableByteView buffer);
 
+  std::vector<SocketAddress> lookup_addresses_;  // The first server, and then those of ConnectOptions.
   std::unique_ptr<Failover> failover_;
   std::unique_ptr<ClientHandshake> handshake_;
   std::unique_ptr<Candidate> candidate_;

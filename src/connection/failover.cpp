@@ -97,8 +97,9 @@ void Failover::save_stream(const ResumePoint& point, const SendBuffer& output) {
   saved_stream_ = {point, Bytes(unsaved_bytes.begin(), unsaved_bytes.end()), output.is_finished()};
 }
 
-std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwner& predecessor,
-                                                               StreamOffset final_offset) {
+std::shared_ptr<const ResumeState> Failover::make_resume_state(
+    const PossibleOwner& predecessor, StreamOffset final_offset,
+    const std::vector<SocketAddress>& lookup_addresses) {
   std::optional<SavedStream> stream = std::exchange(saved_stream_, std::nullopt);
   if (!stream || !predecessor.has_group() || (attempt_ && context_.now >= attempt_->expiry_time))
     return nullptr;
@@ -112,6 +113,7 @@ std::shared_ptr<const ResumeState> Failover::make_resume_state(const PossibleOwn
   }
   state.expiry_time = attempt_ ? attempt_->expiry_time : context_.now + context_.config.final_offset_timeout;
   state.outage_start_time = std::min(outage_start_time_, context_.now);
+  state.lookup_addresses = lookup_addresses;
   return std::make_shared<const ResumeState>(std::move(state));
 }
 

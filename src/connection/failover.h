@@ -17,6 +17,7 @@ struct ResumeState {
   std::size_t failed_attempt_count = 0;
   TimePoint expiry_time;
   TimePoint outage_start_time;
+  std::vector<SocketAddress> lookup_addresses;
 };
 
 namespace core {
@@ -76,7 +77,8 @@ class Failover {
   void save_stream(const ResumePoint& point, const SendBuffer& output);
   // Returns null if the stream was not saved, or the attempts have lasted for final_offset_timeout.
   std::shared_ptr<const ResumeState> make_resume_state(const PossibleOwner& predecessor,
-                                                       StreamOffset final_offset);
+                                                       StreamOffset final_offset,
+                                                       const std::vector<SocketAddress>& lookup_addresses);
 
  private:
   struct Attempt {

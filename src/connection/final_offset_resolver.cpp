@@ -5,13 +5,17 @@ namespace {
 
 // Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
 constexpr Duration kQueryRtt = 40ms;
+// A working log group answers sooner, so its clients add no load to other servers.
+constexpr Duration kLookupDelay = 1s;
 
 bool has_state(const PossibleOwner& owner, DeliveryState state) { return owner.get_answer().state == state; }
 
 }  // namespace
 
-FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay)
-    : context_(context), in_doubt_(in_doubt) {
+FinalOffsetResolver::FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay,
+                                         std::span<const SocketAddress> lookup_addresses)
+    : context_(context), in_doubt_(in_doubt), lookup_addresses_(lookup_addresses) {
+  lookup_delay_.start(delay + kLookupDelay);
   timeout_.start(context.config.final_offset_timeout);
   if (delay > 0s) {
     // The delay counts against final_offset_timeout, so it must leave time for the queries.
@@ -34,14 +38,20 @@ std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
   if (timeout_.has_expired(now)) return FinalOffsetResolved{};
   timeout_.anchor(now);
   delay_.anchor(now);
+  lookup_delay_.anchor(now);
   if (delay_.has_expired(now)) {
     delay_.stop();
     query_timer_.start();
   }
   if (query_timer_.poll_due(now, kQueryRtt)) {
+    const bool is_lookup_due = lookup_delay_.has_expired(now);
     for (const Entry& entry : get_relevant_owners()) {
-      if (is_pending(entry)) entry.owner.send_fence(context_);
+      if (!is_pending(entry)) continue;
+      entry.owner.send_fence(context_);
+      if (is_lookup_due)
+        entry.owner.send_lookup(context_, lookup_addresses_[lookup_count_ % lookup_addresses_.size()]);
     }
+    if (is_lookup_due) ++lookup_count_;
   }
   return std::nullopt;
 }

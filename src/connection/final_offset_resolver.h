@@ -9,7 +9,9 @@ namespace hst::core {
 class FinalOffsetResolver {
  public:
   // `in_doubt` runs from the saved to the sent offset. The first queries leave after `delay`.
-  FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay);
+  // `lookup_addresses` is not empty, and outlives the resolver.
+  FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay,
+                      std::span<const SocketAddress> lookup_addresses);
 
   // In ascending order of epochs. `acknowledged_offset` is the highest ACK for bytes that the owner delivered
   // itself, or zero.
@@ -46,6 +48,9 @@ class FinalOffsetResolver {
   Timeout timeout_;
   Timeout delay_;
   RepeatTimer query_timer_;
+  Timeout lookup_delay_;
+  std::span<const SocketAddress> lookup_addresses_;
+  std::size_t lookup_count_ = 0;
 };
 
 }  // namespace hst::core

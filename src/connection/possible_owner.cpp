@@ -66,6 +66,12 @@ void PossibleOwner::send_fence(EndpointContext& context) const {
   query_owner(context, /*is_fence=*/true);
 }
 
+void PossibleOwner::send_lookup(EndpointContext& context, const SocketAddress& address) const {
+  if (!has_group()) return;
+  const GroupQueryPacket query{question_, QueryKind::kFence, {}, group_.version, /*member_index=*/UINT8_MAX};
+  context.send_cleartext(address, encode_with_mac(status_key_, query));
+}
+
 bool PossibleOwner::is_own_reply(const auto& reply) const {
   return reply.question.challenge == question_.challenge && has_valid_mac(status_key_, reply);
 }

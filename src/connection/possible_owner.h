@@ -32,6 +32,8 @@ class PossibleOwner {
   // Requires has_group().
   void query_group(EndpointContext& context, QueryKind kind, Duration failover_timeout = {}) const;
   void send_fence(EndpointContext& context) const;
+  // Sends the fence to a server that need not be a member, and that answers with the present group.
+  void send_lookup(EndpointContext& context, const SocketAddress& address) const;
   // These return whether the reply is about this ownership.
   bool handle_reply(const StatusReplyPacket& reply);
   bool handle_reply(const GroupReplyPacket& reply);

@@ -41,6 +41,12 @@ class LogLocationTest : public ServerFixture {
     }
   }
 
+  void start_with_empty_disk(TestNode& node) {
+    node.log.reset();
+    node.disk = std::make_unique<sim::MemoryDisk>(/*seed=*/1, [this] { return now_; });
+    start_node(node);
+  }
+
   void expect_resume() {
     terminal_->is_cut_off = false;
     terminal_->write_text("add b\nget\n");
@@ -56,10 +62,15 @@ class LogLocationTest : public ServerFixture {
 TEST_F(LogLocationTest, FormerMemberWithAnEmptyDiskFindsThePresentMembers) {
   replace_all_members();
   get_admission().server.reset();
-  TestNode& node = *former_members_.back();
-  node.log.reset();
-  node.disk.reset();
-  start_node(node);
+  start_with_empty_disk(*former_members_.back());
+  expect_resume();
+}
+
+TEST_F(LogLocationTest, AdmissionNodeFindsThePresentMembers) {
+  replace_all_members();
+  get_admission().server.reset();
+  run_for(5s);
+  start_with_empty_disk(get_admission());
   expect_resume();
 }
 
