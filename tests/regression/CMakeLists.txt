@@ -1,3 +1,6 @@
+add_executable(case_gateway case_gateway.cpp)
+target_link_libraries(case_gateway PRIVATE hst::server)
+
 hst_add_consumer_test(regression_test ${HST_PYTHON_COMMAND} -B -m tests.regression
                       WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 if(TEST regression_test)
