@@ -70,13 +70,17 @@ struct EndpointConfig {
   // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.
   std::size_t send_buffer_size = std::size_t{16} << 20;
   std::size_t receive_buffer_size = std::size_t{16} << 20;
-  // While all buffers together exceed this size, only one receive buffer at a time grows beyond 64 KiB.
+  // Server: a lower receive_buffer_size for connections that arrive by neither a handoff nor a resume.
+  std::size_t max_accepted_receive_buffer_size = SIZE_MAX;
+  // While all buffers together exceed this size, only one of each direction at a time grows beyond 64 KiB.
   std::size_t max_buffered_bytes = std::size_t{1} << 30;
   // Delivery stalls while the records that the store has not committed exceed this size.
   std::size_t max_uncommitted_bytes = std::size_t{16} << 20;
   std::size_t max_application_state_size = std::size_t{1} << 20;
   // Further handshakes are ignored and further handoffs are refused.
   std::size_t max_connections = 1'000'000;
+  // Server: only a handshake with a client certificate, and no resume, takes the last of those connections.
+  std::size_t reserved_connection_count = 0;
   // Incomplete server handshakes. From a quarter of this number on, clients must return a retry cookie.
   std::size_t max_pending_handshakes = 4096;
   // The largest IP packet to probe for. Datagrams are at most 1,200 bytes until a probe succeeds.

@@ -324,6 +324,8 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
   if (is_sending() && stream_.is_loss_probe_due()) {
     write_ping(packet.frames);
+    if (readiness_.is_writable_requested() && stream_.get_send_buffer().request_exemption())
+      handle_capacity_growth();
   } else if (now >= get_keepalive_deadline()) {
     write_keepalive(packet.frames);
   }

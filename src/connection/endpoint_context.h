@@ -73,8 +73,8 @@ struct EndpointContext {
     is_store_poll_due = true;
     return *recorder.get_replicated_store();
   }
-  bool is_at_connection_limit() const {
-    return statistics.connection_count >= config.max_connections ||
+  bool is_at_connection_limit(std::size_t reserved_count = 0) const {
+    return statistics.connection_count + reserved_count >= config.max_connections ||
            statistics.record_count >= kRouteCount - kRouteCount / 8;
   }
 

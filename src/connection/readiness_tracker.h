@@ -21,8 +21,9 @@ class ReadinessTracker {
 
   // Writable becomes due when the saved offset exceeds `saved_offset`, or the capacity grows otherwise.
   void request_writable(StreamOffset saved_offset) { awaited_saved_offset_ = saved_offset + 1; }
+  bool is_writable_requested() const { return awaited_saved_offset_ != kNotBlocked; }
   void handle_capacity_growth() {
-    if (awaited_saved_offset_ != kNotBlocked) awaited_saved_offset_ = {};
+    if (is_writable_requested()) awaited_saved_offset_ = {};
   }
   // Returns whether to emit Writable.
   bool poll_writable(StreamOffset saved_offset) {

@@ -24,6 +24,8 @@ ServerConnection::ServerConnection(EndpointContext& context, ConnectionHandle ha
     skip_stream_to(point.consumed_offset, point.saved_offset, point.saved_offset);
     state_ = std::make_unique<ResumeAcceptor>(context, handle, point, *offer);
   } else {
+    if (!group_.profile.is_peer_link)
+      stream_.get_receive_buffer().limit_capacity(context.config.max_accepted_receive_buffer_size);
     activate({}, {.state_version = context.config.state_version});
     welcome_timer_.start();
     emit_event(Accepted{handshake.peer});

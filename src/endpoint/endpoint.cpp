@@ -155,6 +155,14 @@ ReceiveBudgetState Endpoint::get_receive_budget_state(ConnectionHandle handle) c
   return buffer.is_blocked() ? ReceiveBudgetState::kBlocked : ReceiveBudgetState::kUnaffected;
 }
 
+ReceiveBudgetState Endpoint::get_receive_quota_state(ConnectionHandle handle) const {
+  Connection* connection = implementation_->find_connection(handle);
+  if (connection == nullptr) return ReceiveBudgetState::kUnaffected;
+  const core::ReceiveBuffer& buffer = connection->get_stream().get_receive_buffer();
+  if (buffer.is_exempt_from_added_quota()) return ReceiveBudgetState::kExempt;
+  return buffer.is_blocked_by_added_quota() ? ReceiveBudgetState::kBlocked : ReceiveBudgetState::kUnaffected;
+}
+
 Status Endpoint::start_session(ConnectionHandle handle, std::string_view account) {
   return implementation_->call_server(handle, &ServerConnection::start_session, account);
 }

@@ -125,7 +125,9 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
   if (is_peer_link && peer.role != PeerRole::kServer)
     return context_.count_drop(DropReason::kAuthenticationFailed);
   // The client repeats its last flight, which is accepted once the endpoint is below its limit.
-  if (!is_peer_link && context_.is_at_connection_limit())
+  const bool may_use_reserve = peer.role != PeerRole::kAnonymous && !resume_offer;
+  if (!is_peer_link &&
+      context_.is_at_connection_limit(may_use_reserve ? 0 : context_.config.reserved_connection_count))
     return context_.count_drop(DropReason::kConnectionLimit);
   const bool is_recorded = !is_peer_link && (resume_offer || context_.is_recorded_client(peer));
   if (is_recorded && !context_.can_issue_tickets()) return context_.count_drop(DropReason::kHandshakeLimit);

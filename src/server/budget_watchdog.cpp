@@ -1,5 +1,7 @@
 #include "server/budget_watchdog.h"
 
+#include <set>
+
 #include "server/session_log.h"
 
 namespace hst::server {
@@ -8,7 +10,8 @@ namespace {
 // The timeout runs in steps, so that a pause of this process counts as one step.
 constexpr int kTimeoutStepCount = 10;
 constexpr std::string_view kAbortReason =
-    "the connection stalled for liveness_timeout while it blocked other orders at max_buffered_bytes";
+    "the connection stalled for liveness_timeout while it blocked other orders at max_buffered_bytes or "
+    "max_account_buffered_bytes";
 
 }  // namespace
 
@@ -19,9 +22,14 @@ BudgetWatchdog::BudgetWatchdog(const Context& context)
 
 void BudgetWatchdog::check_sessions() {
   check_timer_.set_timeout(context_.endpoint_config.liveness_timeout / kTimeoutStepCount);
-  const ConnectionHandle handle = find_blocking_handle();
-  if (std::exchange(blocking_handle_, handle) != handle) blocked_step_count_ = 0;
-  if (handle == ConnectionHandle{} || blocked_step_count_++ < kTimeoutStepCount) return;
+  std::map<ConnectionHandle, int> previous_counts = std::exchange(blocked_step_counts_, {});
+  for (const ConnectionHandle handle : list_blocking_handles()) {
+    if (previous_counts[handle] >= kTimeoutStepCount) abort_session(handle);
+    blocked_step_counts_[handle] = previous_counts[handle] + 1;
+  }
+}
+
+void BudgetWatchdog::abort_session(ConnectionHandle handle) {
   SessionHost& host = *context_.sessions.find_host(handle);
   log_session_problem(context_, host, "stalled connection aborted", kAbortReason);
   host.phase = SessionPhase::kClosing;
@@ -29,21 +37,36 @@ void BudgetWatchdog::check_sessions() {
   context_.endpoint.abort(handle, {ReasonCode::kBufferLimit, kAbortReason});
 }
 
-ConnectionHandle BudgetWatchdog::find_blocking_handle() const {
+std::vector<ConnectionHandle> BudgetWatchdog::list_blocking_handles() const {
+  using enum ReceiveBudgetState;
   const Endpoint& endpoint = context_.endpoint;
   // Avoids the scan in normal operation. A buffer can be blocked slightly below the limit.
-  if (endpoint.get_statistics().buffered_bytes < context_.endpoint_config.max_buffered_bytes / 2) return {};
+  const std::size_t limit =
+      std::min(context_.endpoint_config.max_buffered_bytes, context_.settings.max_account_buffered_bytes);
+  if (endpoint.get_statistics().buffered_bytes < limit / 2) return {};
   if (endpoint.is_delivery_stalled()) return {};  // Every session waits for the log.
-  ConnectionHandle exempt_handle;
+  std::vector<const SessionHost*> exempt_hosts;
+  std::set<AccountKey> blocked_accounts;
   bool has_blocked_order = false;
   for (const SessionHost& host : context_.sessions.get_hosts()) {
     // A throttled session waits for this gateway, not for its client or for memory.
     if (host.phase != SessionPhase::kActive || host.flags.is_throttled) continue;
-    const ReceiveBudgetState state = endpoint.get_receive_budget_state(host.handle);
-    if (state == ReceiveBudgetState::kExempt) exempt_handle = host.handle;
-    if (state == ReceiveBudgetState::kBlocked && host.flags.needs_input) has_blocked_order = true;
+    const ReceiveBudgetState node_state = endpoint.get_receive_budget_state(host.handle);
+    const ReceiveBudgetState account_state = endpoint.get_receive_quota_state(host.handle);
+    if (node_state == kExempt || (account_state == kExempt && node_state != kBlocked))
+      exempt_hosts.push_back(&host);
+    if (node_state == kBlocked && host.flags.needs_input) has_blocked_order = true;
+    if (account_state == kBlocked && host.flags.needs_input) blocked_accounts.insert(host.account_key);
   }
-  return has_blocked_order ? exempt_handle : ConnectionHandle{};
+  std::vector<ConnectionHandle> handles;
+  for (const SessionHost* host : exempt_hosts) {
+    if ((has_blocked_order && endpoint.get_receive_budget_state(host->handle) == kExempt) ||
+        (blocked_accounts.contains(host->account_key) &&
+         endpoint.get_receive_quota_state(host->handle) == kExempt)) {
+      handles.push_back(host->handle);
+    }
+  }
+  return handles;
 }
 
 }  // namespace hst::server

@@ -54,10 +54,11 @@ class Server::Implementation {
     const ApplicationProtocol protocol = application.get_protocol();
     result.application_protocol = protocol.name;
     result.state_version = protocol.state_version;
-    result.max_connections += kReservedConnectionCount;
+    // The other further connections take resumes, and logons that need a rejection.
+    result.max_connections += 2 * kReservedConnectionCount;
+    result.reserved_connection_count = kReservedConnectionCount;
     result.max_application_state_size += config.settings.max_queued_output_size;
-    if (self.role == NodeRole::kAdmission)
-      result.receive_buffer_size = std::min(result.receive_buffer_size, kAdmissionBufferSize);
+    if (self.role == NodeRole::kAdmission) result.max_accepted_receive_buffer_size = kAdmissionBufferSize;
     result.state_validator = [this](ConnectionHandle handle, const HandoffActivated& activated) {
       return router.validate_state(handle, activated);
     };

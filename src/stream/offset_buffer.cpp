@@ -26,15 +26,18 @@ void OffsetBuffer::add_quota(BufferQuota& quota) {
 }
 
 void OffsetBuffer::request_exemption(std::size_t size) {
-  if (added_quota_ != nullptr && !request_exemption(*added_quota_, size)) return;
-  is_blocked_ = !request_exemption(budget_.quota, size);
+  if (added_quota_ != nullptr && !request_exemption(*added_quota_, size)) {
+    denial_ = Denial::kAddedQuota;
+  } else {
+    denial_ = request_exemption(budget_.quota, size) ? Denial::kNone : Denial::kBudget;
+  }
 }
 
 bool OffsetBuffer::request_exemption(BufferQuota& quota, std::size_t size) const {
   if (size <= get_allowed_size(quota)) return true;
-  if (quota.exempt_buffer != nullptr) return false;
-  quota.exemption_end_size = get_allowed_size(quota);
-  quota.exempt_buffer = this;
+  BufferQuota::Exemption& exemption = quota.exemptions[get_exemption_index()];
+  if (exemption.buffer != nullptr) return false;
+  exemption = {this, get_allowed_size(quota)};
   return true;
 }
 
@@ -43,8 +46,8 @@ void OffsetBuffer::set_size(std::size_t size) {
     if (quota == nullptr) continue;
     quota->used = quota->used - size_ + size;
     const bool is_shrinking = size < size_ || size == 0;
-    if (quota->exempt_buffer == this && is_shrinking && size <= quota->exemption_end_size)
-      quota->exempt_buffer = nullptr;
+    BufferQuota::Exemption& exemption = quota->exemptions[get_exemption_index()];
+    if (exemption.buffer == this && is_shrinking && size <= exemption.end_size) exemption = {};
   }
   size_ = size;
 }
@@ -62,7 +65,7 @@ void OffsetBuffer::write(StreamOffset offset, ByteView data) {
     set_storage(budget_.pool.take_block(), BlockPool::kBlockSize);
   if (head_ + size > capacity_) reallocate(std::max<std::size_t>(capacity_, size + get_headroom_size(size)));
   std::memcpy(storage_.get() + head_ + (offset - begin_), data.data(), data.size());
-  if (size > size_) is_blocked_ = false;
+  if (size > size_) denial_ = Denial::kNone;
   set_size(size);
 }
 
@@ -72,7 +75,7 @@ void OffsetBuffer::release(StreamOffset offset) {
   begin_ = offset;
   head_ += released_size;
   set_size(size_ - released_size);
-  is_blocked_ = false;
+  denial_ = Denial::kNone;
   if (size_ == 0) {
     budget_.pool.release_block(std::move(storage_), capacity_);
     head_ = capacity_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/prefetch.h"
 #include "base/range_set.h"
 #include "hst/types.h"
@@ -19,9 +21,13 @@ struct BufferQuota {
 
   std::size_t limit = SIZE_MAX;
   std::size_t used = 0;
-  // The one buffer that may exceed the limit, until it has shrunk back to `exemption_end_size`.
-  const OffsetBuffer* exempt_buffer = nullptr;
-  std::size_t exemption_end_size = 0;
+  // One buffer of each direction may exceed the limit, until it has shrunk back to `end_size`. With a common
+  // exemption, a session that must reply before it consumes its order would wait for itself.
+  struct Exemption {
+    const OffsetBuffer* buffer = nullptr;
+    std::size_t end_size = 0;
+  };
+  std::array<Exemption, 2> exemptions{};  // By OffsetBuffer::Direction.
 
   std::size_t get_free_size() const { return limit - std::min(used, limit); }
   // The size to which a buffer of `size` bytes may grow.
@@ -45,8 +51,11 @@ class OffsetBuffer {
     kQuarter,  // A quarter of that, so a byte is moved up to four times.
   };
 
-  explicit OffsetBuffer(BufferBudget& budget, Headroom headroom = Headroom::kFull)
-      : budget_(budget), headroom_(headroom) {}
+  enum class Direction : std::uint8_t { kReceive, kSend };
+
+  explicit OffsetBuffer(BufferBudget& budget, Headroom headroom = Headroom::kFull,
+                        Direction direction = Direction::kReceive)
+      : budget_(budget), headroom_(headroom), direction_(direction) {}
   ~OffsetBuffer() { set_size(0); }
   OffsetBuffer(const OffsetBuffer&) = delete;
   OffsetBuffer& operator=(const OffsetBuffer&) = delete;
@@ -65,9 +74,11 @@ class OffsetBuffer {
   // Lets this buffer exceed each quota that forbids `size`, unless another does. Otherwise partial messages
   // could fill a quota, and none could complete.
   void request_exemption(std::size_t size);
-  bool is_exempt() const { return budget_.quota.exempt_buffer == this; }
-  // Whether the budget's exemption was denied, and the size has not changed since.
-  bool is_blocked() const { return is_blocked_; }
+  bool is_exempt() const { return has_exemption(budget_.quota); }
+  bool is_exempt_from_added_quota() const { return added_quota_ != nullptr && has_exemption(*added_quota_); }
+  // Whether that exemption was denied, and the size has not changed since.
+  bool is_blocked() const { return denial_ == Denial::kBudget; }
+  bool is_blocked_by_added_quota() const { return denial_ == Denial::kAddedQuota; }
   ByteView get_view(OffsetRange range) const;
   void prefetch_storage() const {
     prefetch_memory(added_quota_, sizeof(BufferQuota));
@@ -80,9 +91,16 @@ class OffsetBuffer {
   void release(StreamOffset offset);
 
  private:
+  enum class Denial : std::uint8_t { kNone, kBudget, kAddedQuota };
+
+  std::size_t get_exemption_index() const { return static_cast<std::size_t>(direction_); }
+  bool has_exemption(const BufferQuota& quota) const {
+    return quota.exemptions[get_exemption_index()].buffer == this;
+  }
+  // The budget's exemption covers the added quota, whose own exempt buffer may be waiting for it.
   std::size_t get_allowed_size(const BufferQuota& quota) const {
-    return quota.exempt_buffer == this ? kMaxBufferSize
-                                       : std::min(kMaxBufferSize, quota.get_allowed_size(size_));
+    return has_exemption(quota) || is_exempt() ? kMaxBufferSize
+                                               : std::min(kMaxBufferSize, quota.get_allowed_size(size_));
   }
   // Returns whether `quota` then allows `size`.
   bool request_exemption(BufferQuota& quota, std::size_t size) const;
@@ -99,8 +117,9 @@ class OffsetBuffer {
   std::uint32_t head_ = 0;  // The index of begin_ in storage_.
   std::uint32_t size_ = 0;
   std::uint32_t capacity_ = 0;
-  bool is_blocked_ = false;
+  Denial denial_ = Denial::kNone;
   Headroom headroom_;
+  Direction direction_;
 };
 
 }  // namespace hst::core

@@ -33,9 +33,13 @@ class ReceiveBuffer {
   OffsetRangeSet get_held_ranges() const;
   std::size_t get_size() const { return buffer_.get_size(); }
   ByteView get_view(OffsetRange range) const { return buffer_.get_view(range); }
+  // Call it before the first window is advertised.
+  void limit_capacity(std::size_t capacity) { capacity_ = std::min(capacity_, capacity); }
   void add_quota(BufferQuota& quota) { buffer_.add_quota(quota); }
   bool is_exempt() const { return buffer_.is_exempt(); }
   bool is_blocked() const { return buffer_.is_blocked(); }
+  bool is_exempt_from_added_quota() const { return buffer_.is_exempt_from_added_quota(); }
+  bool is_blocked_by_added_quota() const { return buffer_.is_blocked_by_added_quota(); }
   bool has_fin_at(StreamOffset offset) const { return fin_offset_ == offset; }
   bool is_finished() const { return has_fin_at(contiguous_offset_); }
   bool is_fully_acknowledged() const { return acknowledged_offset_ == get_consumed_offset(); }

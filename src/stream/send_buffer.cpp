@@ -2,6 +2,14 @@
 
 namespace hst::core {
 
+bool SendBuffer::request_exemption() {
+  if (get_free_size() > 0 || buffer_.get_size() >= capacity_ || sent_offset_ < get_written_offset() ||
+      !ranges_.unreceived.empty())
+    return false;
+  buffer_.request_exemption(buffer_.get_size() + 1);
+  return get_free_size() > 0;
+}
+
 void SendBuffer::mark_sent(OffsetRange range) {
   ranges_.lost.erase(range);
   ranges_.unreceived.insert({sent_offset_, range.end});

@@ -10,7 +10,8 @@ namespace hst::core {
 // FIN occupies the offset after the last byte. Invariant: saved <= sent offset <= get_end_offset().
 class SendBuffer {
  public:
-  SendBuffer(std::size_t capacity, BufferBudget& budget) : buffer_(budget), capacity_(capacity) {}
+  SendBuffer(std::size_t capacity, BufferBudget& budget)
+      : buffer_(budget, OffsetBuffer::Headroom::kFull, OffsetBuffer::Direction::kSend), capacity_(capacity) {}
 
   std::size_t get_free_size() const {
     const std::size_t limit = std::min<std::size_t>(capacity_, buffer_.get_allowed_size());
@@ -21,6 +22,9 @@ class SendBuffer {
   const BufferQuota* find_limiting_quota() const {
     return buffer_.get_allowed_size() < capacity_ ? &buffer_.get_tightest_quota() : nullptr;
   }
+  // Call it while the peer consumes nothing. If it holds all that a quota allows, it may be waiting for the
+  // rest of a message. Returns whether the buffer has gained free space.
+  bool request_exemption();
   void write(ByteView data) { buffer_.write(get_written_offset(), data); }
   void finish() { is_finished_ = true; }
   // The offsets from `offset` on must not be sent yet. At first there is no such limit.
