@@ -94,7 +94,7 @@ void add_failure_domains(Output& output, const std::vector<ReplicationStatus>& s
   if (!min_count) return;
   output.text += fmt::format("failure domains per log group: {} ({})\n", *min_count,
                              *min_count == 1   ? "saved orders do not survive its loss"
-                             : *min_count == 2 ? "saved orders survive the loss of one, but commits need both"
+                             : *min_count == 2 ? "saved orders survive the loss of one, but commits may stop"
                                                : "saved orders and commits survive the loss of one");
 }
 

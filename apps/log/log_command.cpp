@@ -16,8 +16,12 @@ struct LogArguments : FeedArguments {
   bool is_hex = false;
 };
 
-int print_node_log(const std::filesystem::path& directory, std::string_view account, RecordPrinter& printer) {
-  const ReplaySummary summary = replay_delivery_log(directory, [&](const ReplayedRecord& record) {
+int print_node_log(const ClusterNode& node, std::string_view account, RecordPrinter& printer) {
+  ReplaySummary summary = replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
+    if (!record.node_name.empty() && record.node_name != node.name) {
+      throw Error(ErrorKind::kStorage, fmt::format("log_directory={} has the log of {}, not of {}",
+                                                   node.log_directory.string(), record.node_name, node.name));
+    }
     const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
     if (!account.empty() && payload.account != account) return;
     printer.print_record({payload.account, payload.stream_bytes, record.connection, record.epoch,
@@ -25,6 +29,9 @@ int print_node_log(const std::filesystem::path& directory, std::string_view acco
     if (printer.get_output().is_full()) printer.get_output().write_buffer();
   });
   printer.get_output().write_buffer();
+  if (!summary.has_own_log)
+    summary.uncertain_ends.push_back(
+        fmt::format("log_directory={} has no log of {}", node.log_directory.string(), node.name));
   if (summary.is_prefix_removed) log_warning("retention has removed the oldest records");
   for (const std::string& detail : summary.warnings)
     log_warning("later records can exist", {{"detail", detail}});
@@ -51,7 +58,7 @@ int print_log(const LogArguments& arguments) {
     throw_invalid_input(
         "--follow, --events, --cursor-file, --consumer and --skip-missing read the cluster's feed; omit "
         "--name");
-  return print_node_log(cluster.get_node(arguments.name).log_directory, arguments.account, printer);
+  return print_node_log(cluster.get_node(arguments.name), arguments.account, printer);
 }
 
 }  // namespace

@@ -63,7 +63,8 @@ class ClusterController {
   // Sends the same request to each of `nodes`, and leaves the directory unchanged.
   void send_request(const NodeNames& nodes, const ControlRequest::Body& request, const Callback& callback);
   // Sets the drain marks and moves every connection away. Unless the nodes are to return with their logs
-  // (`keeps_logs`), it also waits until other nodes have copies of those.
+  // (`keeps_logs`), it also waits until other nodes have copies of those. That fails for a gateway with
+  // replica_count = 1.
   void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback,
                    bool keeps_logs = false);
   // Clears the drain marks and moves the nodes' accounts back. The policy's targets default to `nodes`.

@@ -92,6 +92,9 @@ using ReplayCallback = std::function<void(const ReplayedRecord&)>;
 
 struct ReplaySummary {
   std::uint64_t record_count = 0;
+  // The directory has a log that its node wrote. An erased one has none until that node has joined a log
+  // group.
+  bool has_own_log = false;
   bool is_prefix_removed = false;  // Retention has removed the oldest segments.
   // One message for each corrupt or missing range. Replay continues after it. A torn tail is not damage.
   std::vector<std::string> damage;

@@ -42,6 +42,21 @@ void add_reply(OperationResult& result, const std::string& name, const ControlRe
   }
 }
 
+// Returns `callback`, with a failure for each drained node that has not copied its logs.
+ClusterController::Callback require_copied_logs(const ClusterController::Callback& callback) {
+  return [callback](OperationResult result) {
+    for (const auto& [name, reply] : result.replies) {
+      const auto* progress = std::get_if<MoveProgress>(&reply);
+      if (progress == nullptr || !progress->has_uncopied_logs) continue;
+      result.failures[name] =
+          "the connections have moved, but the node's logs were not copied, because replica_count is 1 or "
+          "another "
+          "drain has --keep-logs. Keep its log directory and drain with --keep-logs, or raise replica_count";
+    }
+    callback(result);
+  };
+}
+
 // Returns `callback`, with the failures and the duration of an earlier step added to its result.
 ClusterController::Callback include_step(const OperationResult& step,
                                          const ClusterController::Callback& callback) {
@@ -272,7 +287,8 @@ void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& po
     change.drain_marks.insert(std::move(own_mark));
   }
   send_paced_request(nodes, DrainRequest{.policy = policy, .sets_drain_mark = true}, StatusRequest{},
-                     callback, [this, change] { update_directory(change); });
+                     keeps_logs ? callback : require_copied_logs(callback),
+                     [this, change] { update_directory(change); });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,

@@ -61,7 +61,14 @@ MoveProgress make_drain_result(const MoveProgress& ended, const MoveProgress& re
   result.selected_count = make_drain_counts(ended, sessions).selected_count;
   result.unmoved_count = remaining.unmoved_count;
   result.unmoved = remaining.unmoved;
+  result.has_uncopied_logs = remaining.has_uncopied_logs;
   return result;
+}
+
+bool has_uncopied_logs(const Context& context) {
+  if (context.replicated_log == nullptr)
+    return context.endpoint_config.delivery_store != nullptr && context.self.role == NodeRole::kGateway;
+  return context.directory.has_drain_mark(make_keep_logs_mark(context.self.name));
 }
 
 }  // namespace
@@ -234,7 +241,8 @@ ControlReply::Body ControlService::start_operation(const Requester& requester,
 std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (!drainer_.is_draining()) return RequestFailed{"an undrain cancelled the drain"};
   // A connection that the operation lists has left since, or went to another gateway than the policy names.
-  if (get_node_state() == NodeState::kDrained) return MoveProgress{};
+  if (get_node_state() == NodeState::kDrained)
+    return MoveProgress{.has_uncopied_logs = has_uncopied_logs(context_)};
   const MoveOperation& operation = drainer_.get_operation();
   if (!operation.is_finished()) return std::nullopt;
   if (MoveProgress progress = list_remaining_connections(operation.get_progress(), context_.sessions);
@@ -354,7 +362,13 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
   context_.timers.add_timer(context_.get_time() + kSaveTimeout, [send_last_reply] {
     send_last_reply(RequestFailed{"the save did not finish within " + format_duration(kSaveTimeout)});
   });
-  config_.directory_change_callback(request.change, [send_last_reply](const std::string& error) {
+  // A tool from before --keep-logs changes only the drain mark, and its drains must copy the logs.
+  DirectoryChange change = request.change;
+  for (const auto& [name, is_marked] : request.change.drain_marks) {
+    if (const std::string mark = make_keep_logs_mark(name); context_.directory.has_drain_mark(mark))
+      change.drain_marks.try_emplace(mark, false);
+  }
+  config_.directory_change_callback(change, [send_last_reply](const std::string& error) {
     if (error.empty()) return send_last_reply(Acknowledged{});
     send_last_reply(RequestFailed{error});
   });

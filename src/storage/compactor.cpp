@@ -26,7 +26,10 @@ void Compactor::request_shrink(const SegmentSummary& segment) {
 
 bool Compactor::run_step() {
   const bool has_worked = advance_compaction();
-  if (!compaction_ && std::exchange(is_shrinking_, false)) --shrink_request_count_;
+  if (!compaction_ && std::exchange(is_shrinking_, false)) {
+    shrink_requests_.pop_back();
+    --shrink_request_count_;
+  }
   return has_worked;
 }
 
@@ -38,19 +41,25 @@ bool Compactor::advance_compaction() try {
   }
   if (compaction_->write_chunk()) finish_compaction();
   return true;
+} catch (const DamagedSegmentError&) {
+  abandon_compaction();
+  return true;
 } catch (const Error&) {
+  abandon_compaction();
+  // The request remains, or retention would expire more and more entries without freeing their space.
+  return !std::exchange(is_shrinking_, false);
+}
+
+void Compactor::abandon_compaction() {
   compaction_.reset();
   file_system_.remove_file(SegmentCompaction::kFileName);
-  return true;
 }
 
 std::optional<SegmentSummary> Compactor::select_segment() {
   if (shrink_requests_.empty()) shrink_requests_ = new_shrink_requests_.take_values();
   if (!shrink_requests_.empty()) {
-    const SegmentSummary segment = shrink_requests_.back();
-    shrink_requests_.pop_back();
     is_shrinking_ = true;
-    return segment;
+    return shrink_requests_.back();
   }
   while (const auto segment = retention_.find_next_segment(last_number_, uncompacted_size_)) {
     last_number_ = segment->number;

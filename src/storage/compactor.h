@@ -21,6 +21,7 @@ class Compactor {
   void request_shrink(const SegmentSummary& segment);
   bool has_shrink_requests() const { return shrink_request_count_ > 0; }
   // Returns false if there was nothing to do. A segment that it fails to compact stays as it is.
+  // It also returns false if the file system has failed a shrink, which the next call repeats.
   bool run_step();
 
  private:
@@ -31,6 +32,7 @@ class Compactor {
   };
 
   bool advance_compaction();
+  void abandon_compaction();
   std::optional<SegmentSummary> select_segment();
   void start_compaction(const SegmentSummary& segment);
   void finish_compaction();

@@ -200,6 +200,9 @@ void create_durable_directories(const Path& path) {
   }
 }
 
+// With a file's name, it names an empty file which records that archive_file() has archived that one.
+constexpr const char* kArchivedPrefix = "archived-";
+
 class PosixFileSystem final : public LogFileSystem {
  public:
   PosixFileSystem(Path path, Path archive_path)
@@ -263,6 +266,13 @@ class PosixFileSystem final : public LogFileSystem {
 
   void expire_file(const std::string& name) override {
     if (archive_path_.empty()) return remove_file(name);
+    // This remainder would replace the complete version wherever an operator has moved that.
+    if (find_inode(kArchivedPrefix + name)) {
+      remove_file(name);
+      sync_directory();
+      return remove_file(kArchivedPrefix + name);
+    }
+    create_durable_directories(archive_path_);  // An operator may have moved it away with its files.
     // A restored log expires its segments a second time, and must not replace the archived originals.
     Path destination = archive_path_ / name;
     while (::access(destination.c_str(), F_OK) == 0) destination += ".duplicate";
@@ -273,12 +283,15 @@ class PosixFileSystem final : public LogFileSystem {
 
   // An archived file of that name is an earlier version, which has every entry of this one.
   void archive_file(const std::string& name) override {
-    if (archive_path_.empty()) return;
+    if (archive_path_.empty() || find_inode(kArchivedPrefix + name)) return;
+    create_durable_directories(archive_path_);
     const Path destination = archive_path_ / name;
     if (::linkat(get_directory().get_descriptor(), name.c_str(), AT_FDCWD, destination.c_str(), 0) != 0 &&
         errno != EEXIST)
       throw_storage_error("archive", path_ / name);
     sync_directory_at(archive_path_);
+    create_file(kArchivedPrefix + name);
+    sync_directory();
   }
 
   void sync_directory() override { get_directory().sync_all(); }

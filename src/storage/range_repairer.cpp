@@ -321,7 +321,7 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
   storage_.set_consent_index(log.log, find_consent_index(holders, begin_index, host_.get_failure_domains()));
 
   LogState& state = log_states_[log.log];
-  state.is_under_replicated = false;
+  state.is_under_replicated = plan.lacks_owner_copy;
   state.is_drained = is_leaving();
   state.examined_indexes = make_index_set(log.closed_ranges);
   state.spreading_copy_count = plan.spreading_copy_count;

@@ -39,6 +39,9 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
         std::min(serving_names.size(), domains.get_replica_count()) + missing_count;
     plan.spreading_copy_count += (copy_count - domains.get_replica_count()) * (range.end - range.begin);
   }
+  const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
+  const bool lacks_owner_copy = owner != holders.end() && std::ranges::count(target_names, owner->name) > 0;
+  plan.lacks_owner_copy = plan.lacks_owner_copy || lacks_owner_copy;
   if (!is_sender) return;
   const auto add_copy = [&](const std::string& target_name) {
     plan.copies.emplace_back(target_name, range);
@@ -46,8 +49,7 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
     confirmed_names.push_back(target_name);
     std::erase(target_names, counted_names.back());
   };
-  const auto owner = std::ranges::find(holders, true, &Holder::is_owner);
-  if (owner != holders.end() && std::ranges::count(target_names, owner->name) > 0) add_copy(owner->name);
+  if (lacks_owner_copy) add_copy(owner->name);
   // A presumed copy may not exist, so it delays only the selection of a new holder.
   while (const std::optional<std::size_t> index = domains.select_holder(confirmed_names, target_names))
     add_copy(target_names[*index]);

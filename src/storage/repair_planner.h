@@ -30,6 +30,7 @@ struct RepairPlan {
     bool needs_own_copy = false;  // This node's drain has to wait.
   };
   std::vector<Shortage> shortages;
+  bool lacks_owner_copy = false;           // The log's owner serves and has answered without a range.
   std::uint64_t spreading_copy_count = 0;  // The copies beyond replica_count that missing domains need.
   // Set if a copy has no target among the holders: the holders of the range that is most at risk.
   std::optional<std::vector<std::string>> holders_lacking_target;

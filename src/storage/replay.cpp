@@ -116,6 +116,7 @@ class Replay {
   }
 
   ReplaySummary finish_logs() {
+    summary_.has_own_log = std::ranges::any_of(replayer_.list_logs(), &LogDescription::is_own);
     const bool is_intact = is_limited_to_own_logs_ && summary_.damage.empty();
     for (const LogDescription& log : list_logs()) {
       if (replayer_.replay_remainder(log, is_intact)) {

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "hst/error.h"
-
 namespace hst::storage {
 namespace {
 
@@ -127,8 +125,8 @@ void SegmentCompaction::append_end() {
 }
 
 void SegmentCompaction::throw_damage_error() const {
-  throw Error(ErrorKind::kStorage,
-              fmt::format("delivery log: {} is damaged or missing", get_segment_name(header_.number)));
+  throw DamagedSegmentError(
+      fmt::format("delivery log: {} is damaged or missing", get_segment_name(header_.number)));
 }
 
 }  // namespace hst::storage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <stdexcept>
 
 #include "storage/catalog.h"
 #include "storage/compacted_segment.h"
@@ -8,6 +9,11 @@
 #include "storage/log_scanner.h"
 
 namespace hst::storage {
+
+// Unlike an Error of the file system, it recurs in every compaction of that segment.
+struct DamagedSegmentError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // Writes the compacted form of one finished segment to the file kFileName. Every function throws Error if the
 // segment is damaged or the disk fails.

@@ -64,6 +64,21 @@ TEST_F(LogTest, DirectoryOfAnotherClusterIsRefused) {
   start_node("gateway-0");
 }
 
+TEST_F(LogTest, NodeLogFailsOnAnErasedDirectoryAndOnAnotherNodes) {
+  start_trading();
+  for (const ClusterNode& node : cluster_.nodes) stop_node(node.name, SIGKILL);
+  const std::filesystem::path other_directory = cluster_.get_node("gateway-1").log_directory;
+  remove_all(other_directory);
+  rename(log_directory, other_directory);
+  create_directory(log_directory);
+  const ProgramResult erased = run_command({"log", "--name", "gateway-0"});
+  EXPECT_EQ(erased.exit_status, 1);
+  EXPECT_THAT(erased.errors, HasSubstr("has no log of gateway-0"));
+  const ProgramResult foreign = run_command({"log", "--name", "gateway-1"});
+  EXPECT_EQ(foreign.exit_status, 1);
+  EXPECT_EQ(foreign.output, "");
+}
+
 TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
   start_cluster(3, kOneCopy);
   Terminal& terminal = log_on(choose_account("gateway-0"));
@@ -76,6 +91,16 @@ TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
   stop_node("gateway-0", SIGTERM);
   remove_all(cluster_.get_node("gateway-0").log_directory);
   EXPECT_EQ(read_feed(), to_text(terminal.order_bytes));
+}
+
+TEST_F(LogTest, DrainOfSingleCopyMovesConnectionsAndFailsUnlessItKeepsLogs) {
+  start_cluster(2, kOneCopy);
+  exchange_order(log_on(choose_account("gateway-0")));
+  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
+  EXPECT_EQ(drain.exit_status, 1);
+  EXPECT_THAT(drain.errors, HasSubstr("the node's logs were not copied"));
+  EXPECT_EQ(get_status("gateway-0").connection_count, 0);
+  EXPECT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
 }
 
 TEST_F(LogTest, DrainThatKeepsLogsCopiesNoHistoryUntilAnOrdinaryDrain) {

@@ -62,6 +62,7 @@ class TestCluster {
   static std::string get_node_name(std::size_t node_index) { return std::to_string(node_index); }
   static std::size_t get_node_index(const std::string& name) { return std::stoul(name); }
   std::size_t get_node_count() const { return nodes_.size(); }
+  const std::vector<LogNode>& get_directory() const { return directory_; }
   TimePoint get_time() const { return now_; }
   // Uniform in [0, limit).
   std::uint64_t generate_random(std::uint64_t limit) { return random_() % limit; }

@@ -1,6 +1,7 @@
 // retention_size on a disk that has stored old entries after new ones.
 #include <thread>
 
+#include "storage/forwarding_file_system.h"
 #include "tests/storage/group_harness.h"
 #include "tests/support/temporary_directory.h"
 
@@ -145,6 +146,46 @@ TEST_F(ExpiryOrderTest, ArchiveGetsEntriesThatExpireBeforeTheirSegment) {
   EXPECT_EQ(describe_log(kLog).expired_index, 0);
   group.reset();
   EXPECT_EQ(replay_text(*make_posix_file_system(path, archive_path)).record_count, 120 + kNewCount);
+
+  const std::vector<std::string> exported_names = file_system->list_archived_files();
+  std::filesystem::remove_all(archive_path);
+  config.retention_size = 1;
+  group.emplace(*file_system, config, name, *this);
+  for (int count = 0; count < 10'000 && group->has_excess_segments(); ++count)
+    std::this_thread::sleep_for(1ms);
+  group.reset();
+  EXPECT_THAT(file_system->list_archived_files(),
+              testing::Each(testing::Not(testing::AnyOfArray(exported_names))));
+}
+
+class FullDuringCompactionFileSystem final : public storage::ForwardingFileSystem {
+ public:
+  using ForwardingFileSystem::ForwardingFileSystem;
+  std::unique_ptr<LogFile> create_file(const std::string& name) override {
+    if (is_full && name == storage::SegmentCompaction::kFileName)
+      throw Error(ErrorKind::kStorage, "no space");
+    return ForwardingFileSystem::create_file(name);
+  }
+  bool is_full = true;
+};
+
+TEST_F(ExpiryOrderTest, FailedCompactionIsRepeatedAndExpiresNoFurtherEntries) {
+  auto owned_disk = std::make_unique<sim::MemoryDisk>(1, [&] { return now; });
+  sim::MemoryDisk& other_disk = *owned_disk;
+  FullDuringCompactionFileSystem file_system(std::move(owned_disk));
+  group.emplace(file_system, config, name, *this);
+  const auto run_workers = [&] {
+    for (int step = 0; step < 2000; ++step, now += 10ms) other_disk.run_due_workers();
+  };
+  write_live_entries(2, {kNewIndex, kNewIndex + kNewCount});
+  write_copies(kOtherLog, {0, 80});
+  run_workers();
+  EXPECT_LT(describe_log(kOtherLog).expired_index, 20);
+  file_system.is_full = false;
+  run_workers();
+  EXPECT_FALSE(group->has_excess_segments());
+  EXPECT_EQ(describe_log(kLog).expired_index, 0);
+  group.reset();
 }
 
 }  // namespace

@@ -211,6 +211,17 @@ TEST_F(RealDirectoryTest, ArchiveKeepsExpiredRecordsAcrossDiskReplacement) {
   EXPECT_THAT(replay_text(other_directory).damage, IsEmpty());
 }
 
+TEST_F(RealDirectoryTest, ArchiveDirectoryThatWasMovedAwayIsCreatedAgain) {
+  DeliveryLog log(directory,
+                  {.segment_size = 4096, .retention_size = 1, .archive_directory = other_directory});
+  std::filesystem::remove_all(other_directory);
+  for (std::size_t offset = 0; offset < 30; ++offset) {
+    log.append_record(make_record(1, offset, "x"));
+    log.flush_records();
+  }
+  EXPECT_FALSE(std::filesystem::is_empty(other_directory));
+}
+
 // The fixture is never regenerated. Its first incarnation rotated once and was killed; its second was closed.
 TEST_F(RealDirectoryTest, ReadsFormatVersion1) {
   std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_1", other_directory);

@@ -254,6 +254,17 @@ TEST_F(RepairTest, DrainCopiesFromDisksThatHaveFailedAWrite) {
   EXPECT_EQ(list_reporters(), "");
 }
 
+TEST_F(RepairTest, RangeIsReportedUntilItsOwnerHasIt) {
+  nodes.at("a").disk.set_sync_delay([] { return 1s; });
+  for (const char* name : {"b", "c", "d"})
+    nodes.at(name).write_closed_generation({kLog, 2}, kText.size(), "x", {"a", "b", "c", "d"});
+  run_for(500ms);
+  EXPECT_EQ(list_reporters(), "bcd");
+  run_for(10s);
+  EXPECT_EQ(nodes.at("a").read_text(kLog), "abcdefghx");
+  EXPECT_EQ(list_reporters(), "");
+}
+
 TEST_F(RepairTest, ReleaseIsPendingUntilItsEntriesAreClosed) {
   Node& node = nodes.at("a");
   node.group->open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
