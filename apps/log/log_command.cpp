@@ -1,5 +1,7 @@
 #include "apps/log/log_command.h"
 
+#include <csignal>
+
 #include "apps/log/feed_printer.h"
 #include "hst/cluster_file.h"
 #include "hst/delivery_log.h"
@@ -50,6 +52,7 @@ RecordFormat select_format(const LogArguments& arguments) {
 }
 
 int print_log(const LogArguments& arguments) {
+  std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails like any other.
   const ClusterConfig cluster = load_cluster_file(arguments.cluster_file);
   RecordPrinter printer(cluster.settings.application, select_format(arguments));
   if (arguments.name.empty()) return print_feed(arguments, printer);

@@ -47,8 +47,9 @@ std::vector<std::string> ClusterView::list_required_nodes() const {
     for (const auto& [other_name, other] : nodes_) {
       if (!other.history_start_time) continue;
       const TimePoint start_time{other.history_start_time->time_since_epoch() - get_clock_offset(other).min};
-      if (start_time > (replaced_names.contains(other_name) ? contact_time : last_seen_time))
-        possible_holders.insert(other_name);
+      // A finished drain has copied the logs of the previous disk.
+      const bool needs_contact = replaced_names.contains(other_name) && !drained_names.contains(other_name);
+      if (start_time > (needs_contact ? contact_time : last_seen_time)) possible_holders.insert(other_name);
     }
     return !topology_.can_commit(possible_holders, drained_names, name, requires_two_domains);
   });

@@ -40,7 +40,7 @@ void add_node_history(const CompletenessCase& test_case, int index, Inventory& i
   inventory.extension->extension = report;
 }
 
-std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) {
+std::vector<std::string> list_required_nodes(const CompletenessCase& test_case, bool has_node_reports) {
   std::vector<FeedNode> nodes;
   Inventory inventory{.round = 1, .extension = Inventory::Extension{}};
   for (int index = 0; index < test_case.node_count; ++index) {
@@ -50,6 +50,7 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
                      .keeps_logs = test_case.keeps_logs});
     if (test_case.drained.contains(index)) inventory.extension->draining_peers.push_back(nodes.back().name);
     if (test_case.never_started.contains(index)) continue;
+    if (!has_node_reports && !test_case.unreachable.contains(index)) continue;
     inventory.changed_logs.push_back(
         {.log = Incarnation(index + 1), .holder_names = {nodes.back().name}, .end_index = 1});
   }
@@ -62,6 +63,7 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
   for (int index = 0; index < test_case.node_count; ++index) {
     if (test_case.unreachable.contains(index)) continue;
     if (inventory.extension) add_node_history(test_case, index, inventory);
+    if (inventory.extension && !has_node_reports) inventory.extension->extension.reset();
     view.record_reply(nodes[index].name, now);
     view.handle_inventory(nodes[index].name, inventory);
   }
@@ -97,6 +99,12 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .erased = {5},
        .seal_time = 4h,
        .contact_time = 4h},
+      {.name = "a drained node is erased",
+       .unreachable = {0},
+       .drained = {5},
+       .erased = {5},
+       .seal_time = 4h,
+       .contact_time = 2h},
       {.name = "one is unknown, one is erased",
        .unreachable = {0},
        .never_started = {0},
@@ -119,8 +127,13 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .domain_count = 160,
        .unreachable = {0, 301}},
   };
-  for (const CompletenessCase& test_case : test_cases)
-    EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count) << test_case.name;
+  for (const CompletenessCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    EXPECT_EQ(list_required_nodes(test_case, /*has_node_reports=*/true).size(), test_case.expected_count);
+    // Nodes of the previous release report neither their clocks nor their contacts.
+    if (test_case.contact_time || test_case.erased_clock_offset != Duration{}) continue;
+    EXPECT_EQ(list_required_nodes(test_case, /*has_node_reports=*/false).size(), test_case.expected_count);
+  }
 }
 
 TEST(CompletenessTest, RequiresEveryMemberThatANodeLists) {

@@ -15,6 +15,12 @@ struct FeedSkipTest : testing::Test, FeedHarness {
     nodes.at(name).is_paused = !is_reachable;
     disconnect_node(name);
   }
+  void run_with_delayed_node(const std::string& name) {
+    for (const bool is_paused : {true, false}) {
+      nodes.at(name).is_paused = is_paused;
+      run_for(1s);
+    }
+  }
   void commit_beyond_retention(const std::string& name, const std::string& account) {
     for (int index = 0; index < 50; ++index) commit_orders(name, account, "x", /*is_copied=*/false);
   }
@@ -25,7 +31,7 @@ struct OneCopySkipTest : testing::Test, FeedHarness {
 
   // It exceeds the consumer's buffer.
   void commit_long_backlog() {
-    for (int index = 0; index < 40; ++index) commit_orders("a", "alice", std::string(1000, 'x'));
+    for (int index = 0; index < 150; ++index) commit_orders("a", "alice", std::string(1000, 'x'));
   }
 };
 
@@ -80,9 +86,9 @@ TEST_F(FeedSkipTest, OutageDuringASkippingRunKeepsTheOrderOfLaterRuns) {
     run_for(4s);
   }
   for (std::size_t index = 0; index < 6; ++index)
-    commit_orders(names[index % 2], "alice", std::to_string(index), /*is_copied=*/false);
+    commit_orders(names[(index + 1) % 2], "alice", std::to_string(index), /*is_copied=*/false);
   restart_consumer();
-  run_for(1s);
+  run_with_delayed_node("b");
   EXPECT_EQ(received["alice"], "012345");
 }
 
@@ -93,9 +99,9 @@ TEST_F(FeedSkipTest, AbandonedLogsOfAnEarlierReleaseAreOrderedAgain) {
   FeedCursor cursor = reader->get_cursor();
   for (auto& [id, position] : cursor.positions) position.committed_position = UINT64_MAX;
   for (std::size_t index = 0; index < 6; ++index)
-    commit_orders(names[index % 2], "alice", std::to_string(index));
+    commit_orders(names[(index + 1) % 2], "alice", std::to_string(index), /*is_copied=*/false);
   start_consumer({.cursor = parse_feed_cursor(format_feed_cursor(cursor))});
-  run_for(2s);
+  run_with_delayed_node("b");
   EXPECT_EQ(received["alice"], "abc012345");
 }
 
@@ -172,7 +178,7 @@ TEST_F(OneCopySkipTest, SkippingConsumerDeliversAWholeBacklogBeforeAHandoff) {
   commit_long_backlog();
   commit_orders("b", "alice", "y");
   start_consumer({.skip_missing_records = true});
-  run_for(5s);
+  run_for(60s);
   EXPECT_TRUE(received == get_committed_texts());
   EXPECT_FALSE(reader->get_status().has_skipped_records);
 }
@@ -187,7 +193,7 @@ TEST_F(OneCopySkipTest, RecordWithoutAnAccountDoesNotReorderAFilteredBacklog) {
   stream.text += '-';
   commit_orders("b", "alice", "y");
   start_consumer({.account = "alice"});
-  run_for(5s);
+  run_for(60s);
   EXPECT_EQ(received["alice"].find('y'), offset.get_value());
 }
 

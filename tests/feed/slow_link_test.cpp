@@ -7,7 +7,7 @@ using namespace std::chrono_literals;
 
 TEST(SlowLinkTest, RetriesDoNotMultiplyTheTraffic) {
   FeedHarness harness(/*has_replication=*/true);
-  for (int index = 0; index < 80; ++index) harness.commit_orders("a", "alice", std::string(1000, 'x'));
+  for (int index = 0; index < 10; ++index) harness.commit_orders("a", "alice", std::string(8000, 'x'));
   harness.start_consumer();
   harness.run_for(1s);
   ASSERT_TRUE(harness.reader->is_caught_up());

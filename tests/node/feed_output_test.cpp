@@ -34,7 +34,7 @@ struct FeedOutputTest : NodeFixture {
 
 TEST_F(FeedOutputTest, FailedWriteLeavesNoPartialRecord) {
   save_orders(20);
-  RunningProgram limited_run(make_archiver_arguments("trap '' XFSZ; ulimit -f 2"), {}, "/bin/sh");
+  RunningProgram limited_run(make_archiver_arguments("ulimit -f 2"), {}, "/bin/sh");
   ASSERT_THAT(limited_run.wait_for_result().errors, HasSubstr("cannot write to stdout"));
   ASSERT_EQ(RunningProgram(make_archiver_arguments("true"), {}, "/bin/sh").wait_for_result().exit_status, 0);
   EXPECT_EQ(read_file(get_path("output")), run_command({"log", "--hex"}).output);
