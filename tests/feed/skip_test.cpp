@@ -29,8 +29,11 @@ struct FeedSkipTest : testing::Test, FeedHarness {
 struct OneCopySkipTest : testing::Test, FeedHarness {
   OneCopySkipTest() : FeedHarness(/*has_replication=*/false) {}
 
-  // It exceeds the consumer's buffer.
+  // It exceeds the consumer's buffer, and a restarted consumer must scan it for a predecessor.
   void commit_long_backlog() {
+    commit_orders("a", "alice", "v");
+    start_consumer();
+    run_for(1s);
     for (int index = 0; index < 150; ++index) commit_orders("a", "alice", std::string(1000, 'x'));
   }
 };
@@ -177,7 +180,7 @@ TEST_F(FeedSkipTest, CursorAcceptsOnlyTheSameOrANarrowerSelection) {
 TEST_F(OneCopySkipTest, SkippingConsumerDeliversAWholeBacklogBeforeAHandoff) {
   commit_long_backlog();
   commit_orders("b", "alice", "y");
-  start_consumer({.skip_missing_records = true});
+  restart_consumer({.skip_missing_records = true});
   run_for(60s);
   EXPECT_TRUE(received == get_committed_texts());
   EXPECT_FALSE(reader->get_status().has_skipped_records);
@@ -192,7 +195,7 @@ TEST_F(OneCopySkipTest, RecordWithoutAnAccountDoesNotReorderAFilteredBacklog) {
       {ConnectionId{storage::compute_checksum(to_bytes("alice"))}, stream.epoch, offset, offset + 1});
   stream.text += '-';
   commit_orders("b", "alice", "y");
-  start_consumer({.account = "alice"});
+  restart_consumer({.account = "alice"});
   run_for(60s);
   EXPECT_EQ(received["alice"].find('y'), offset.get_value());
 }
