@@ -242,6 +242,8 @@ Duration PhysicalLog::run_maintenance_step() {
     first_scrub_time_.reset();
     workers_.compaction->wake();
   }
+  // The output of the compaction that retention waits for takes the spare's space.
+  if (!advance_shrinking() && !preparer_.is_spare_awaited()) return kPrewritePause;
   const SegmentPreparer::StepResult result = preparer_.run_step();
   if (result == SegmentPreparer::StepResult::kWaitEnded) workers_.sync->wake();
   available_size_ = file_system_.get_available_size();
@@ -254,7 +256,7 @@ Duration PhysicalLog::run_compaction_step() {
   const SystemTime start_time = file_system_.get_time();
   // Retention waits for these requests, so they get no pause.
   if (compactor_.has_shrink_requests()) {
-    compactor_.run_step();
+    if (!compactor_.run_step()) return kMaintenanceInterval;
     if (!compactor_.has_shrink_requests()) workers_.maintenance->wake();
     return Duration{1};
   }

@@ -1,0 +1,13 @@
+# `hst log --name` accepted an erased or foreign directory
+
+**Found by** an independent model testing the operator's procedures.
+
+**Symptom.** It exited with status 0, without records or with another node's.
+
+**Cause.** Replay reported only faults of the logs that it found.
+
+**Fix.** The command fails if the directory has no log of its own, or a record of another node.
+
+**Cost.** It also fails for a new node that has not joined a group. An erased disk is still not detected between that moment and its first repair, and logs with one copy name no node.
+
+**Test.** `LogTest.NodeLogFailsOnAnErasedDirectoryAndOnAnotherNodes`.
