@@ -48,13 +48,13 @@ class TraderSession final : public hst::Session {
   void handle_end_of_input(hst::ByteView unread_input) override {
     if (!unread_input.empty()) return Session::handle_end_of_input(unread_input);
     is_input_finished_ = true;
-    handle_writable();
+    request_writable();  // It has no effect if an earlier owner has finished the stream.
   }
 
   void handle_activation(hst::ActivationCause) override { request_writable(); }
   void handle_writable() override {
     auto& portfolio = get_account_state<Portfolio>();
-    write(std::exchange(portfolio.unsent_fills, {}));
+    if (write(portfolio.unsent_fills) == hst::WriteStatus::kAccepted) portfolio.unsent_fills.clear();
     portfolio.poll_fills();
     if (is_input_finished_ && portfolio.used_credit == 0) finish();
   }

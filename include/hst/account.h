@@ -46,8 +46,8 @@ class Account {
 
   // The connections on this node and the latest others, oldest first.
   std::vector<SessionProgress> list_sessions() const;
-  // Returns the final offset of a listed connection. It handles no further input on any node, and is closed.
-  // It must not be the connection whose handler is running.
+  // The connection handles no further input on any node, and is closed. Returns its final offset if it is
+  // listed. It must not be the connection whose handler is running.
   std::optional<StreamOffset> end_session(ConnectionId connection);
 
  private:

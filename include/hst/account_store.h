@@ -27,6 +27,7 @@ struct AccountRequested {
   std::string claimant;
   bool has_sessions = false;  // Otherwise the claim only answers offer_account().
   bool keeps_sessions = false;
+  bool has_unmovable_sessions = false;  // See request_release().
 };
 
 // The account stays at `owner`. The claim continues.
@@ -65,6 +66,9 @@ class AccountStore {
   virtual void claim_account(const std::string& account, AccountClaim claim) = 0;
   // AccountAcquired may still follow.
   virtual void cancel_claim(const std::string& account) = 0;
+  // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. Returns false if
+  // the owner's release does not know that request.
+  virtual bool request_release(const std::string& account, const std::string& owner) = 0;
 
   // --- For an owned account. They do nothing if it has been lost. ---
 

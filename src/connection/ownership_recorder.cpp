@@ -65,6 +65,11 @@ void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
   // The previous owner's log group may ask whether the session has arrived here.
   if (has_open_session() && ownership_.epoch > Epoch{1})
     retention = std::max(retention, EndRecord::Retention::kEndOffset);
+  // The members keep the output until a record tells them that the client has saved it.
+  if (cause == CloseCause::kCompleted && is_state_current_) {
+    record_output({});
+    record_unchanged_state();
+  }
   append_record(EndRecord{retention});
   if (!has_open_session()) return;
   if (cause == CloseCause::kHandedOff) return append_session_record({});

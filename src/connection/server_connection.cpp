@@ -81,8 +81,10 @@ Status ServerConnection::apply_input(const auto& input) {
     has_applied = input(*machine);
   }
   advance_state(*machine);
-  if (deferred_end_ && std::holds_alternative<Owning>(state_))
+  if (deferred_end_ && std::holds_alternative<Owning>(state_)) {
+    if (std::exchange(has_deferred_finish_, false)) apply_frozen_end_request({EndKind::kFinish});
     apply_frozen_end_request(*std::exchange(deferred_end_, {}));
+  }
   return has_applied ? Status::kOk : Status::kInvalidState;
 }
 
@@ -213,11 +215,16 @@ Status ServerConnection::apply_end_request(const EndRequestMessage& request, boo
     return status;
   }
   if (!deferred_end_ || deferred_end_->kind < request.kind) {
-    deferred_end_ = std::make_unique<EndRequestMessage>(request);
+    defer_end_request(request);
     source->send_to_target(request);
   }
   // The target can become the owner without the request, so kOk would promise too much.
   return Status::kFrozen;
+}
+
+void ServerConnection::defer_end_request(const EndRequestMessage& request) {
+  has_deferred_finish_ |= deferred_end_ && deferred_end_->kind == EndKind::kFinish;
+  deferred_end_ = std::make_unique<EndRequestMessage>(request);
 }
 
 void ServerConnection::apply_frozen_end_request(const EndRequestMessage& request) {
@@ -490,7 +497,7 @@ void ServerConnection::handle_source_message(const PeerMessage::Body& body) {
   } else if (request == nullptr) {
     apply_input<Arriving>([&](TargetHandoff& target) { target.handle_source_message(body); });
   } else if (std::holds_alternative<Arriving>(state_)) {
-    deferred_end_ = std::make_unique<EndRequestMessage>(*request);
+    defer_end_request(*request);
   } else {
     apply_frozen_end_request(*request);
   }

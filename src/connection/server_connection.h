@@ -127,6 +127,7 @@ class ServerConnection final : public Connection {
   // `is_deferred` is set if the application made the request while the connection was frozen.
   Status apply_end_request(const EndRequestMessage& request, bool is_deferred);
   // Passes `request` on if the connection has left.
+  void defer_end_request(const EndRequestMessage& request);
   void apply_frozen_end_request(const EndRequestMessage& request);
   // Returns false unless a handoff from this epoch has committed.
   bool try_send_to_successor(const PeerMessage::Body& body);
@@ -146,6 +147,7 @@ class ServerConnection final : public Connection {
   BatchNumber last_batch_;
   BatchNumber confirmation_batch_;        // It has the activation, which the source must not forget before.
   Epoch last_epoch_;                      // This epoch, or that of the latest attempt to leave it.
+  bool has_deferred_finish_ = false;      // It precedes `deferred_end_`.
   bool may_receive_end_request_ = false;  // From the previous owner.
 };
 

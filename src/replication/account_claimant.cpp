@@ -157,6 +157,8 @@ void AccountClaimant::handle_grant(Grant grant) {
   if (grant.claim_log != context_.log_context.incarnation ||
       !has_claim(grant.state.account, grant.claim_epoch))
     return;
+  // The claim's next round repeats the grant.
+  if (owner_.has_undecided_turns(grant.state.account)) return;
   remove_attempt(attempts_.find(grant.state.account));
   owner_.activate_account(grant.claim_epoch, std::move(grant.state));
 }

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kClaimLifetime = 30s;
 // A claim that has not been repeated for this long starts no further command.
 constexpr Duration kRecentClaimAge = 2 * core::kMaxRepeatInterval;
+// The transfer of such a state can outlast the interval between claims.
+constexpr std::size_t kMinLargeStateSize = std::size_t{64} << 10;
 
 ClaimReply make_claim_reply(const Claim& claim, ClaimResult result, Epoch known_epoch = {},
                             std::vector<std::string> holder_names = {}) {
@@ -90,9 +92,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   RowReference reference = context_.make_reference(log.get_id(), epoch, table.get_position());
   const Successor* recorded = row.successor.get();
   if (recorded && is_same_row(*recorded, claim.successor)) {
-    Grant grant{recorded->epoch, recorded->log, decode_account_state(*row.state)};
-    grant.state.predecessors.push_back(std::move(reference));
-    context_.send_message(claimant_name, grant);
+    send_grant(claimant_name, row, std::move(reference));
     return std::nullopt;
   }
   const Epoch known_epoch = recorded ? recorded->epoch : epoch;
@@ -119,6 +119,21 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   }
   log.propose_command(ResumeCommand{key, recorded ? recorded->epoch : Epoch{}, claim.successor});
   return make_claim_reply(claim, ClaimResult::kPending);
+}
+
+// A large grant is not repeated while the link may still be sending it.
+void AccountHolder::send_grant(const std::string& claimant_name, const OwnershipRow& row,
+                               RowReference reference) {
+  const OwnershipId successor{kAccountConnection, row.successor->epoch, row.successor->log};
+  PeerTable& peers = context_.log_context.peers;
+  if (large_grant_times_.contains(successor) && peers.has_large_backlog(peers.get_peer(claimant_name)))
+    return;
+  Grant grant{successor.epoch, successor.incarnation, decode_account_state(*row.state)};
+  grant.state.predecessors.push_back(std::move(reference));
+  context_.send_message(claimant_name, grant);
+  std::size_t state_size = grant.state.checkpoint.size();
+  for (const Bytes& change : grant.state.changes) state_size += change.size();
+  if (state_size >= kMinLargeStateSize) large_grant_times_[successor] = context_.get_time();
 }
 
 void AccountHolder::serve_recent_claims(const std::string& account) {
@@ -207,6 +222,8 @@ void AccountHolder::remove_expired_requests() {
     return context_.get_time() >= entry.second.receive_time + kClaimLifetime;
   };
   std::erase_if(retirements_, has_expired);
+  std::erase_if(large_grant_times_,
+                [&](const auto& entry) { return context_.get_time() >= entry.second + kClaimLifetime; });
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     std::erase_if(entry->second.by_claimant, has_expired);
     entry = entry->second.by_claimant.empty() ? requests_.erase(entry) : std::next(entry);

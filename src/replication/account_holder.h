@@ -48,6 +48,7 @@ class AccountHolder {
                                         Requests& requests);
   std::optional<ClaimReply> serve_row(const std::string& claimant_name, const Claim& claim,
                                       Requests& requests, HeldLog& log, Epoch epoch);
+  void send_grant(const std::string& claimant_name, const OwnershipRow& row, RowReference reference);
   void serve_recent_claims(const std::string& account);
   bool is_replaceable(const ActivationQuery& query);
 
@@ -55,6 +56,7 @@ class AccountHolder {
   AccountOwner& owner_;
   AccountClaimant& claimant_;
   std::map<std::string, Requests> requests_;
+  std::map<OwnershipId, TimePoint> large_grant_times_;  // By successor.
   std::map<OwnershipId, PendingRetirement> retirements_;
 };
 

@@ -97,8 +97,16 @@ struct BootstrapReply {
   HST_WIRE_FIELDS(round, has_seen_accounts, is_first_node, unsealed_logs)
 };
 
+// From a refused claimant whose sessions cannot move to the owner.
+struct ReleaseRequest {
+  static constexpr std::uint8_t kType = 11;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::string account;
+  HST_WIRE_FIELDS(account)
+};
+
 using AccountMessageBody =
     std::variant<ClaimInvitation, Claim, ClaimReply, Grant, ActivationQuery, ActivationReply, RetireRequest,
-                 RetireReply, BootstrapQuery, BootstrapReply>;
+                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest>;
 
 }  // namespace hst::replication

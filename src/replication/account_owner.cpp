@@ -36,6 +36,13 @@ AccountOwner::Ownership& AccountOwner::add_ownership(Epoch epoch, const AccountS
   return ownership;
 }
 
+bool AccountOwner::has_undecided_turns(std::string_view account) const {
+  const LogOwner& log_owner = context_.log_owner;
+  const Ownership* earlier = find_ownership(account);
+  return log_owner.get_committed_position() < void_turn_position_ ||
+         (earlier && log_owner.get_binding_position(make_account_key(earlier->epoch)) > 0);
+}
+
 void AccountOwner::activate_account(Epoch epoch, AccountState state) {
   Ownership& ownership = add_ownership(epoch, state);
   uncommitted_activations_.emplace_back(context_.log_owner.get_end_position(), epoch);
@@ -100,6 +107,8 @@ std::optional<std::string> AccountOwner::handle_fence(Epoch epoch) {
   auto node = ownerships_.extract(epoch);
   if (!node) return std::nullopt;
   const Ownership& ownership = node.mapped();
+  void_turn_position_ =
+      std::max(void_turn_position_, context_.log_owner.get_binding_position(make_account_key(epoch)));
   epochs_.erase(ownership.account);
   retiring_epochs_.erase(epoch);
   released_epochs_.erase(epoch);

@@ -35,6 +35,9 @@ class AccountOwner {
   const Ownership* find_ownership(std::string_view account) const;
   std::size_t get_count() const { return ownerships_.size(); }
 
+  // A fence may have voided turns whose connections are not fenced yet. Their sessions would see an account
+  // that lacks those turns.
+  bool has_undecided_turns(std::string_view account) const;
   void activate_account(Epoch epoch, AccountState state);
   void create_partitions();
   // Creates the account and releases it to `successor`, if this node owns its partition and that lacks it.
@@ -70,6 +73,7 @@ class AccountOwner {
   std::set<Epoch> retiring_epochs_;
   std::set<Epoch> released_epochs_;
   std::uint64_t created_count_ = 0;
+  std::uint64_t void_turn_position_ = 0;  // Of the last batch with a turn of a fenced ownership.
   Bytes buffer_;
 };
 

@@ -26,6 +26,13 @@ bool AccountService::probe_node(const std::string& node_name) {
   return !peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
+bool AccountService::request_release(const std::string& account, const std::string& owner) {
+  if (context_.log_context.peers.get_peer(owner).get_store_version() < ReleaseRequest::kMinStoreVersion)
+    return false;
+  context_.send_message(owner, ReleaseRequest{account});
+  return true;
+}
+
 void AccountService::offer_account(const std::string& account, const std::string& target) {
   if (const AccountOwner::Ownership* ownership = owner_.find_ownership(account))
     context_.send_message(target, ClaimInvitation{account, ownership->epoch});
@@ -39,25 +46,30 @@ void AccountService::handle_node_change() {
 void AccountService::handle_message(const std::string& sender_name, ByteView message) {
   std::optional<AccountMessageBody> body = decode_tagged<AccountMessageBody>(message);
   if (!body) return;
-  std::visit(Overloaded{
-                 [&](const ClaimInvitation& invitation) {
-                   if (get_node_state() == LogNodeState::kServing)
-                     claimant_.send_single_claim(invitation.account, sender_name, invitation.epoch);
-                 },
-                 [&](const Claim& claim) {
-                   bootstrap_.start_rounds();  // This node's own application may have no accounts.
-                   holder_.handle_claim(sender_name, claim);
-                 },
-                 [&](const ClaimReply& reply) { claimant_.handle_reply(sender_name, reply); },
-                 [&](Grant& grant) { claimant_.handle_grant(std::move(grant)); },
-                 [&](const ActivationQuery& query) { holder_.handle_query(sender_name, query); },
-                 [&](const ActivationReply& reply) { holder_.handle_reply(reply); },
-                 [&](const RetireRequest& request) { holder_.handle_request(sender_name, request); },
-                 [&](const RetireReply& reply) { owner_.handle_reply(reply); },
-                 [&](const BootstrapQuery& query) { bootstrap_.handle_query(sender_name, query); },
-                 [&](const BootstrapReply& reply) { bootstrap_.handle_reply(sender_name, reply); },
-             },
-             *body);
+  std::visit(
+      Overloaded{
+          [&](const ClaimInvitation& invitation) {
+            if (get_node_state() == LogNodeState::kServing)
+              claimant_.send_single_claim(invitation.account, sender_name, invitation.epoch);
+          },
+          [&](const Claim& claim) {
+            bootstrap_.start_rounds();  // This node's own application may have no accounts.
+            holder_.handle_claim(sender_name, claim);
+          },
+          [&](const ReleaseRequest& request) {
+            context_.events.push_back(
+                {request.account, AccountRequested{.claimant = sender_name, .has_unmovable_sessions = true}});
+          },
+          [&](const ClaimReply& reply) { claimant_.handle_reply(sender_name, reply); },
+          [&](Grant& grant) { claimant_.handle_grant(std::move(grant)); },
+          [&](const ActivationQuery& query) { holder_.handle_query(sender_name, query); },
+          [&](const ActivationReply& reply) { holder_.handle_reply(reply); },
+          [&](const RetireRequest& request) { holder_.handle_request(sender_name, request); },
+          [&](const RetireReply& reply) { owner_.handle_reply(reply); },
+          [&](const BootstrapQuery& query) { bootstrap_.handle_query(sender_name, query); },
+          [&](const BootstrapReply& reply) { bootstrap_.handle_reply(sender_name, reply); },
+      },
+      *body);
 }
 
 void AccountService::run_update(bool is_tick) {

@@ -27,6 +27,7 @@ class AccountService final : public AccountStore {
     claimant_.start_search(account, std::move(claim));
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
+  bool request_release(const std::string& account, const std::string& owner) override;
   void offer_account(const std::string& account, const std::string& target) override;
   bool release_account(const std::string& account, const std::string& claimant) override {
     return holder_.release_account(account, claimant);

@@ -48,6 +48,13 @@ std::uint64_t BatchQueue::get_end_position() const {
   return bindings_.empty() ? position : std::max(position, bindings_.back().position);
 }
 
+std::uint64_t BatchQueue::get_binding_position(const OwnershipKey& key) const {
+  const auto binding = std::find_if(bindings_.rbegin(), bindings_.rend(), [&](const Binding& entry) {
+    return entry.first == key || entry.second == key;
+  });
+  return binding == bindings_.rend() ? 0 : binding->position;
+}
+
 void BatchQueue::fence_bound_rows(std::uint64_t position, Leader& leader, const OwnershipTable& table) const {
   const auto is_void = [&](const OwnershipKey& key) {
     return table.is_fenced(key) || leader.has_uncommitted_fence(key);

@@ -28,6 +28,8 @@ class BatchQueue {
   std::uint64_t get_committed_position() const { return committed_position_; }
   // Of the batch that has the last record or binding, even if it is open.
   std::uint64_t get_end_position() const;
+  // Of the last uncommitted batch that binds `key` to another row, or 0.
+  std::uint64_t get_binding_position(const OwnershipKey& key) const;
   void advance_committed_position(std::uint64_t position);
   // Appends the batches after `position`, without the records of fenced ownerships.
   void append_batches(std::uint64_t position, Leader& leader, const OwnershipTable& table) const;

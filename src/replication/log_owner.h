@@ -51,6 +51,9 @@ class LogOwner {
   bool is_vote_settled() const;
   std::uint64_t get_committed_position() const { return batches_.get_committed_position(); }
   std::uint64_t get_end_position() const { return batches_.get_end_position(); }
+  std::uint64_t get_binding_position(const OwnershipKey& key) const {
+    return batches_.get_binding_position(key);
+  }
   // Why this incarnation can never commit again.
   const std::optional<std::string>& get_failure() const { return failure_; }
   std::vector<LogMemberStatus> list_members() const;

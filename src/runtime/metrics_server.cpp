@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "support/cpu_time.h"
+#include "support/exceptions.h"
 #include "support/logging.h"
 
 namespace hst::runtime {
@@ -53,8 +54,9 @@ void MetricsServer::render_page(const std::string& path, Page& page,
   HttpResponse response{"500 Internal Server Error"};
   try {
     response = page.render_response();
-  } catch (const std::exception& error) {  // An application's collect_metrics() may throw.
-    log_error("cannot render a page of the metrics server", {{"path", path}, {"error", error.what()}});
+  } catch (...) {  // An application's collect_metrics() may throw.
+    log_error("cannot render a page of the metrics server",
+              {{"path", path}, {"error", describe_current_exception()}});
   }
   const Duration pause = (read_thread_cpu_time() - start_time) * kRenderPauseFactor;
   loop_.post([this, path, &page, last_number, pause, response = std::move(response)] {

@@ -19,7 +19,7 @@ constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{2} << 20;
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
 
-// Returns the name of the empty file that marks the directories of `node`. Its status secret is the one value
+// Returns the name of the file that marks the directories of `node`. Its status secret is the one value
 // that survives every rotation of credentials and differs between clusters.
 std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node,
                              const Secret& status_secret) {
@@ -31,7 +31,16 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
       fmt::format("{}{:02x}", kPrefix, fmt::join(std::span(digest).first(kFingerprintSize), ""));
   if (std::error_code error; !is_directory(node.log_directory, error)) return expected_name;
   const std::vector<std::string> names = file_system.list_files();
-  if (std::ranges::count(names, expected_name) > 0) return expected_name;
+  if (std::ranges::count(names, expected_name) > 0) {
+    // Log groups name their members, so under another name this directory would never vote.
+    const std::string stored_name = read_file(node.log_directory / expected_name);
+    if (stored_name.empty() || stored_name == node.name) return expected_name;
+    throw Error(
+        ErrorKind::kStorage,
+        fmt::format("log_directory {0} belongs to the node {1}, which cannot be renamed. Restore that name, "
+                    "then add {2} with an empty directory, and drain and remove {1}",
+                    file_system.get_path(), stored_name, node.name));
+  }
   // Earlier releases wrote no such file.
   const bool has_other_owner =
       std::ranges::any_of(names, [&](const std::string& name) { return name.starts_with(kPrefix); });
@@ -87,10 +96,8 @@ NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const Se
     : file_system_(std::move(file_system)),
       owner_file_name_(verify_log_owner(*file_system_, node, status_secret)),
       log_(open_log(settings, node.name, directory, *file_system_)) {
-  if (!file_system_->find_inode(owner_file_name_)) {
-    file_system_->create_file(owner_file_name_);
-    file_system_->sync_directory();
-  }
+  if (!file_system_->find_inode(owner_file_name_) || read_file(node.log_directory / owner_file_name_).empty())
+    write_file_atomically(node.log_directory / owner_file_name_, node.name);
   for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))
     log_warning("log recovery", {{"detail", warning}});
   std::error_code error;  // The capacity is then the largest value.

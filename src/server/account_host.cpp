@@ -6,6 +6,7 @@
 #include "hst/state_codec.h"
 #include "server/account_keeper.h"
 #include "support/errors.h"
+#include "support/exceptions.h"
 #include "support/logging.h"
 
 namespace hst {
@@ -14,6 +15,12 @@ namespace {
 
 // Of the sessions that are not on this node, an account keeps this many final ones, and as many others.
 constexpr std::size_t kMaxAbsentSessionCount = 256;
+// Beyond those it keeps the ones that may still return, up to this count, which bounds the state's size.
+constexpr std::size_t kMaxReturningSessionCount = 16384;
+// In liveness timeouts. By default, a client gives up a resume after three.
+constexpr int kReturnTimeoutFactor = 10;
+// The offset of a connection that was ended while it was unlisted. The application never sees such an entry.
+constexpr StreamOffset kUnknownInputOffset{UINT64_MAX};
 // A checkpoint also repeats the account's name, so a small state has one only after several changes.
 constexpr std::size_t kMinAccountChangesSize = 512;
 
@@ -77,7 +84,7 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
       make_account(context_.application, name_, decoded, acquired.state_version);
   if (!account) throw_invalid_input("create_account() or restore_account() returned null");
   for (const SessionProgress& progress : decoded.sessions)
-    sessions_[progress.connection] = {progress, ++sequence_number_};
+    sessions_[progress.connection] = {progress, ++sequence_number_, compute_return_deadline()};
   checkpoint_size_ = acquired.checkpoint.size();
   is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
   // A change in another version than its checkpoint's could not be applied.
@@ -93,8 +100,8 @@ void AccountHost::destroy_account() {
   if (!account_) return;
   try {
     account_->handle_deactivation();
-  } catch (const std::exception& error) {
-    log_warning("account handler failed", {{"account", name_}, {"reason", error.what()}});
+  } catch (...) {
+    log_warning("account handler failed", {{"account", name_}, {"reason", describe_current_exception()}});
   }
   account_.reset();
 }
@@ -103,8 +110,25 @@ bool AccountHost::add_session(const SessionHost& session) {
   const auto entry = sessions_.find(session.connection_id);
   if (entry != sessions_.end()) return !entry->second.progress.is_final;
   // Only a count from the logon on is exact.
-  if (session.state.logon) update_session({session.connection_id});
-  return true;
+  if (session.state.logon) {
+    update_session({session.connection_id});
+    return true;
+  }
+  // An unlisted session is older than the application's accounts, unless its entry was removed. Each removal
+  // leaves at least this many.
+  return sessions_.size() < kMaxAbsentSessionCount;
+}
+
+void AccountHost::handle_session_end(ConnectionId connection, CloseCause cause) {
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end()) return;
+  const bool is_closed = cause == CloseCause::kCompleted || cause == CloseCause::kClosedLocally ||
+                         cause == CloseCause::kClosedByPeer;
+  entry->second.return_deadline = is_closed ? TimePoint{} : compute_return_deadline();
+}
+
+TimePoint AccountHost::compute_return_deadline() const {
+  return context_.get_time() + kReturnTimeoutFactor * context_.endpoint_config.liveness_timeout;
 }
 
 void AccountHost::update_session(const SessionProgress& progress) {
@@ -147,7 +171,7 @@ void AccountHost::record_changes() {
 Bytes AccountHost::encode_checkpoint() {
   Bytes checkpoint = encode_state(AccountItem::kApplicationState, account_->save_state());
   remove_old_sessions();
-  for (const SessionProgress& progress : list_sessions()) write_session_item(checkpoint, progress);
+  for (const SessionProgress& progress : list_entries()) write_session_item(checkpoint, progress);
   return checkpoint;
 }
 
@@ -157,10 +181,13 @@ void AccountHost::remove_old_sessions() {
   for (const SessionHost* session : context_.sessions.find_hosts(name_))
     present_connections.insert(session->connection_id);
   std::array<std::size_t, 2> counts{};
-  const std::vector<SessionProgress> sessions = list_sessions();
+  const std::vector<SessionProgress> sessions = list_entries();
   for (const SessionProgress& progress : std::views::reverse(sessions)) {
-    if (!present_connections.contains(progress.connection) &&
-        ++counts[progress.is_final ? 1 : 0] > kMaxAbsentSessionCount)
+    if (present_connections.contains(progress.connection)) continue;
+    const bool may_return =
+        !progress.is_final && context_.get_time() < sessions_.at(progress.connection).return_deadline;
+    if (++counts[progress.is_final ? 1 : 0] >
+        (may_return ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
       sessions_.erase(progress.connection);
   }
 }
@@ -175,6 +202,13 @@ void AccountHost::add_change(ByteView change) {
 }
 
 std::vector<SessionProgress> AccountHost::list_sessions() const {
+  std::vector<SessionProgress> sessions = list_entries();
+  std::erase_if(sessions,
+                [](const SessionProgress& progress) { return progress.input_offset == kUnknownInputOffset; });
+  return sessions;
+}
+
+std::vector<SessionProgress> AccountHost::list_entries() const {
   std::map<std::uint64_t, SessionProgress> ordered_sessions;
   for (const auto& [connection, entry] : sessions_) ordered_sessions[entry.sequence_number] = entry.progress;
   const auto values = std::views::values(ordered_sessions);
@@ -185,15 +219,16 @@ std::optional<StreamOffset> AccountHost::end_session(ConnectionId connection) {
   if (running_session_ != nullptr && running_session_->connection_id == connection)
     throw_invalid_input("end_session() was called for the connection whose handler is running");
   const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end()) return std::nullopt;
-  const StreamOffset final_offset = entry->second.progress.input_offset;
+  // An unlisted connection may be a logon that waits for the account on another node.
+  const StreamOffset final_offset =
+      entry == sessions_.end() ? kUnknownInputOffset : entry->second.progress.input_offset;
   update_session({connection, final_offset, /*is_final=*/true});
   mark_changed();
   for (SessionHost* session : context_.sessions.find_hosts(name_)) {
     if (session->connection_id == connection && session->is_owned())
       context_.accounts.close_ended_session(*session);
   }
-  return final_offset;
+  return final_offset == kUnknownInputOffset ? std::nullopt : std::optional{final_offset};
 }
 
 }  // namespace server

@@ -22,8 +22,9 @@ class AccountHost {
   // state.
   void restore_account(const AccountAcquired& acquired);
   void destroy_account();
-  // Returns false if the session has been ended.
+  // Returns false if the session has been ended, or may have been removed from the list.
   bool add_session(const SessionHost& session);
+  void handle_session_end(ConnectionId connection, CloseCause cause);
   // Until record_turn(), which records the changes, none needs to be queued.
   void start_turn(const SessionHost& session);
   // Both throw if Account::save_state() does, and then record nothing.
@@ -40,9 +41,12 @@ class AccountHost {
   struct SessionEntry {
     SessionProgress progress;
     std::uint64_t sequence_number = 0;  // Of its last update.
+    TimePoint return_deadline;          // Until then it may still arrive by a handoff or a resume.
   };
 
+  std::vector<SessionProgress> list_entries() const;
   void update_session(const SessionProgress& progress);
+  TimePoint compute_return_deadline() const;
   void remove_old_sessions();
   Bytes encode_checkpoint();
 

@@ -6,6 +6,7 @@
 #include "server/drainer.h"
 #include "server/session_runner.h"
 #include "support/errors.h"
+#include "support/exceptions.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -18,6 +19,16 @@ constexpr int kMaxAccountChecksPerIteration = 256;
 // A terminal's `failover_timeout` is not known at a logon or a handoff, so these fence only an owner that has
 // been silent for the longest time that any timeout requires.
 constexpr Duration kDefaultFailoverTimeout = std::chrono::seconds{3};
+// A session asks for its account this long after a failed move, by when a temporary refusal has ended.
+constexpr Duration kReleaseRequestDelay = std::chrono::seconds{2};
+// An owner keeps an account this long against such requests. The rest of the delay above exceeds the interval
+// between claims, so a third node is served before the previous owner asks again.
+constexpr Duration kMinOwnershipDuration = std::chrono::milliseconds{500};
+
+bool has_unhandled_input(const SessionHost& session, Endpoint& endpoint) {
+  return !session.is_activated() || !endpoint.peek(session.handle).empty() ||
+         (endpoint.is_peer_finished(session.handle) && !session.flags.is_input_ended);
+}
 
 bool needs_account(const SessionHost& session) {
   return session.is_owned() && session.session && !session.state.close_reason;
@@ -40,9 +51,20 @@ AccountKeeper::AccountKeeper(const Context& context, SessionRunner& runner, Hand
   store_->start_bootstrap();
 }
 
-Account* AccountKeeper::find_account(std::string_view account) const {
+Account* AccountKeeper::find_account(std::string_view account) {
   const auto entry = accounts_.find(account);
-  return entry == accounts_.end() ? nullptr : entry->second.host->find_account();
+  if (entry == accounts_.end()) return nullptr;
+  if (context_.can_commit()) return entry->second.host->find_account();
+  hidden_accounts_.insert(entry->first);
+  return nullptr;
+}
+
+// The application may have dropped a message, which it requests again only at an activation.
+void AccountKeeper::reload_hidden_accounts() {
+  for (const std::string& account : std::exchange(hidden_accounts_, {})) {
+    const auto entry = accounts_.find(account);
+    if (entry != accounts_.end() && try_record_changes(entry)) reload_account(account);
+  }
 }
 
 std::size_t AccountKeeper::get_count() const {
@@ -74,6 +96,7 @@ bool AccountKeeper::has_sessions(const std::string& account) const {
 void AccountKeeper::run_due_work() {
   if (store_ == nullptr) return;
   apply_store_events();
+  if (!hidden_accounts_.empty() && context_.can_commit()) reload_hidden_accounts();
   for (const std::string& account : std::exchange(changed_accounts_, {})) {
     if (const auto entry = accounts_.find(account); entry != accounts_.end()) try_record_changes(entry);
   }
@@ -84,13 +107,17 @@ void AccountKeeper::handle_directory_change() {
   unmarked_directory_.reset();
   checks_.clear();
   for (auto entry = accounts_.begin(); entry != accounts_.end(); ++entry) {
-    entry->second.is_check_queued = false;
+    entry->second.check_time = kNever;
     queue_check(entry, {});
   }
 }
 
 void AccountKeeper::destroy_accounts() {
-  for (auto& [account, entry] : accounts_) entry.host->destroy_account();
+  is_stopped_ = true;
+  for (auto& [account, entry] : accounts_) {
+    detach_sessions(account);
+    entry.host->destroy_account();
+  }
 }
 
 // --- The sessions ---
@@ -112,10 +139,14 @@ void AccountKeeper::handle_activation(SessionHost& session) {
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end())
     return update_claim(session.state.account, origin ? origin.mapped() : Origin{});
+  // The application's failure to restore it may have been temporary.
+  if (entry->second.host->find_account() == nullptr && !is_stopped_)
+    return reload_account(session.state.account);
   attach_session(session, *entry->second.host);
 }
 
 void AccountKeeper::attach_session(SessionHost& session, AccountHost& host) {
+  if (is_stopped_) return;
   if (host.find_account() == nullptr)
     return runner_.request_close(session,
                                  {ReasonCode::kInvalidState, "the account's state cannot be restored"});
@@ -123,8 +154,22 @@ void AccountKeeper::attach_session(SessionHost& session, AccountHost& host) {
   // Otherwise its convergence would undo a deliberate move of the account.
   const SessionHost* partner = context_.sessions.find_first_host(host.get_name());
   session.state.is_pinned |= partner->account == &host && partner->state.is_pinned;
+  // Otherwise each convergence would separate it from its account again.
+  if (const auto failure = move_failure_times_.extract(session.handle))
+    session.state.is_pinned |=
+        keeps_sessions() && context_.get_time() >= failure.mapped() + kReleaseRequestDelay;
   session.account = &host;
   session.flags.awaits_account = false;
+}
+
+void AccountKeeper::mark_unmovable(const SessionHost& session) {
+  if (session.flags.awaits_account) move_failure_times_.try_emplace(session.handle, context_.get_time());
+}
+
+void AccountKeeper::detach_sessions(const std::string& account) {
+  for (SessionHost* session : context_.sessions.find_hosts(account)) {
+    if (std::exchange(session->account, nullptr) != nullptr) session->flags.awaits_account = true;
+  }
 }
 
 void AccountKeeper::close_ended_session(SessionHost& session) {
@@ -147,6 +192,10 @@ void AccountKeeper::handle_freeze(const SessionHost& session) {
 void AccountKeeper::handle_outcome(const SessionHost& session, HandoffOutcome outcome) {
   const auto target = attempt_targets_.extract(session.handle);
   if (!target) return;
+  // An abort without input may be that of a paused terminal, which must delay only itself.
+  if (outcome == HandoffOutcome::kRefused ||
+      (outcome == HandoffOutcome::kAborted && has_unhandled_input(session, context_.endpoint)))
+    mark_unmovable(session);
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end()) return update_claim(session.state.account, {target.mapped()});
   if (outcome != HandoffOutcome::kCommitted && entry->second.next_owner == target.mapped())
@@ -157,10 +206,11 @@ void AccountKeeper::handle_close(const SessionHost& session) {
   if (!has_accounts_) return;
   const std::string& account = session.state.account;
   origins_.erase(session.handle);
+  move_failure_times_.erase(session.handle);
   arrivals_.erase({account, session.handle});
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return update_claim(account, {});
-  queue_check(entry, keeps_sessions() ? context_.settings.convergence_delay : Duration{});
+  queue_check(entry, get_idle_timeout());
 }
 
 // The account may have left with a frozen session, and a session with an attempt is about to follow it.
@@ -218,14 +268,13 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
   entry->second.host = std::make_unique<AccountHost>(context_, account, acquired.epoch);
   AccountHost& host = *entry->second.host;
   claimed_accounts_.erase(account);
-  const bool is_partition = AccountStore::is_partition_name(account);
-  // The account of a handoff can arrive before its session.
-  queue_check(entry, keeps_sessions() && !is_partition ? context_.settings.convergence_delay : Duration{});
-  if (!has_accounts_ || is_partition) return;
+  entry->second.acquisition_time = context_.get_time();
+  queue_check(entry, get_idle_timeout());
+  if (!has_accounts_ || is_stopped_ || AccountStore::is_partition_name(account)) return;
   try {
     host.restore_account(acquired);
-  } catch (const std::exception& error) {
-    log_error("cannot restore the account", {{"account", account}, {"reason", error.what()}});
+  } catch (...) {
+    log_error("cannot restore the account", {{"account", account}, {"reason", describe_current_exception()}});
     host.destroy_account();
   }
   for (SessionHost* session : context_.sessions.find_hosts(account)) {
@@ -246,8 +295,10 @@ void AccountKeeper::handle_event(const std::string& account, const AccountLost&)
 void AccountKeeper::handle_event(const std::string& account, const AccountRequested& request) {
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return;
-  if (entry->second.next_owner == request.claimant || (request.keeps_sessions && !keeps_sessions()) ||
-      !has_sessions(account)) {
+  const bool is_release_due = request.has_unmovable_sessions &&
+                              context_.get_time() >= entry->second.acquisition_time + kMinOwnershipDuration;
+  if (is_release_due || entry->second.next_owner == request.claimant ||
+      (request.keeps_sessions && !keeps_sessions()) || !has_sessions(account)) {
     release_account(entry, request.claimant);
   } else if (request.has_sessions) {
     store_->refuse_claim(account, request.claimant);
@@ -259,17 +310,25 @@ void AccountKeeper::handle_event(const std::string& account, const AccountRefuse
   const TimePoint now = context_.get_time();
   const auto plan = std::make_shared<MovePlan>(MovePlan{
       .cause = MoveCause::kAccount, .targets = {refusal.owner}, .deadline = now + MovePolicy{}.timeout});
-  for (const SessionHost* session : context_.sessions.find_hosts(account)) {
-    if (needs_account(*session) && !scheduler_.has_request(*session))
-      scheduler_.request_move(*session, plan, now);
+  std::vector<SessionHost*> sessions = context_.sessions.find_hosts(account);
+  std::erase_if(sessions, [](const SessionHost* session) { return !needs_account(*session); });
+  const bool is_request_due = std::ranges::any_of(sessions, [&](const SessionHost* session) {
+    const auto failure = move_failure_times_.find(session->handle);
+    return failure != move_failure_times_.end() && now >= failure->second + kReleaseRequestDelay;
+  });
+  if (is_request_due && store_->request_release(account, refusal.owner)) return;
+  const bool is_owner_available = scheduler_.has_available_target(account, *plan);
+  for (const SessionHost* session : sessions) {
+    if (!is_owner_available) mark_unmovable(*session);
+    if (!scheduler_.has_request(*session)) scheduler_.request_move(*session, plan, now);
   }
 }
 
 bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
   entry->second.host->record_changes();
   return true;
-} catch (const std::exception& error) {
-  log_error("cannot save the account", {{"account", entry->first}, {"reason", error.what()}});
+} catch (...) {
+  log_error("cannot save the account", {{"account", entry->first}, {"reason", describe_current_exception()}});
   reload_account(entry->first);
   return false;
 }
@@ -284,9 +343,9 @@ void AccountKeeper::release_account(Accounts::iterator entry, const std::string&
 }
 
 void AccountKeeper::remove_account(Accounts::iterator entry) {
-  for (SessionHost* session : context_.sessions.find_hosts(entry->first)) {
-    if (std::exchange(session->account, nullptr) != nullptr) session->flags.awaits_account = true;
-  }
+  detach_sessions(entry->first);
+  checks_.erase({entry->second.check_time, entry->first});
+  hidden_accounts_.erase(entry->first);
   const auto node = accounts_.extract(entry);
   node.mapped().host->destroy_account();
   if (has_accounts_) update_claim(node.key(), {node.mapped().next_owner});
@@ -303,9 +362,16 @@ const ClusterNode* AccountKeeper::find_target(std::string_view account) const {
   return placement != nullptr && is_available(*placement) ? placement : nullptr;
 }
 
+// The account of a handoff can arrive before its session. The timeout also bounds how often two gateways with
+// different directories return an account to each other, so that its earlier rows can be retired in between.
+Duration AccountKeeper::get_idle_timeout() const {
+  return keeps_sessions() ? std::max(context_.settings.convergence_delay, kAccountCheckInterval) : Duration{};
+}
+
 void AccountKeeper::queue_check(Accounts::iterator entry, Duration delay) {
-  if (std::exchange(entry->second.is_check_queued, true)) return;
-  checks_.emplace(context_.get_time() + delay, entry->first);
+  if (entry->second.check_time != kNever) return;
+  entry->second.check_time = context_.get_time() + delay;
+  checks_.emplace(entry->second.check_time, entry->first);
   check_timer_.set_timeout(delay);
 }
 
@@ -314,7 +380,7 @@ void AccountKeeper::run_due_checks() {
                       checks_.begin()->first <= context_.get_time();
        ++count) {
     const auto entry = accounts_.find(checks_.extract(checks_.begin()).value().second);
-    if (entry == accounts_.end() || !std::exchange(entry->second.is_check_queued, false)) continue;
+    entry->second.check_time = kNever;
     const std::string& account = entry->first;
     const ClusterNode* placement = context_.directory.find_gateway(account);
     const bool is_placed = keeps_sessions() && placement != nullptr && placement->name == context_.self.name;

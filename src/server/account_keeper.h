@@ -14,15 +14,19 @@ class HandoffScheduler;
 //
 // - An account follows its first session that freezes for a handoff.
 // - A session without its account waits and claims it. If the owner has sessions too, it follows the account.
+// - If the session cannot follow, the account comes to it, and the other sessions follow.
 // - An account without sessions returns to its placement.
 class AccountKeeper {
  public:
   AccountKeeper(const Context& context, SessionRunner& runner, HandoffScheduler& scheduler,
                 const Drainer& drainer);
 
-  bool is_owner(std::string_view account) const { return accounts_.contains(account); }
-  // Null unless this node owns it.
-  Account* find_account(std::string_view account) const;
+  // A node that cannot commit would not know that it has lost the account.
+  bool is_owner(std::string_view account) const {
+    return accounts_.contains(account) && context_.can_commit();
+  }
+  // Null unless is_owner(). Account::handle_activation() follows each null result, here or on another node.
+  Account* find_account(std::string_view account);
   std::size_t get_count() const;
   // Whether this node has an account, and another gateway may take it.
   bool can_move_accounts() const;
@@ -34,6 +38,7 @@ class AccountKeeper {
   }
   void run_due_work();
   void handle_directory_change();
+  // No later change would commit, so the application gets no account from now on.
   void destroy_accounts();
 
   // A session's events, in their order.
@@ -41,10 +46,12 @@ class AccountKeeper {
   void handle_validation(const SessionHost& session);
   void handle_activation(SessionHost& session);
   void handle_attempt(const SessionHost& session, const std::string& target_name);
+  void handle_freeze_failure(const SessionHost& session) { mark_unmovable(session); }
   void handle_freeze(const SessionHost& session);
   void handle_outcome(const SessionHost& session, HandoffOutcome outcome);
   void handle_close(const SessionHost& session);
 
+  void record_changes(const std::string& account) { try_record_changes(accounts_.find(account)); }
   // Discards the account's unrecorded changes, by taking it from the log again.
   void reload_account(const std::string& account);
   // For AccountHost.
@@ -54,8 +61,9 @@ class AccountKeeper {
  private:
   struct Entry {
     std::unique_ptr<AccountHost> host;
-    std::string next_owner;  // The target of a frozen or departed session, until its claim arrives.
-    bool is_check_queued = false;
+    std::string next_owner;         // The target of a frozen or departed session, until its claim arrives.
+    TimePoint check_time = kNever;  // Its key in `checks_`.
+    TimePoint acquisition_time;
   };
   struct Origin {
     std::string source_name;
@@ -72,12 +80,16 @@ class AccountKeeper {
   void handle_event(const std::string& account, const AccountRequested& request);
   void handle_event(const std::string& account, const AccountRefused& refusal);
   void attach_session(SessionHost& session, AccountHost& host);
+  void mark_unmovable(const SessionHost& session);
+  void detach_sessions(const std::string& account);
+  void reload_hidden_accounts();
   bool try_record_changes(Accounts::iterator entry);
   void release_account(Accounts::iterator entry, const std::string& claimant);
   void remove_account(Accounts::iterator entry);
   void update_claim(const std::string& account, const Origin& origin);
   std::vector<std::string> list_hints(const std::string& account, const std::string& source_name);
   const ClusterNode* find_target(std::string_view account) const;
+  Duration get_idle_timeout() const;
   void queue_check(Accounts::iterator entry, Duration delay);
   void run_due_checks();
 
@@ -94,8 +106,13 @@ class AccountKeeper {
   std::map<ConnectionHandle, Origin> origins_;                   // From the offer until the activation.
   std::set<std::pair<std::string, ConnectionHandle>> arrivals_;  // From the validation until then.
   std::map<ConnectionHandle, std::string> attempt_targets_;
+  // When the first move failed, for the sessions that wait for their account.
+  std::map<ConnectionHandle, TimePoint> move_failure_times_;
+  std::set<std::string>
+      hidden_accounts_;  // find_account() has returned null because the log could not commit.
   std::set<std::pair<TimePoint, std::string>> checks_;
   std::optional<Directory> unmarked_directory_;  // Without drain marks and overrides.
+  bool is_stopped_ = false;
   bool was_keeping_sessions_ = true;
   Timer check_timer_{context_.timers, [this] { run_due_checks(); }};
 };

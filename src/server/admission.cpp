@@ -3,6 +3,7 @@
 #include "hst/logon.h"
 #include "server/disconnector.h"
 #include "server/session_log.h"
+#include "support/exceptions.h"
 
 namespace hst::server {
 namespace {
@@ -43,8 +44,8 @@ void Admission::read_logon(SessionHost& host) try {
         if (const auto results = weak_results.lock())
           results->push_back({handle, size, {parameters.begin(), parameters.end()}, std::move(result)});
       });
-} catch (const std::exception& error) {
-  log_session_problem(context_, host, "authenticator failed", error.what());
+} catch (...) {
+  log_session_problem(context_, host, "authenticator failed", describe_current_exception());
   reject_logon(host, "the authenticator failed");
 }
 
@@ -109,8 +110,8 @@ std::optional<Reason> Admission::check_logon(const SessionHost& host, const Logo
   if (!is_valid_account(logon.account)) return "the authenticator returned an invalid account name";
   if (context_.directory.is_account_revoked(logon.account)) return Disconnector::get_revocation_reason();
   return context_.application.check_logon(logon);
-} catch (const std::exception& error) {
-  log_session_problem(context_, host, "check_logon failed", error.what());
+} catch (...) {
+  log_session_problem(context_, host, "check_logon failed", describe_current_exception());
   return "the application failed";
 }
 

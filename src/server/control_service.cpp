@@ -6,6 +6,7 @@
 #include <map>
 
 #include "server/account_keeper.h"
+#include "support/exceptions.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -384,8 +385,8 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
                                         send_last_reply(RequestFailed{std::move(result.text)});
                                       });
   return MoveProgress{};
-} catch (const std::exception& error) {
-  return RequestFailed{error.what()};
+} catch (...) {
+  return RequestFailed{describe_current_exception()};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const RecoverRequest& request) {

@@ -48,7 +48,7 @@ class Disconnector {
   bool close_host(SessionHost& host, const Reason& reason) const {
     if (!host.is_owned() || host.state.close_reason) return false;
     if (host.session) {
-      runner_.request_close(host, reason);
+      runner_.request_disconnect(host, reason);
     } else {
       context_.endpoint.abort(host.handle, reason);
     }

@@ -3,6 +3,7 @@
 #include "server/account_keeper.h"
 #include "server/session_log.h"
 #include "support/errors.h"
+#include "support/exceptions.h"
 
 namespace hst::server {
 
@@ -49,9 +50,10 @@ std::optional<Reason> EventRouter::validate_state(ConnectionHandle handle,
   if (is_resume) host->state.is_pinned = false;
   context.accounts.handle_validation(*host);
   return std::nullopt;
-} catch (const std::exception& error) {
-  log_warning("handoff state rejected", {{"reason", error.what()}});
-  return Reason{ReasonCode::kInvalidState, fmt::format("the session state was rejected: {}", error.what())};
+} catch (...) {
+  log_warning("handoff state rejected", {{"reason", describe_current_exception()}});
+  return Reason{ReasonCode::kInvalidState,
+                fmt::format("the session state was rejected: {}", describe_current_exception())};
 }
 
 SessionHost& EventRouter::add_host(ConnectionHandle handle, SessionPhase phase) const {

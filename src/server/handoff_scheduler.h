@@ -50,6 +50,9 @@ class HandoffScheduler {
   void cancel_requests(MoveCause cause);
   // Requires has_request(host).
   const MovePlan& get_plan(const SessionHost& host) const { return *requests_.at(host.handle).plan; }
+  bool has_available_target(std::string_view account, const MovePlan& plan) const {
+    return targets_.find_available(account, plan) != nullptr;
+  }
   bool has_request(const SessionHost& host) const { return requests_.contains(host.handle); }
   bool has_request_scheduled_by(TimePoint time) const;
   std::size_t get_request_count() const { return requests_.size(); }

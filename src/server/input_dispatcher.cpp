@@ -46,10 +46,13 @@ std::uint64_t InputDispatcher::consume_messages(const SessionHost& host) {
 
 void InputDispatcher::replace_record(ByteView record) {
   if (!record_index_) throw_invalid_input("replace_record() was called outside handle_input()");
+  if (context_.endpoint_config.delivery_store == nullptr) record = {};
+  // Endpoint::consume() would refuse it, after the handler's reply has been accepted.
+  if (const std::size_t max_size = DeliveryRecord::kMaxPayloadSize - *record_index_; record.size() > max_size)
+    throw_invalid_input("the order's record has {} bytes, and the log accepts {}", record.size(), max_size);
   is_record_replaced_ = true;
   payload_.resize(*record_index_);
-  if (context_.endpoint_config.delivery_store != nullptr)
-    payload_.insert(payload_.end(), record.begin(), record.end());
+  payload_.insert(payload_.end(), record.begin(), record.end());
 }
 
 std::size_t InputDispatcher::dispatch_message(SessionHost& host, ByteView input) {

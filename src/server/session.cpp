@@ -17,7 +17,10 @@ bool has_output_capacity(const SessionHost& host, std::size_t size) {
   const server::Context& context = host.runner->get_context();
   const std::size_t queued_size = host.state.output.get_size() + size;
   const std::size_t max_size = context.settings.max_queued_output_size;
-  return queued_size <= max_size || queued_size - max_size <= context.endpoint.get_send_capacity(host.handle);
+  if (queued_size <= max_size) return true;
+  const bool is_frozen = host.phase == server::SessionPhase::kFrozen;
+  return queued_size - max_size <=
+         (is_frozen ? host.state.send_capacity_at_freeze : context.endpoint.get_send_capacity(host.handle));
 }
 
 }  // namespace
@@ -36,7 +39,7 @@ WriteStatus Session::write(ByteView data) {
   SessionHost& host = get_host();
   if (!host.state.is_finished && !has_output_capacity(host, data.size()))
     close({ReasonCode::kBufferLimit, "the unsent output exceeds max_queued_output_size"});
-  if (!host.is_owned() || host.state.is_finished || host.state.close_reason) {
+  if (!host.is_owned() || !host.runner->accepts_output(host)) {
     host.runner->return_output(host, data);
     return WriteStatus::kRejected;
   }
@@ -53,6 +56,7 @@ void Session::request_writable() {
 }
 
 void Session::finish() {
+  if (get_host().state.close_reason) return;
   if (!std::exchange(get_host().state.is_finished, true)) host_->flags.needs_checkpoint = true;
   mark_state_changed();
 }

@@ -3,6 +3,7 @@
 #include "hst/logon.h"
 #include "server/account_keeper.h"
 #include "server/session_log.h"
+#include "support/exceptions.h"
 
 namespace hst::server {
 namespace {
@@ -15,6 +16,14 @@ constexpr Duration kMinThrottleInterval = std::chrono::milliseconds{1};
 constexpr Duration kBufferLifetime = std::chrono::seconds{2};
 // The exception's text is only logged, because it may describe the venue's internals.
 constexpr std::string_view kHandlerFailureText = "the application failed";
+
+// The Endpoint's own limit also allows for the queued output.
+Bytes save_application_state(const Context& context, const SessionHost& host) {
+  Bytes state = host.session->save_state();
+  if (state.size() > context.endpoint_config.max_application_state_size)
+    throw Error(ErrorKind::kInvalidArgument, "the state exceeds max_application_state_size");
+  return state;
+}
 
 }  // namespace
 
@@ -54,55 +63,80 @@ void SessionRunner::run_unthrottled_turn(SessionHost& host, Duration wait_durati
 }
 
 std::optional<Bytes> SessionRunner::save_session(SessionHost& host, bool is_pinned) try {
-  const Bytes application_state = host.state.logon ? Bytes{} : host.session->save_state();
+  const Bytes application_state = host.state.logon ? Bytes{} : save_application_state(context_, host);
   host.complete_output_size = host.state.output.get_size();
+  host.state.send_capacity_at_freeze =
+      std::min<std::size_t>(context_.endpoint.get_send_capacity(host.handle), UINT32_MAX);
   std::swap(host.state.is_pinned, is_pinned);
   Bytes state = encode_session_state(host.state, application_state, context_.get_time());
   host.state.is_pinned = is_pinned;
   // freeze() logs this state as a checkpoint, so a later change must not repeat the unrecorded ones.
   host.flags.needs_checkpoint = true;
   return state;
-} catch (const std::exception& error) {
-  log_session_problem(context_, host, "cannot save the session", error.what());
+} catch (...) {
+  log_session_problem(context_, host, "cannot save the session", describe_current_exception());
+  context_.accounts.handle_freeze_failure(host);
   return std::nullopt;
 }
 
 void SessionRunner::end_session(SessionHost& host, bool was_frozen, const SessionEnd& end) {
   context_.timers.cancel_timer(host.timer);
   const OutputQueue output = std::exchange(host.state.output, {});
-  const auto call_handler = [&](const auto& handler) {
-    try {
-      if (host.is_activated()) handler();
-    } catch (const std::exception& error) {
-      log_session_problem(context_, host, "session handler failed", error.what());
-    }
-  };
-  const ByteView undelivered = output.get_bytes().subspan(was_frozen ? host.complete_output_size : 0);
+  // A resume sends the queued bytes that the log has.
+  const std::size_t resumable_size =
+      host.changes && is_failure(end.cause)
+          ? std::min(host.changes->get_recorded_output_size(), output.get_size())
+          : 0;
+  const ByteView undelivered =
+      output.get_bytes().subspan(was_frozen ? host.complete_output_size : resumable_size);
   if (!undelivered.empty() && !host.is_activated()) {
     context_.metrics.undelivered_output_size += undelivered.size();
     log_session_problem(context_, host, "written bytes were not delivered", "it ended before its activation");
   }
-  call_handler([&] { return_output(host, undelivered); });
-  call_handler([&] { host.session->handle_deactivation(end); });
+  call_final_handler(host, [&] { return_output(host, undelivered); });
+  call_final_handler(host, [&] { host.session->handle_deactivation(end); });
+  if (host.account != nullptr) host.account->handle_session_end(host.connection_id, end.cause);
   host.session.reset();
   host.changes.reset();
   host.runner = nullptr;
 }
 
+// As in a turn, an exception discards the handler's changes to the account, and only those.
+void SessionRunner::call_final_handler(SessionHost& host, const std::function<void()>& handler) try {
+  if (!host.is_activated()) return;
+  if (host.account != nullptr) context_.accounts.record_changes(host.state.account);
+  handler();
+} catch (...) {
+  log_session_problem(context_, host, "session handler failed", describe_current_exception());
+  if (host.account != nullptr) context_.accounts.reload_account(host.state.account);
+}
+
 std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
-  if (host.state.is_finished || host.state.close_reason) return 0;
+  if (!accepts_output(host)) return 0;
   const std::size_t capacity = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
   return capacity - std::min(capacity, host.state.output.get_size());
 }
 
 void SessionRunner::request_close(SessionHost& host, const Reason& reason) {
+  host.state.has_pending_replies = false;
   if (host.state.close_reason) return;
   host.state.close_reason = std::make_unique<Reason>(reason);
-  // The state has left without the reason, so the Endpoint has to pass it on.
-  if (host.phase == SessionPhase::kFrozen) context_.endpoint.close(host.handle, reason);
+  // The state has left without the reason. The Endpoint can pass it on, but only ahead of queued output.
+  if (host.phase == SessionPhase::kFrozen && host.state.output.is_empty()) {
+    if (host.state.is_finished) context_.endpoint.finish(host.handle);
+    context_.endpoint.close(host.handle, reason);
+  }
   host.flags.needs_checkpoint = true;
   context_.timers.cancel_timer(host.timer);
   mark_changed(host);
+}
+
+void SessionRunner::request_disconnect(SessionHost& host, const Reason& reason) {
+  if (host.state.close_reason) return;
+  request_close(host, reason);
+  host.state.has_pending_replies = host.phase == SessionPhase::kActive;
+  // Unlike the session's own close, this one must not be discarded if the session leaves.
+  if (host.phase == SessionPhase::kFrozen) context_.endpoint.close(host.handle, reason);
 }
 
 void SessionRunner::replace_record(const SessionHost& host, ByteView record) {
@@ -130,9 +164,10 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
     if (host.account != nullptr) host.account->start_turn(host);
     if (!host.flags.awaits_account) end = run_handlers(host, max_order_count);
     if (host.account != nullptr) host.account->record_turn(host, dispatcher_.get_handled_size());
-  } catch (const std::exception& error) {
-    log_session_problem(context_, host, "session handler failed", error.what());
+  } catch (...) {
+    log_session_problem(context_, host, "session handler failed", describe_current_exception());
     host.state.output.truncate_to(host.complete_output_size);
+    host.state.is_finished = false;  // A FIN could complete the connection ahead of the close.
     request_close(host, kHandlerFailureText);
     if (host.account != nullptr) discard_turn(host, output_size);
   }
@@ -141,8 +176,7 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   turns_.record_input(host, input_size);
   flush_output(host);
   host.state.output.return_memory(spare_output_);
-  if (host.state.is_finished && !host.state.close_reason && host.state.output.is_empty())
-    context_.endpoint.finish(host.handle);
+  if (host.state.is_finished && host.state.output.is_empty()) context_.endpoint.finish(host.handle);
   record_state(host);
   running_host_ = nullptr;
   release_timer_.set_timeout(kBufferLifetime);
@@ -163,7 +197,8 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
     host.session->cancel_timer(key);
     host.session->handle_timer(key);
   }
-  if (prepare_next_handler() && host.flags.needs_writable && get_send_capacity(host) > 0) {
+  if ((prepare_next_handler() || state.has_pending_replies) && host.flags.needs_writable &&
+      get_send_capacity(host) > 0) {
     host.flags.needs_writable = false;
     mark_changed(host);
     host.session->handle_writable();
@@ -225,18 +260,19 @@ void SessionRunner::record_state(SessionHost& host) try {
   Status status = Status::kOk;
   if (std::exchange(host.flags.needs_checkpoint, false) || endpoint.is_checkpoint_due(host.handle)) {
     status = endpoint.record_checkpoint(
-        host.handle, encode_session_state(host.state, host.session->save_state(), context_.get_time()));
+        host.handle,
+        encode_session_state(host.state, save_application_state(context_, host), context_.get_time()));
   } else {
     if (dynamic_cast<IncrementalSession*>(host.session.get()) == nullptr)
-      host.changes->add_application_state(host.session->save_state());
+      host.changes->add_application_state(save_application_state(context_, host));
     status = endpoint.record_change(host.handle, host.changes->finish_change(host.state.output));
   }
   host.changes->reset_changes(host.state.output);
   if (status == Status::kInvalidArgument)
     throw Error(ErrorKind::kInvalidArgument, "the state exceeds max_application_state_size");
-} catch (const std::exception& error) {
+} catch (...) {
   // Otherwise the client would rely on a resume that cannot succeed.
-  log_session_problem(context_, host, "cannot save the session", error.what());
+  log_session_problem(context_, host, "cannot save the session", describe_current_exception());
   request_close(host, kHandlerFailureText);
   host.flags.needs_checkpoint = true;
 }
@@ -253,7 +289,16 @@ void SessionRunner::continue_close(SessionHost& host) {
     context_.timers.cancel_timer(host.timer);
     context_.endpoint.close(host.handle, reason);
   };
-  if (host.state.output.is_empty()) return close_connection();
+  host.state.has_pending_replies &=
+      host.flags.needs_writable && !host.flags.awaits_account && !host.state.is_finished;
+  if (host.state.output.is_empty()) {
+    if (!host.state.has_pending_replies) return close_connection();
+    if (context_.endpoint.get_send_capacity(host.handle) > 0) {
+      queue_runnable(host);
+    } else {
+      context_.endpoint.request_writable(host.handle);
+    }
+  }
   if (host.timer.deadline != kNever) return;
   host.timer = context_.timers.add_timer(context_.get_time() + context_.endpoint_config.liveness_timeout,
                                          close_connection);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "server/budget_watchdog.h"
 #include "server/input_dispatcher.h"
@@ -29,11 +30,17 @@ class SessionRunner {
   std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
   void end_session(SessionHost& host, bool was_frozen, const SessionEnd& end);
+  // Stops the input, and closes the connection once the session no longer waits for handle_writable().
+  void request_disconnect(SessionHost& host, const Reason& reason);
 
   // For Session.
   void mark_changed(SessionHost& host) {
     host.flags.has_unrecorded_changes = true;
     if (&host != running_host_) queue_runnable(host);
+  }
+  bool accepts_output(const SessionHost& host) const {
+    return !host.state.is_finished &&
+           (!host.state.close_reason || (host.state.has_pending_replies && &host == running_host_));
   }
   std::size_t get_send_capacity(const SessionHost& host) const;
   void request_close(SessionHost& host, const Reason& reason);
@@ -53,6 +60,7 @@ class SessionRunner {
   void count_orders(SessionHost& host, std::uint64_t order_count);
   void flush_output(SessionHost& host);
   void record_state(SessionHost& host);
+  void call_final_handler(SessionHost& host, const std::function<void()>& handler);
   void continue_close(SessionHost& host);
   void schedule_next_turn(SessionHost& host, End end);
   void schedule_throttled_turns();

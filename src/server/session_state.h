@@ -22,6 +22,9 @@ struct SessionState {
   std::unique_ptr<Reason> close_reason;  // The connection closes after `output`.
   OutputQueue output;
   SessionTimers timers;
+  // `close_reason` also waits for what handle_writable() has yet to write. It is not encoded.
+  bool has_pending_replies = false;
+  std::uint32_t send_capacity_at_freeze = 0;  // Not encoded.
 };
 
 // The views refer to the HandoffActivated.
@@ -49,6 +52,7 @@ class ChangeEncoder {
   // The first `size` bytes of the OutputQueue were removed. Bytes that never waited there cost nothing.
   void add_output_removal(std::size_t size);
 
+  std::size_t get_recorded_output_size() const { return recorded_output_size_; }
   // Completes the change. The result is valid until reset_changes().
   ByteView finish_change(const OutputQueue& output);
   // The log now holds the current state, with `output`.

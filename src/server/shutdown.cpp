@@ -45,7 +45,10 @@ void Shutdown::advance_phase() {
   ReplicatedLog* log = context_.replicated_log;
   const auto is_expired = [this] { return context_.get_time() >= phase_deadline_; };
   if (phase_ == Phase::kDraining && (is_expired() || is_drain_finished())) close_connections();
+  if (phase_ == Phase::kClosingConnections && !std::exchange(has_ended_sessions_, true))
+    end_closed_sessions();
   if (phase_ == Phase::kClosingConnections && (is_expired() || context_.endpoint.is_quiescent())) {
+    context_.accounts.destroy_accounts();
     if (log != nullptr) log->start_close();
     // The log may wait for the seal of a failed owner, which has no quorum after this node's exit.
     const Duration seal_timeout =
@@ -66,7 +69,16 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
     context_.timers.add_timer(time, [this] { advance_phase(); });
 }
 
-// The remaining sessions are frozen, or their clients have not confirmed the close.
+// It does not wait for the clients' confirmations, by which time the log group may have stopped too.
+void Shutdown::end_closed_sessions() {
+  for (SessionHost& host : context_.sessions.get_hosts()) {
+    if (host.phase == SessionPhase::kClosing)
+      runner_.end_session(host, /*was_frozen=*/false, {CloseCause::kClosedLocally});
+  }
+  context_.accounts.run_due_work();
+}
+
+// The remaining sessions were frozen when the connections were closed, or have resumed here since.
 void Shutdown::stop_application() {
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
@@ -74,11 +86,11 @@ void Shutdown::stop_application() {
     scheduler_.handle_close(host, {cause, ReasonCode::kShuttingDown});
     runner_.end_session(host, was_frozen, {cause});
   }
-  context_.accounts.destroy_accounts();
   context_.application.handle_stop();
 }
 
 void Shutdown::abandon_sessions() {
+  context_.accounts.destroy_accounts();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     runner_.end_session(host, was_frozen, {CloseCause::kFenced});

@@ -33,6 +33,7 @@ class Shutdown {
 
   void enter_phase(Phase phase, Duration timeout);
   void close_connections();
+  void end_closed_sessions();
   void stop_application();
   bool is_drain_finished() const;
 
@@ -43,6 +44,7 @@ class Shutdown {
   ControlService& control_;
   SessionRunner& runner_;
   Phase phase_ = Phase::kRunning;
+  bool has_ended_sessions_ = false;
   bool is_immediate_ = false;
   TimePoint phase_start_time_;
   TimePoint phase_deadline_ = kNever;

@@ -53,6 +53,7 @@ void GroupStorage::save_state(GenerationId id, ByteView state) {
 }
 
 void GroupStorage::append_entry(GenerationId id, std::uint64_t index, const EntryView& entry) {
+  if (entry.kind == kSnapshotEntryKind) log_.set_snapshot_size(id, entry.data.size());
   open_batch_.append_item(EntryItem{.generation = id, .index = index, .entry = entry});
 }
 
@@ -72,6 +73,7 @@ void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
 
 void GroupStorage::release_generation(GenerationId id) {
   member_names_.erase(id);
+  log_.set_snapshot_size(id, 0);
   release_position_ = UINT64_MAX;
   append_lazy_item(ReleaseItem{id});
 }

@@ -103,6 +103,10 @@ void PhysicalLog::start_incarnation() {
   recovered_.processes.add_process(incarnation_, recovered_.predecessor);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
+  for (const RecoveredGeneration& generation : recovered_.generations) {
+    if (!generation.entries.empty() && generation.entries.front().kind == kSnapshotEntryKind)
+      set_snapshot_size(generation.id, generation.entries.front().data.size());
+  }
   retention_.set_active_size(preparer_.get_first_segment_size());
   BatchBuffer buffer;
   buffer.append_bytes(view_value(recovered_.predecessor));

@@ -50,6 +50,7 @@ class PhysicalLog {
   bool reserve_index_space(std::uint64_t size);
   // Whether the log exceeds retention_size.
   bool has_excess_segments() const { return retention_.has_excess_segments(); }
+  void set_snapshot_size(GenerationId id, std::uint64_t size) { retention_.set_snapshot_size(id, size); }
   // The open generations that keep retention from removing a segment, once for each segment, and those that
   // have entries in a deleted segment.
   std::vector<GenerationId> take_rewrite_requests() { return rewrite_requests_.take_values(); }

@@ -72,6 +72,20 @@ std::optional<SegmentSummary> Retention::replace_segment(std::uint64_t number, c
   return *segment;
 }
 
+void Retention::set_snapshot_size(GenerationId id, std::uint64_t size) {
+  total_snapshot_size_ = total_snapshot_size_ + size - std::exchange(snapshot_sizes_[id], size);
+  if (size == 0) snapshot_sizes_.erase(id);
+}
+
+// No expiry or rewrite frees the open generations' snapshots, so they count as at most a quarter of the
+// limit.
+bool Retention::exceeds_max_size() const {
+  const std::uint64_t snapshot_size = total_snapshot_size_;
+  const std::uint64_t exempt_size = snapshot_size - std::min(snapshot_size, max_size_ / 4);
+  const std::uint64_t retained_size = get_retained_size();
+  return retained_size - std::min(retained_size, exempt_size) > max_size_;
+}
+
 Retention::Result Retention::expire_segments() {
   const auto lock = lock_segments();
   if (max_age_ != Duration::max()) {
@@ -181,7 +195,7 @@ bool Retention::is_too_old(const SegmentSummary& segment) const {
 
 bool Retention::is_oldest_segment_due() {
   if (segments_.empty()) return false;
-  if (get_retained_size() > max_size_) return true;
+  if (exceeds_max_size()) return true;
   if (mark_ && is_too_old(segments_.front())) raise_oldest_write_time();
   return is_too_old(segments_.front());
 }

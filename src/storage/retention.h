@@ -21,8 +21,10 @@ class Retention {
   void add_finished_segment(const SegmentSummary& segment);
   void set_active_size(std::uint64_t size) { active_size_ = size; }
   void set_index_size(std::uint64_t size) { index_size_.store(size, std::memory_order_relaxed); }
+  // Of an open generation; 0 once it is released. Only the log's caller may call it.
+  void set_snapshot_size(GenerationId id, std::uint64_t size);
   std::uint64_t get_retained_size() const { return finished_size_ + active_size_ + index_size_; }
-  bool has_excess_segments() const { return finished_size_ > 0 && get_retained_size() > max_size_; }
+  bool has_excess_segments() const { return finished_size_ > 0 && exceeds_max_size(); }
   SystemTime get_expiry_time() const { return expiry_time_; }
   // The later segments do not exceed retention_age yet. UINT64_MAX without that setting.
   std::uint64_t get_last_aged_number() const { return last_aged_number_; }
@@ -53,6 +55,7 @@ class Retention {
   std::vector<GenerationId> discard_deleted_segments();
 
  private:
+  bool exceeds_max_size() const;
   void raise_oldest_write_time();
   std::unique_lock<std::mutex> lock_segments();
   bool is_too_old(const SegmentSummary& segment) const;
@@ -74,6 +77,8 @@ class Retention {
       shrinkable_numbers_;                   // Of the segments with expired entries, until they are finished.
   std::set<std::uint64_t> deleted_numbers_;  // A release or a checkpoint can refer to them again.
   SystemTime listing_time_;
+  std::map<GenerationId, std::uint64_t> snapshot_sizes_;  // The caller's own.
+  std::atomic<std::uint64_t> total_snapshot_size_ = 0;
   Mailbox<SegmentSummary> new_segments_;
   std::mutex segments_mutex_;
   std::deque<SegmentSummary> segments_;  // Oldest first.

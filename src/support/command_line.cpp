@@ -13,6 +13,7 @@
 
 #include "hst/events.h"
 #include "support/errors.h"
+#include "support/exceptions.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -202,6 +203,9 @@ int run_command_line(const Command& program, int argument_count, const char* con
   const auto* error = dynamic_cast<const Error*>(&exception);
   const bool is_invalid_input = error != nullptr && error->get_kind() == ErrorKind::kInvalidArgument;
   return is_invalid_input ? kExitInvalidInput : kExitFailure;
+} catch (...) {
+  std::fprintf(stderr, "%s: %s\n", program.name.c_str(), describe_current_exception().c_str());
+  return kExitFailure;
 }
 
 }  // namespace hst

@@ -1,4 +1,5 @@
 // Runs the processes of docs/exchange.md, on free ports.
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -180,6 +181,30 @@ TEST_F(ExchangeTest, OnlyOrdersWithinTheCreditAreMatched) {
             "accepted 1 40\nrejected 2 40\nerror: expected buy|sell ID QUANTITY PRICE\naccepted 4 10\n"
             "fill 1 6 10 1\nfill 4 6 10 1\n");
   EXPECT_EQ(cluster.run_command({"log", "--raw"}), "buy 1 6 10\nsell 4 6 5\n");
+}
+
+TEST_F(ExchangeTest, FinishedSessionTakesNoFillAfterAMove) {
+  start_engine();
+  cluster.start_cluster(0);
+  // Its replies exceed the pipe's capacity, so the connection outlives the end of both streams.
+  std::string invalid_lines;
+  for (int index = 0; index < 3000; ++index) invalid_lines += "x\n";
+  const std::filesystem::path output_path = cluster.get_directory().get_path() / "output.fifo";
+  ASSERT_EQ(mkfifo(output_path.c_str(), 0600), 0);
+  const OwnedDescriptor output = open_descriptor(output_path, O_RDWR | O_NONBLOCK);
+  cluster.start_process("slow",
+                        {"-c", R"(echo started; exec "$0" connect --cluster "$1" --account alice >"$2")",
+                         HST_PROGRAM_PATH, config.path, output_path},
+                        "/bin/sh", invalid_lines);
+  char first_byte = 0;
+  ASSERT_TRUE(wait_until([&] { return read(output.get(), &first_byte, 1) == 1; }));
+  start_terminal("first", "alice");
+  log_off("first");
+  cluster.run_command({"connect", "--account", "bob"}, "sell 1 1 10\n");
+  std::this_thread::sleep_for(std::chrono::seconds{1});  // The account receives its fill.
+  cluster.run_command(
+      {"ctl", "move", "alice", find_state_owner("alice") == "gateway-0" ? "gateway-1" : "gateway-0"});
+  EXPECT_EQ(cluster.run_command({"connect", "--account", "alice"}), "fill 0 1 10 1\n");
 }
 
 // The parameter is the percentage of lost datagrams.

@@ -1,114 +1,7 @@
-#include "tests/server/server_fixture.h"
+#include "tests/server/account_fixture.h"
 
 namespace hst::server {
 namespace {
-
-// Each line is an order that costs one unit, or a command.
-struct CreditAccount final : Account {
-  Bytes save_state() const override { return encode_state(spent); }
-
-  std::uint64_t spent = 0;
-};
-
-class CreditSession final : public Session {
- public:
-  Bytes save_state() const override { return {}; }
-
-  std::size_t handle_input(ByteView input) override {
-    const std::size_t size = to_text(input).find('\n');
-    if (size == std::string_view::npos) return 0;
-    const std::string_view line = to_text(input.first(size));
-    auto& account = get_account_state<CreditAccount>();
-    if (line == "end others") {
-      for (const SessionProgress& other : account.list_sessions()) {
-        if (other.connection == get_connection_id()) continue;
-        write("final " + std::to_string(account.end_session(other.connection)->get_value()) + '\n');
-      }
-    } else {
-      write(std::to_string(++account.spent) + '\n');
-      if (line == "throw") throw std::runtime_error("internal detail");
-    }
-    return size + 1;
-  }
-};
-
-class CreditApplication final : public Application {
- public:
-  explicit CreditApplication(ApplicationProbe& probe) : probe_(probe) {}
-
-  ApplicationProtocol get_protocol() const override { return {.name = "credit", .has_accounts = true}; }
-  std::unique_ptr<Session> create_session(const Logon&) override { return std::make_unique<CreditSession>(); }
-  std::unique_ptr<Session> restore_session(const SavedSession&) override {
-    return std::make_unique<CreditSession>();
-  }
-  std::unique_ptr<Account> create_account(const std::string&) override {
-    return std::make_unique<CreditAccount>();
-  }
-  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override {
-    if (saved.account == probe_.undecodable_account) throw std::runtime_error("undecodable");
-    auto account = std::make_unique<CreditAccount>();
-    decode_state(saved.state, account->spent);
-    return account;
-  }
-
- private:
-  ApplicationProbe& probe_;
-};
-
-class AccountTest : public ServerFixture {
- protected:
-  AccountTest() {
-    is_replicated_ = true;
-    connect_options_.failover_timeout = 200ms;
-    make_application_ = [](ApplicationProbe& probe) { return std::make_unique<CreditApplication>(probe); };
-    start_cluster(3);
-    run_for(2s);
-    account_ = choose_account(0);
-  }
-
-  void place_order(TestTerminal& terminal, int expected_total) {
-    terminal.write_text("order\n");
-    expect_output(terminal, std::to_string(expected_total) + '\n');
-  }
-
-  void log_off(TestTerminal& terminal) {
-    terminal.endpoint->finish(terminal.handle);
-    run_until([&] { return terminal.closed.has_value(); });
-  }
-
-  // It places one order, and leaves no session.
-  void expect_next_total(int expected_total) {
-    TestTerminal& terminal = log_on(account_);
-    place_order(terminal, expected_total);
-    log_off(terminal);
-  }
-
-  void resume_terminal(TestTerminal& terminal) {
-    run_until([&] { return terminal.resume_state != nullptr; });
-    terminal.handle = terminal.endpoint->resume(*std::exchange(terminal.resume_state, nullptr));
-    terminal.closed.reset();
-  }
-
-  std::vector<std::string> list_owners() {
-    std::vector<std::string> names;
-    for (const TestNode& node : nodes_) {
-      if (node.server && node.server->find_account(account_) != nullptr) names.push_back(node.member.name);
-    }
-    return names;
-  }
-
-  void stop_node(TestNode& node) {
-    node.server.reset();
-    node.log.reset();
-  }
-
-  // The seed selects the next incarnation.
-  void erase_disk(TestNode& node) {
-    node.disk = std::make_unique<sim::MemoryDisk>(now_.time_since_epoch().count(), [this] { return now_; });
-  }
-
-  std::string account_;
-};
 
 TEST_F(AccountTest, SessionsShareTheStateAndItOutlivesThem) {
   TestTerminal& first = log_on(account_);
@@ -189,6 +82,53 @@ TEST_F(AccountTest, IsolatedOwnersTurnsAreVoidForAllSessions) {
   resume_terminal(resuming);
   expect_output(resuming, "2\n");
   get_gateway(0).is_cut_off = false;
+  resume_terminal(waiting);
+  expect_output(waiting, "3\n");
+}
+
+TEST_F(AccountTest, GatewaysWithDifferentDirectoriesDoNotExchangePartitionsInALoop) {
+  expect_next_total(1);
+  const std::uint64_t initial_position = get_gateway(0).log->poll_committed_position();
+  for (const std::size_t index : {0, 1}) {
+    DirectoryState state = directory_;
+    std::ranges::find(state.members, get_gateway(1 - index).member.name, &ClusterNode::name)->weight = 100;
+    get_gateway(index).server->set_directory(state);
+  }
+  run_for(500ms);
+  // One move of all 64 partitions takes a few batches.
+  EXPECT_LT(get_gateway(0).log->poll_committed_position() - initial_position, 10);
+  expect_next_total(2);
+}
+
+TEST_F(AccountTest, SessionWithAVoidTurnDoesNotGetItsAccountBack) {
+  TestNode& owner = get_gateway(1);
+  account_ = choose_account(1);
+  TestTerminal& resuming = log_on(account_);
+  connect_options_.failover_timeout = 20s;
+  TestTerminal& waiting = log_on(account_);
+  place_order(resuming, 1);
+  const Server& server = *owner.server;
+  // The owner hears every node, but reaches only one outside its log group, and so cannot commit.
+  const std::vector<LogMemberStatus> members = owner.log->get_status().members;
+  TestNode& outsider = *std::ranges::find_if(nodes_, [&](const TestNode& node) {
+    return std::ranges::count(members, node.member.name, &LogMemberStatus::name) == 0;
+  });
+  ASSERT_EQ(outsider.member.role, NodeRole::kGateway);
+  owner.only_reachable_address = outsider.member.peer_address;
+  waiting.write_text("order\n");
+  run_until([&] { return static_cast<CreditAccount*>(server.find_account(account_))->spent == 2; });
+  resuming.write_text("order\n");
+  resume_terminal(resuming);
+  expect_output(resuming, "2\n");
+  for (TestNode& node : nodes_) {
+    if (&node != &owner && &node != &outsider) run_move(node, {.targets = {outsider.member.name}});
+  }
+  log_off(resuming);
+  run_for(5s);
+  EXPECT_EQ(server.get_connection_count(), 1);
+  EXPECT_THAT(list_owners(), testing::IsEmpty());
+
+  owner.only_reachable_address.reset();
   resume_terminal(waiting);
   expect_output(waiting, "3\n");
 }

@@ -198,6 +198,11 @@ void ServerFixture::run_step(TimePoint limit) {
       while (const std::optional<Event> event = endpoint.poll_event()) node.server->handle_event(*event);
       node.server->run_due_work();
     });
+    if (!node.only_reachable_address) continue;
+    std::erase_if(sent_datagrams_, [&](const Datagram& datagram) {
+      return datagram.source == node.member.peer_address &&
+             datagram.destination != node.only_reachable_address;
+    });
   }
   for (TestTerminal& terminal : terminals_)
     drive_endpoint(*terminal.endpoint, terminal.address, terminal.is_cut_off,

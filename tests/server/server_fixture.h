@@ -22,6 +22,7 @@ struct TestNode {
   ApplicationProbe probe;
   bool is_cut_off = false;
   bool is_paused = false;
+  std::optional<SocketAddress> only_reachable_address;  // This node's datagrams to any other are lost.
   std::unique_ptr<sim::MemoryDisk> disk;
   std::unique_ptr<ReplicatedLog> log;
   std::unique_ptr<Application> application;

@@ -72,6 +72,53 @@ TEST_F(SessionTest, CallsOnAFrozenSessionApplyIfItStays) {
   EXPECT_EQ(get_gateway(0).probe.undelivered_output, "late\n");
 }
 
+TEST_F(SessionTest, CloseOfAFrozenSessionThatStaysFollowsItsOutput) {
+  start_cluster(2);
+  TestTerminal& terminal = log_on("alice");
+  get_gateway(1).probe.undecodable_account = "alice";
+  const std::string accepted_output = write_until_frozen();
+  get_gateway(0).get_session("alice").write("held\n");
+  get_gateway(0).get_session("alice").close("goodbye");
+  run_until([&] { return terminal.closed.has_value(); });
+  EXPECT_EQ(terminal.output, accepted_output + "held\n");
+}
+
+TEST_F(SessionTest, CloseOfAFrozenSessionThatLeavesIsDiscardedWithItsOutput) {
+  start_cluster(2);
+  TestTerminal& terminal = log_on("alice");
+  write_until_frozen();
+  Session& session = get_gateway(0).get_session("alice");
+  session.write("held\n");
+  session.close("goodbye");
+  run_for(1s);
+  EXPECT_EQ(get_gateway(0).probe.undelivered_output, "held\n");
+  EXPECT_FALSE(terminal.closed.has_value());
+}
+
+TEST_F(SessionTest, FinishOfAFrozenConnectionPrecedesItsClose) {
+  start_cluster(2);
+  for (const char* undecodable_account : {"", "alice"}) {
+    TestTerminal& terminal = log_on("alice");
+    get_gateway(1).probe.undecodable_account = undecodable_account;
+    get_gateway(0).get_session("alice").pause_input();
+    terminal.endpoint->finish(terminal.handle);
+    write_until_frozen();
+    const ConnectionHandle handle = get_gateway(0).get_session("alice").get_id();
+    EXPECT_EQ(get_gateway(0).server->get_endpoint().finish(handle), Status::kFrozen);
+    EXPECT_EQ(get_gateway(0).server->get_endpoint().close(handle, "goodbye"), Status::kFrozen);
+    run_for(5s);
+    EXPECT_EQ(terminal.closed.value().cause, CloseCause::kCompleted) << undecodable_account;
+  }
+}
+
+TEST_F(SessionTest, FrozenSessionHoldsWhatItsSendBufferCouldTake) {
+  settings_.max_queued_output_size = 1000;
+  start_cluster(2);
+  log_on("alice");
+  write_until_frozen();
+  EXPECT_EQ(get_gateway(0).get_session("alice").write(std::string(2000, 'x')), WriteStatus::kHeld);
+}
+
 TEST_F(SessionTest, QueuedOutputAndTheCloseBehindItMoveWithTheConnection) {
   start_cluster_with_small_buffers();
   TestTerminal& terminal = log_on("alice");

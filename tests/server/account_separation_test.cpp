@@ -1,0 +1,45 @@
+#include "tests/server/account_fixture.h"
+
+namespace hst::server {
+namespace {
+
+class AccountSeparationTest : public AccountTest {
+ protected:
+  void check_unmovable_session(std::size_t state_size) {
+    TestTerminal& unmovable = log_on(account_);
+    get_source_session().state_size = state_size;
+    TestTerminal& movable = log_on(account_);
+    EXPECT_EQ(run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 1s}).moved_count, 1);
+    run_for(10s);
+    EXPECT_THAT(list_owners(), ElementsAre("gateway-0"));
+    EXPECT_EQ(get_gateway(0).server->get_connection_count(), 2);
+    place_order(unmovable, 1);
+    place_order(movable, 2);
+  }
+
+  AccountSeparationTest() { connect_options_ = {}; }
+};
+
+TEST_F(AccountSeparationTest, SessionWithARefusedStateTradesAtTheSource) { check_unmovable_session(1); }
+
+TEST_F(AccountSeparationTest, SessionWithAnOversizedStateTradesAtTheSource) {
+  check_unmovable_session(std::size_t{3} << 20);
+}
+
+TEST_F(AccountSeparationTest, SessionsTradeOnTwoNodesThatRefuseHandoffs) {
+  TestTerminal& first = log_on(account_);
+  TestTerminal& second = log_on(account_);
+  second.is_cut_off = true;
+  get_gateway(0).server->start_drain();
+  run_for(200ms);
+  ASSERT_EQ(get_gateway(0).server->get_connection_count(), 1);
+  directory_.drain_marks = {"gateway-0", "gateway-1", "gateway-2"};
+  publish_directory();
+  run_for(12s);
+  second.is_cut_off = false;
+  for (int total = 1; total <= 6; ++total) place_order(total % 2 == 0 ? first : second, total);
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 1);
+}
+
+}  // namespace
+}  // namespace hst::server
