@@ -392,17 +392,26 @@ TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
   group.cluster.event_callback = [](const std::string& text) {
     EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
   };
-  EXPECT_TRUE(group.wait_for_full_replication()) << group.cluster.describe_statuses();
-  for (const std::size_t member : group.members) {
-    EXPECT_EQ(
-        group.workload.query_process(group.cluster.get_process(member), group.ownership, QueryKind::kFence),
-        kUnknown);
+  const auto query_member = [&](std::size_t member) {
+    return group.workload.query_process(group.cluster.get_process(member), group.ownership,
+                                        QueryKind::kFence);
+  };
+  for (const TimePoint end_time = group.cluster.get_time() + 5s; group.cluster.get_time() < end_time;
+       group.cluster.run_for(Workload::kQueryInterval)) {
+    for (const std::size_t member : group.members) {
+      const DeliveryAnswer answer = query_member(member);
+      ASSERT_TRUE(answer == kPending || answer == kUnknown);
+    }
   }
+  EXPECT_TRUE(group.wait_for_full_replication()) << group.cluster.describe_statuses();
+  for (const std::size_t member : group.members) EXPECT_EQ(query_member(member), kUnknown);
 }
 
 TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
-  for (const bool has_later_order : {false, true}) {
-    SCOPED_TRACE(has_later_order);
+  for (const auto& [has_later_order, restores_tombstones] :
+       {std::pair{false, false}, {true, false}, {false, true}, {true, true}}) {
+    SCOPED_TRACE(testing::Message() << "has_later_order=" << has_later_order
+                                    << " restores_tombstones=" << restores_tombstones);
     GroupFixture group({.answer_retention = 10s});
     TestCluster& cluster = group.cluster;
     const sim::MemoryDisk::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
@@ -411,12 +420,14 @@ TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
       cluster.restart_node(member);
       cluster.run_for(12s);
     }
+    cluster.drops_redirects = !restores_tombstones;
     for (const std::size_t slot : {1, 2}) {
       group.restart_with_empty_disk(group.members[slot]);
       cluster.run_for(12s);
       ASSERT_TRUE(group.wait_for_full_replication());
     }
-    ASSERT_NE(cluster.get_log(1).find_group(group.ownership.incarnation), nullptr);
+    ASSERT_EQ(cluster.get_log(1).find_group(group.ownership.incarnation) != nullptr, restores_tombstones);
+    cluster.drops_redirects = false;
     cluster.event_callback = [](const std::string& text) {
       EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
     };

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "hst/error.h"
+#include "replication/messages.h"
 
 namespace hst::replication_test {
 namespace {
@@ -29,6 +30,9 @@ PeerLinkId Process::open_link(const std::string& name, const SocketAddress&) {
 void Process::close_link(PeerLinkId link) { cluster.links_.at(link).has_failed = true; }
 
 void Process::send_message(PeerLinkId link, ByteView message) {
+  if (cluster.drops_redirects &&
+      std::holds_alternative<replication::Redirect>(replication::decode_message(message).value()))
+    return;
   TestCluster::LinkEnd& end = cluster.links_.at(link).get_end(*this);
   Duration delay = kOneWayDelay;
   if (cluster.generate_random(10) == 0)
