@@ -95,6 +95,21 @@ def test_bulk_output_continues_after_move(cluster: Cluster) -> None:
 
 
 @register_expected_failure
+def test_timed_out_session_does_not_resume(cluster: Cluster) -> None:
+    cluster.node_command = ["case_gateway"]
+    cluster.start_cluster()
+    cluster.move_account("alice", "gateway-0")
+    (client,) = start_sessions(cluster, "alice", 1, "--resume")
+    client.send_signal(signal.SIGSTOP)
+    time.sleep(35)  # Exceeds liveness_timeout.
+    client.send_signal(signal.SIGCONT)
+    has_resumed = client.exchange_line("order", 20) is not None
+    assert (
+        not has_resumed or b"cause=timed_out" not in cluster.nodes["gateway-0"].output
+    ), "resumed after kTimedOut"
+
+
+@register_expected_failure
 def test_rolling_restart_changes_replica_count(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, admission_count=2, replica_count=1)
     assert_rolling_restart_applies(cluster, replica_count=3)

@@ -1,6 +1,8 @@
 // A gateway with accounts, written as the manual describes. Each line is a request.
 #include <hst/runtime.h>
 
+#include <iostream>
+
 namespace {
 
 struct EmptyAccount : hst::Account {
@@ -37,6 +39,10 @@ class RequestSession : public hst::Session {
     write(std::string(size, 'x'));
     remaining_bulk_size_ -= size;
     if (remaining_bulk_size_ > 0) request_writable();
+  }
+
+  void handle_deactivation(const hst::SessionEnd& end) override {
+    std::cout << "cause=" << hst::to_string(end.cause) << std::endl;
   }
 
  private:
