@@ -6,7 +6,7 @@ operator issued requests.
 **Cause.** With etcd a node read only its copy of etcd, and `publish` copied only the members.
 
 **Fix.** A node keeps its revocations in `directory-view.toml` with either store, and the first `publish` copies those of the directory
-file. The cost is one more file write for each change. A cluster that adopted etcd earlier regains the revocations that are still in that
-file.
+file. The cost is one more file write for each change. A newer copy of etcd takes precedence:
+an independent model found that the first version revived entries which an earlier release had unrevoked.
 
 **Test.** `EtcdStoreTest.RevocationsOutlastAChangeOfTheStore`.

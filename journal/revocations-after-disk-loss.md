@@ -6,7 +6,8 @@ either.
 
 **Cause.** Nodes never exchanged their revocations.
 
-**Fix.** Each node polls up to eight others at its start and every 30 s, and adds what half of the answers list. A node without a usable
+**Fix.** Each node polls up to eight others at its start and every 30 s, and adds what a majority lists, counting its own saved list.
+The first version took half of the answers, and an independent model showed that one old disk then undid an `unrevoke` on all of three nodes. A node without a usable
 saved list delays its clients until the first round has ended.
 
 Versioned entries, which would also spread an `unrevoke`, were rejected by reasoning: a revoked operator who finds one uninformed node could

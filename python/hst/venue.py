@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Sequence
 
 from . import _logon
+from ._errors import ConnectionFailedError
 from ._errors import LogonRejectedError as LogonRejectedError  # noqa: F401
 from ._native import split_address
 from ._streams import Config, StreamWriter
@@ -93,7 +94,11 @@ async def read_message(reader: asyncio.StreamReader) -> Reply | Report | None:
     if version != _VERSION or message_type not in (_REPLY, _REPORT) or size < _HEADER.size:
         raise ValueError(f"expected a reply or a report, but got {size=} {version=} {message_type=}")
     _pending_headers[reader] = header
-    body = await reader.readexactly(size - _HEADER.size)
+    try:
+        body = await reader.readexactly(size - _HEADER.size)
+    except ConnectionFailedError as failure:
+        failure.partial = _pending_headers.pop(reader) + failure.partial
+        raise
     del _pending_headers[reader]
     return (
         Reply(sequence, order_index, reply_index, body) if message_type == _REPLY else Report(sequence, body)

@@ -51,7 +51,8 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     restore_local_changes(state.value_or(DirectoryState{}));
     merge_directory_file(std::move(state));
   } else {
-    restore_local_changes({});
+    // With etcd, earlier releases did not remove an unrevoked entry from the view file.
+    if (node == nullptr || !is_etcd_cache_newer(view_file_)) restore_local_changes({});
     if (node != nullptr) restore_etcd_cache(*node);
     merge_etcd_state();
   }

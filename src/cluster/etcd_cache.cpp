@@ -19,6 +19,12 @@ std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& direc
   return state;
 }
 
+bool is_etcd_cache_newer(const std::filesystem::path& view_file) {
+  std::error_code error;  // An absent file has the earliest time.
+  return last_write_time(view_file.parent_path() / kCachedDirectoryFile, error) >
+         last_write_time(view_file, error);
+}
+
 void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state) {
   write_file_atomically(directory / kCachedMembersFile, format_cluster_nodes(state.members));
   write_directory_file(directory / kCachedDirectoryFile, state);

@@ -12,5 +12,7 @@ namespace hst {
 // The files are in `directory`. Both throw Error.
 std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory);
 void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state);
+// Whether the copy beside `view_file` was saved after it, and so has the node's later revocation list.
+bool is_etcd_cache_newer(const std::filesystem::path& view_file);
 
 }  // namespace hst

@@ -15,20 +15,27 @@ constexpr Duration kMaxRoundInterval = std::chrono::seconds{30};
 // How long other nodes may still list an entry after its unrevoke has reached this one.
 constexpr Duration kMaxUnrevokeDelay = std::chrono::seconds{60};
 
+// A ControlClient takes its socket's address family from the control addresses.
+ClusterConfig select_peer_addresses(ClusterConfig cluster) {
+  for (ClusterNode& node : cluster.nodes) node.control_address = node.peer_address;
+  return cluster;
+}
+
 }  // namespace
 
 RevocationPoller::RevocationPoller(EventLoop& loop, const ClusterConfig& cluster, std::string node_name,
                                    DirectoryWatcher& directory,
-                                   const std::shared_ptr<const Credentials>& credentials,
+                                   const std::shared_ptr<const Credentials>& credentials, bool has_saved_list,
                                    std::function<void(std::size_t)> round_callback)
     : loop_(loop),
       node_name_(std::move(node_name)),
       directory_(directory),
       credentials_(credentials),
       round_callback_(std::move(round_callback)),
-      client_(loop, cluster, kListReplyTimeout, credentials),
+      client_(loop, select_peer_addresses(cluster), kListReplyTimeout, credentials),
       timer_(loop.add_timer(read_clock(), [this] { start_round(); })),
-      retry_interval_(kMinRoundInterval) {}
+      retry_interval_(kMinRoundInterval),
+      is_complete_(has_saved_list) {}
 
 void RevocationPoller::handle_change(const DirectoryChange& change) {
   for (const auto& [entry, is_revoked] : change.revocations) {
@@ -67,7 +74,7 @@ void RevocationPoller::finish_round() {
   std::erase_if(unrevoke_times_,
                 [this](const auto& entry) { return entry.second + kMaxUnrevokeDelay < start_time_; });
   DirectoryChange change;
-  for (const std::string& entry : votes_.select_entries()) {
+  for (const std::string& entry : votes_.select_entries(is_complete_)) {
     if (!directory_.get_directory().get_state().revocations.contains(entry) &&
         !unrevoke_times_.contains(entry))
       change.revocations[entry] = true;

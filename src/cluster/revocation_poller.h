@@ -14,7 +14,7 @@ class RevocationPoller {
   // `round_callback` runs after each round of requests, with the number of lists that it has received.
   RevocationPoller(EventLoop& loop, const ClusterConfig& cluster, std::string node_name,
                    DirectoryWatcher& directory, const std::shared_ptr<const Credentials>& credentials,
-                   std::function<void(std::size_t list_count)> round_callback);
+                   bool has_saved_list, std::function<void(std::size_t list_count)> round_callback);
   ~RevocationPoller() { loop_.cancel_timer(timer_); }
 
   // See RevocationList::is_complete.
@@ -35,7 +35,7 @@ class RevocationPoller {
   ControlClient client_;
   TimerId timer_;
   Duration retry_interval_;
-  bool is_complete_ = false;
+  bool is_complete_;
   std::map<std::string, TimePoint> unrevoke_times_;
   // Of the current round.
   TimePoint start_time_;

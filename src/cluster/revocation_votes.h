@@ -7,7 +7,7 @@
 
 namespace hst {
 
-// Selects revocations from the lists of several nodes. An entry needs half of the votes, because a node may
+// Selects revocations from the lists of several nodes. An entry needs a majority, because a node may
 // have missed an unrevoke, or be revoked itself.
 class RevocationVotes {
  public:
@@ -18,7 +18,9 @@ class RevocationVotes {
   }
 
   // Without a complete list, as when all nodes start together, an empty one may be that of an empty disk.
-  std::vector<std::string> select_entries() const {
+  // `has_own_list` adds the caller's vote against each entry. A caller without a list also takes those of a
+  // tie.
+  std::vector<std::string> select_entries(bool has_own_list) const {
     const bool has_complete_list = count_complete_lists() > 0;
     std::size_t voter_count = 0;
     std::map<std::string, std::size_t> vote_counts;
@@ -30,7 +32,8 @@ class RevocationVotes {
     }
     std::vector<std::string> entries;
     for (const auto& [entry, vote_count] : vote_counts) {
-      if (2 * vote_count >= voter_count) entries.push_back(entry);
+      if (has_own_list ? 2 * vote_count > voter_count + 1 : 2 * vote_count >= voter_count)
+        entries.push_back(entry);
     }
     return entries;
   }

@@ -161,6 +161,7 @@ void NodeProcess::bind_sockets() {
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { client_gate_.handle_event(event); });
   revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
+                             /*has_saved_list=*/client_gate_.is_open(),
                              std::bind_front(&NodeProcess::handle_revocation_round, this));
   if (self_.socket_type == SocketType::kXdp) {
     auto sockets = open_xdp_sockets(loop_, config.bind_address, config.buffer_size);

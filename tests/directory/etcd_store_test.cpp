@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/directory_watcher.h"
+#include "cluster/etcd_cache.h"
 #include "support/child_process.h"
 #include "support/port_reservation.h"
 #include "tests/directory/gateways.h"
@@ -291,6 +292,14 @@ TEST_F(EtcdStoreTest, RevocationsOutlastAChangeOfTheStore) {
                       [&](const std::string& error) { is_saved = error.empty(); });
     ASSERT_TRUE(run_until(loop, [&] { return is_saved; }));
   }
+}
+
+TEST_F(EtcdStoreTest, ViewFileThatPrecedesTheCacheRevokesNothing) {
+  const auto path = directory.write_file("view.toml", "undrained = []\nrevoked = ['account:alice']");
+  last_write_time(path, last_write_time(path) - kValidity);
+  save_etcd_cache(directory.get_path(), {.members = cluster.nodes});
+  const DirectoryWatcher view{loop, cluster, path, {}, &cluster.nodes.front()};
+  EXPECT_FALSE(view.get_directory().is_account_revoked("alice"));
 }
 
 }  // namespace

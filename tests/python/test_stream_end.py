@@ -48,6 +48,17 @@ class StreamEndTest(ClusterTestCase):
             await error.resolve_final_offset()
         self.assertEqual(await reader.readexactly(2**20), bytes(2**20))
 
+    async def test_a_failure_inside_a_message_keeps_its_header(self) -> None:
+        reader, writer = await self.log_on()
+        truncated_reply = struct.pack("<IHHQII", 100, 1, 4, 7, 0, 0) + b"body"
+        writer.write(b"x" + truncated_reply)
+        await reader.readexactly(1)
+        writer.transport.abort()
+        with self.assertRaises(hst.ConnectionFailedError) as raised:
+            await venue.read_message(reader)
+        self.assertEqual(raised.exception.partial, truncated_reply)
+        await raised.exception.resolve_final_offset()
+
     async def test_drain_right_after_abort_raises_the_offsets(self) -> None:
         reader, writer = await self.log_on()
         writer.write(b"order")
