@@ -8,5 +8,6 @@ after the original file was deployed.
 **Fix.** `hst ctl` counts its writes in a comment of the file, and sends that revision with the change. The node keeps the mark or override,
 and only a file with that revision or a higher one removes it. Keeping it until a request arrives would have lost an `undrain` of a stopped
 node. The cost: each node writes its view file for each command, and an edit must keep the comment.
+A file that an earlier release's `hst ctl` wrote has no revision and counts as current, or its `undrain` of a stopped node would be lost.
 
 **Test.** `FileStoreTest.CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit`.

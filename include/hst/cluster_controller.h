@@ -117,8 +117,8 @@ class ClusterController {
   bool has_unsaved_change_ = false;
 };
 
-// Writes the node list of `cluster` to its etcd, and with the first one the revocations of the directory
-// file. Throws Error.
+// Writes the node list of `cluster` to its etcd, and with the first one the revocations of the running nodes.
+// Throws Error.
 void publish_members(const ClusterConfig& cluster);
 
 }  // namespace hst

@@ -4,8 +4,8 @@
 
 #include "cluster/control_client.h"
 #include "cluster/etcd_store.h"
-#include "cluster/file_store.h"
 #include "cluster/operator_store.h"
+#include "cluster/revocation_votes.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -66,6 +66,20 @@ ClusterController::Callback include_step(const OperationResult& step,
     result.move_duration += duration;
     callback(result);
   };
+}
+
+std::vector<std::string> query_revocations(const ClusterConfig& cluster) {
+  RevocationVotes votes;
+  EventLoop loop;
+  ControlClient client{loop, cluster, kDefaultReplyTimeout};
+  for (const ClusterNode& node : cluster.nodes) {
+    client.send_request(node, RevocationsRequest{}, [&](const ControlReply::Body& reply) {
+      if (const auto* list = std::get_if<RevocationList>(&reply)) votes.add_list(*list);
+      client.disconnect_node(node.name);
+    });
+  }
+  while (client.has_pending_requests()) loop.run_once(kNever);
+  return votes.select_entries(/*has_own_list=*/true);
 }
 
 }  // namespace
@@ -344,8 +358,7 @@ void publish_members(const ClusterConfig& cluster) {
   EtcdStore store{*cluster.etcd, {}};
   if (store.load_state().members.empty()) {
     DirectoryChange change;
-    for (const std::string& entry : load_directory_file(cluster.directory_file).revocations)
-      change.revocations[entry] = true;
+    for (const std::string& entry : query_revocations(cluster)) change.revocations[entry] = true;
     store.save_change(change);
   }
   store.save_members(cluster.nodes);

@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds{500};
 
 constexpr std::size_t kMaxFileSize = std::size_t{64} << 20;
+constexpr std::string_view kFileHeader = "# \"hst ctl\" rewrites this file and does not keep comments.";
 // A comment, because earlier releases reject an unknown key.
 constexpr std::string_view kRevisionPrefix = "\n# revision ";
 
@@ -57,14 +58,14 @@ DirectoryState read_directory(const TomlValue& root) {
 
 std::int64_t read_revision(std::string_view text) {
   const std::size_t offset = text.find(kRevisionPrefix);
-  if (offset == std::string_view::npos) return 0;
+  if (offset == std::string_view::npos) return text.starts_with(kFileHeader) ? kUnknownRevision : 0;
   text.remove_prefix(offset + kRevisionPrefix.size());
   std::uint32_t revision = 0;
   return absl::SimpleAtoi(std::string{text.substr(0, text.find('\n'))}, &revision) ? revision : 0;
 }
 
 std::string format_directory(const DirectoryState& state) {
-  std::string text = "# \"hst ctl\" rewrites this file and does not keep comments.";
+  std::string text{kFileHeader};
   text += fmt::format("{}{}\ndrained = [\n", kRevisionPrefix, state.revision);
   for (const std::string& name : state.drain_marks) text += fmt::format("  {},\n", quote_toml(name));
   if (!state.revocations.empty()) text += "]\nrevoked = [\n";
@@ -105,7 +106,8 @@ std::int64_t FileStore::save_change(const DirectoryChange& change) {
   if (flock(lock.get(), LOCK_EX) != 0) throw_from_errno("cannot lock " + directory_file_.string());
   DirectoryState state = load_directory_file(directory_file_);
   state.apply_change(change);
-  ++state.revision;
+  // The Unix time exceeds the count that an earlier release has removed.
+  state.revision = state.revision == kUnknownRevision ? std::time(nullptr) : state.revision + 1;
   write_directory_file(directory_file_, state);
   return state.revision;
 }

@@ -201,13 +201,13 @@ TEST_F(FileStoreTest, CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit) {
     EXPECT_EQ(has_mark_after_restart("gateway-1"), has_mark);
     return has_mark;
   };
-  for (const bool is_edit : {false, true}) {
+  // The kept header is that of a deployed file, an edited one, and one from an earlier release.
+  for (const auto& [header_end, is_edit] : {std::pair{"#", false}, {"drained", true}, {"# revision", true}}) {
     DirectoryChange change{.drain_marks = {{"gateway-1", true}}, .overrides = {{"alice", "gateway-2"}}};
     change.revision = store->save_change(change);
     ASSERT_TRUE(has_changes_after(change));
     const std::string text = read_file(cluster.directory_file);
-    directory.write_file("directory.toml",
-                         text.substr(0, is_edit ? text.find("drained") : 0) + "drained = []");
+    directory.write_file("directory.toml", text.substr(0, text.find(header_end)) + "drained = []");
     EXPECT_EQ(has_changes_after({}), !is_edit);
   }
 }

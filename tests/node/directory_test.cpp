@@ -244,5 +244,16 @@ TEST_F(DirectoryTest, CommandsTakeAnAccountNameThatIsNotUtf8Literally) {
   exchange_order(other_terminal);
 }
 
+TEST_F(DirectoryTest, FirstPublishCopiesTheRevocationsOfTheNodesAndNotOfAStaleFile) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  ASSERT_EQ(run_command({"ctl", "revoke", "mallory", "--reply-timeout", "20s"}).exit_status, 0);
+  write_file_atomically(cluster_.directory_file, "revoked = ['account:alice']");
+  ClusterConfig rebuilt_cluster = load_cluster_file(cluster_.path);
+  rebuilt_cluster.etcd->prefix = "/empty/";
+  publish_members(rebuilt_cluster);
+  EXPECT_THAT(open_directory_store(rebuilt_cluster)->load_state().revocations,
+              testing::ElementsAre("account:mallory"));
+}
+
 }  // namespace
 }  // namespace hst::node
