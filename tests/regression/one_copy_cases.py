@@ -1,0 +1,74 @@
+"""Final offsets and the feed with replica_count = 1."""
+
+import signal
+import time
+
+from .cluster import Cluster
+from .process import Process, require_value
+from .registry import register_expected_failure
+
+CURSOR_OPTIONS = ("--raw", "--cursor-file", "cursor")
+
+
+def start_cluster_with_session(cluster: Cluster, **settings: str) -> Process:
+    """Returns a client whose first byte is in the log of gateway-0."""
+    cluster.start_cluster(2, 1, replica_count=1, **settings)
+    cluster.move_account("alice", "gateway-0")
+    client = cluster.start_client("alice", "--final-offset-timeout", "30s")
+    client.commit_bytes(b"1")
+    return client
+
+
+@register_expected_failure
+def test_final_offset_after_chmod_of_crashed_log(cluster: Cluster) -> None:
+    client = start_cluster_with_session(cluster)
+    cluster.stop_nodes(["gateway-0"])
+    client.write_input(b"2")
+    time.sleep(3)
+    for segment in cluster.get_log_directory("gateway-0").glob("*.segment"):
+        segment.chmod(0o600)
+    cluster.start_nodes(["gateway-0"])
+    client.wait_for_exit()
+    assert client.errors.endswith("final_offset=1"), client.errors
+
+
+@register_expected_failure
+def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
+    client = start_cluster_with_session(cluster, log_segment_size="64KiB")
+    for _ in range(16):
+        client.commit_bytes(bytes(16 << 10))
+    client.close_input()
+    client.wait_for_exit()
+    cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
+    min(cluster.get_log_directory("gateway-0").glob("*.segment")).unlink()
+    cluster.start_nodes(["gateway-0"])
+    feed = cluster.run_hst("log", "--raw")
+    assert feed.wait_for_exit() == 1, f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"
+
+
+@register_expected_failure
+def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
+    client = start_cluster_with_session(cluster)
+    cluster.move_account("alice", "gateway-1")
+    client.commit_bytes(b"2")
+    cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
+    first_read = cluster.run_hst("log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "45s")
+    require_value(first_read.output == b"2", f"the feed has {first_read.output!r}: {first_read.errors}")
+    cluster.start_nodes(["gateway-0"])
+    output = bytes(cluster.run_hst("log", *CURSOR_OPTIONS).output)
+    assert not output, f"{output!r} follows b'2'"
+
+
+@register_expected_failure
+def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
+    client = start_cluster_with_session(cluster)
+    cluster.move_account("alice", "gateway-1")
+    cluster.check_hst("ctl", "drain", "gateway-0", "--keep-logs")
+    require_value(cluster.check_hst("log", *CURSOR_OPTIONS) == b"1", "the cursor is not current")
+    cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
+    cluster.names.remove("gateway-0")
+    cluster.write_files()
+    client.commit_bytes(b"2")
+    time.sleep(3)
+    feed = cluster.run_hst("log", *CURSOR_OPTIONS)
+    assert feed.wait_for_exit() == 0 and feed.output == b"2", feed.errors
