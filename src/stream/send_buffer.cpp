@@ -6,6 +6,7 @@ bool SendBuffer::request_exemption() {
   if (get_free_size() > 0 || buffer_.get_size() >= capacity_ || sent_offset_ < get_written_offset() ||
       !ranges_.unreceived.empty())
     return false;
+  if (get_written_offset() >= peer_limit_) return false;  // The peer has no room for more.
   buffer_.request_exemption(buffer_.get_size() + 1);
   return get_free_size() > 0;
 }

@@ -76,7 +76,8 @@ class FullBudgetTest : public NodeFixture {
 
   void SetUp() override {
     terminal_config_.liveness_timeout = 3s;
-    start_cluster(1, "max_buffered_bytes = '256KiB'\nliveness_timeout = '3s'");
+    // With send_buffer_size at the limit, its exemption cannot unblock the output of a non-reading terminal.
+    start_cluster(1, "max_buffered_bytes = '256KiB'\nsend_buffer_size = '256KiB'\nliveness_timeout = '3s'");
   }
 
   void wait_for_exemption() {
@@ -170,7 +171,12 @@ TEST_P(StateLimitTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
   const HandoffTarget target = cluster_.get_node("gateway-0").to_handoff_target();
   std::size_t state_size = 4097;
   std::vector<HandoffOutcome> outcomes;
+  ConnectionHandle terminal_handle;
   const auto handle_event = [&](const Event& event) {
+    // Other nodes connect to this address too, to copy revocations.
+    const auto* accepted = std::get_if<Accepted>(&event.details);
+    if (accepted != nullptr && accepted->peer.role != PeerRole::kServer) terminal_handle = event.handle;
+    if (event.handle != terminal_handle) return;
     std::visit(
         Overloaded{[&](const Accepted&) { source.start_handoff(event.handle, target); },
                    [&](const FreezeRequested& request) {
