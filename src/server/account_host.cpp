@@ -180,14 +180,16 @@ void AccountHost::remove_old_sessions() {
   std::set<ConnectionId> present_connections;
   for (const SessionHost* session : context_.sessions.find_hosts(name_))
     present_connections.insert(session->connection_id);
-  std::array<std::size_t, 2> counts{};
+  // Of the entries that are not final, that are, and that have no offset. None displaces another kind.
+  std::array<std::size_t, 3> counts{};
   const std::vector<SessionProgress> sessions = list_entries();
   for (const SessionProgress& progress : std::views::reverse(sessions)) {
     if (present_connections.contains(progress.connection)) continue;
     const bool may_return =
         !progress.is_final && context_.get_time() < sessions_.at(progress.connection).return_deadline;
-    if (++counts[progress.is_final ? 1 : 0] >
-        (may_return ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
+    const std::size_t kind_index =
+        progress.input_offset == kUnknownInputOffset ? 2 : (progress.is_final ? 1 : 0);
+    if (++counts[kind_index] > (may_return ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
       sessions_.erase(progress.connection);
   }
 }

@@ -84,7 +84,7 @@ void SessionRunner::end_session(SessionHost& host, bool was_frozen, const Sessio
   const OutputQueue output = std::exchange(host.state.output, {});
   // A resume sends the queued bytes that the log has.
   const std::size_t resumable_size =
-      host.changes && is_failure(end.cause)
+      host.changes && is_failure(end.cause) && end.cause != CloseCause::kTimedOut
           ? std::min(host.changes->get_recorded_output_size(), output.get_size())
           : 0;
   const ByteView undelivered =
@@ -176,7 +176,8 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   turns_.record_input(host, input_size);
   flush_output(host);
   host.state.output.return_memory(spare_output_);
-  if (host.state.is_finished && host.state.output.is_empty()) context_.endpoint.finish(host.handle);
+  if (host.state.is_finished && !host.state.close_reason && host.state.output.is_empty())
+    context_.endpoint.finish(host.handle);
   record_state(host);
   running_host_ = nullptr;
   release_timer_.set_timeout(kBufferLifetime);

@@ -5,7 +5,7 @@ import time
 
 from .cluster import Cluster
 from .process import Process, require_value, wait_until
-from .registry import register_expected_failure
+from .registry import register_case, register_expected_failure
 
 STALL_TIMEOUT_S = 75  # More than twice liveness_timeout.
 
@@ -45,7 +45,7 @@ def assert_rolling_restart_applies(cluster: Cluster, **settings: object) -> None
         assert wait_until(cluster.is_fully_replicated, 45, 1), f"under-replicated after the restart of {name}"
 
 
-@register_expected_failure
+@register_case
 def test_sessions_trade_after_drain_to_full_gateway(cluster: Cluster) -> None:
     cluster.start_cluster(application="counter", max_connections=4)
     source = cluster.query_json("locate", "alice")["placement"]
@@ -59,7 +59,7 @@ def test_sessions_trade_after_drain_to_full_gateway(cluster: Cluster) -> None:
     assert_no_session_stalls([*clients, cluster.start_client("alice")])
 
 
-@register_expected_failure
+@register_case
 def test_sessions_trade_after_resume_without_serving_gateway(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, application="counter")
     cluster.run_hst("ctl", "drain", "gateway-1", "--keep-logs")
@@ -69,7 +69,7 @@ def test_sessions_trade_after_resume_without_serving_gateway(cluster: Cluster) -
     assert_no_session_stalls(clients)
 
 
-@register_expected_failure
+@register_case
 def test_refused_session_trades_after_its_account_moves(cluster: Cluster) -> None:
     cluster.node_command = ["case_gateway"]
     cluster.start_cluster()

@@ -60,6 +60,17 @@ TEST_F(AccountSessionListTest, SessionThatArrivesAfterItsAccountStaysListed) {
   EXPECT_EQ(get_gateway(1).server->find_account(account_)->end_session(connection), StreamOffset{6});
 }
 
+TEST_F(AccountSessionListTest, EndsOfUnlistedConnectionsDisplaceNoFinalOffset) {
+  expect_next_total(1);
+  TestTerminal& terminal = log_on(account_);
+  Account& account = *get_gateway(0).server->find_account(account_);
+  const ConnectionId earlier = account.list_sessions().front().connection;
+  ASSERT_EQ(account.end_session(earlier), StreamOffset{6});
+  for (std::uint64_t id = 1; id <= 400; ++id) account.end_session(ConnectionId{id});
+  place_many_orders(terminal);
+  EXPECT_EQ(account.end_session(earlier), StreamOffset{6});
+}
+
 TEST_F(AccountSessionListTest, LogonThatWasEndedBeforeItMetItsAccountPlacesNoOrder) {
   expect_next_total(1);
   TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});

@@ -98,6 +98,32 @@ TEST_F(SessionFailureTest, StateAboveTheLimitIsNotHandedOff) {
   EXPECT_EQ(run_move(get_gateway(0), {.timeout = 1s}).moved_count, 0);
 }
 
+TEST_F(SessionFailureTest, CloseDirectlyAfterFinishReportsItsReason) {
+  start_cluster(1);
+  TestTerminal& terminal = log_on("alice");
+  terminal.write_text("pause\n");
+  terminal.endpoint->finish(terminal.handle);
+  run_for(100ms);
+  Session& session = get_gateway(0).get_session("alice");
+  session.write("refused\n");
+  session.finish();
+  session.close({ReasonCode::kUnauthorized, "order refused"});
+  run_until([&] { return terminal.closed.has_value(); });
+  EXPECT_EQ(terminal.closed->reason, "order refused");
+}
+
+TEST_F(SessionFailureTest, ResumableSessionThatTimesOutReturnsItsQueuedOutput) {
+  is_replicated_ = true;
+  connect_options_.failover_timeout = 200ms;
+  server_endpoint_config_.send_buffer_size = 4096;
+  start_cluster(2);
+  run_for(2s);
+  log_on("alice").is_cut_off = true;
+  get_gateway(0).get_session("alice").write(std::string(60'000, 'x'));
+  run_until([&] { return !get_gateway(0).probe.ends.empty(); });
+  EXPECT_GE(get_gateway(0).probe.undelivered_output.size(), 60'000U - 4096U);
+}
+
 TEST_F(SessionFailureTest, OutputThatAResumeSendsIsNotUndelivered) {
   is_replicated_ = true;
   connect_options_.failover_timeout = 200ms;
