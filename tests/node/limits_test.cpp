@@ -76,8 +76,8 @@ class FullBudgetTest : public NodeFixture {
 
   void SetUp() override {
     terminal_config_.liveness_timeout = 3s;
-    // With send_buffer_size at the limit, its exemption cannot unblock the output of a non-reading terminal.
-    start_cluster(1, "max_buffered_bytes = '256KiB'\nsend_buffer_size = '256KiB'\nliveness_timeout = '3s'");
+    // A non-reading terminal's replies exceed send_buffer_size, so they block despite its exemption.
+    start_cluster(1, "max_buffered_bytes = '256KiB'\nsend_buffer_size = '512KiB'\nliveness_timeout = '3s'");
   }
 
   void wait_for_exemption() {
