@@ -48,12 +48,13 @@ def run_case(name: str) -> bool:
         )
     output = result.stdout.decode(errors="replace").strip()
     verdict = {0: "passed", EXIT_BROKEN_PROMISE: "FAILED"}.get(result.returncode, "ERROR")
-    is_failure_expected = CASES[name].is_failure_expected
-    if is_failure_expected:
+    # An expected failure must reach its assertion: a set-up error or a timeout tests nothing.
+    is_known_issue = CASES[name].is_failure_expected and result.returncode in (0, EXIT_BROKEN_PROMISE)
+    if is_known_issue:
         verdict = f"{verdict.lower()} (known issue)"
         output = output.rpartition("\n")[2][:300]
     print(f"{name}: {verdict} after {time.monotonic() - start_time:.0f} s {output}", flush=True)
-    return result.returncode == 0 or is_failure_expected
+    return result.returncode == 0 or is_known_issue
 
 
 def main() -> int:
