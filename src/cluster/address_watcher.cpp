@@ -1,5 +1,7 @@
 #include "hst/address_watcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
@@ -17,13 +19,17 @@ constexpr Duration kMinLookupInterval = std::chrono::milliseconds{200};
 constexpr Duration kMinLookupCycleDuration = std::chrono::seconds{2};
 
 // A lookup cannot be cancelled, so the thread is never joined. It inherits a mask that blocks every signal.
-void start_detached_thread(std::function<void()> function) {
+bool try_start_detached_thread(std::function<void()> function) try {
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
   std::thread(std::move(function)).detach();
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return true;
+} catch (const std::system_error& error) {
+  log_warning("cannot start the thread for host name lookups", {{"error", error.what()}});
+  return false;
 }
 
 std::vector<SocketAddress> look_up_addresses(const std::string& text) try {
@@ -96,8 +102,8 @@ void AddressWatcher::update_nodes(std::vector<ClusterNode>& nodes) {
       node.set_named_address(kind, {named_address.text, addresses});
     }
   }
-  if (!state_->addresses.empty() && !std::exchange(has_thread_, true))
-    start_detached_thread([state = state_] { state->run_lookups(); });
+  if (!state_->addresses.empty() && !has_thread_)
+    has_thread_ = try_start_detached_thread([state = state_] { state->run_lookups(); });
 }
 
 void AddressWatcher::request_refresh() {

@@ -10,9 +10,7 @@ constexpr const char* kConsumerFileName = "consumers";
 
 }  // namespace
 
-ConsumerFile::~ConsumerFile() {
-  if (worker_) worker_->wait_until_idle();
-}
+ConsumerFile::~ConsumerFile() { worker_->wait_until_idle(); }
 
 std::vector<ConsumerProgress> ConsumerFile::load_consumers() {
   return storage::read_checksummed_file<std::vector<ConsumerProgress>>(file_system_, kConsumerFileName)
@@ -24,7 +22,6 @@ void ConsumerFile::save_consumers(std::vector<ConsumerProgress> consumers) {
     const std::lock_guard lock(mutex_);
     pending_consumers_ = std::move(consumers);
   }
-  if (!worker_) worker_ = file_system_.create_worker([this] { return write_pending_consumers(); });
   worker_->wake();
 }
 

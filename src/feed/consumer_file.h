@@ -10,7 +10,9 @@ namespace hst::feed {
 class ConsumerFile {
  public:
   // `file_system` must outlive this object.
-  explicit ConsumerFile(LogFileSystem& file_system) : file_system_(file_system) {}
+  explicit ConsumerFile(LogFileSystem& file_system)
+      : file_system_(file_system),
+        worker_(file_system.create_worker([this] { return write_pending_consumers(); })) {}
   ~ConsumerFile();
 
   // Empty if the file is absent or unreadable.
@@ -24,7 +26,7 @@ class ConsumerFile {
   LogFileSystem& file_system_;
   std::mutex mutex_;
   std::optional<std::vector<ConsumerProgress>> pending_consumers_;
-  std::unique_ptr<LogWorker> worker_;  // Last, so that it stops first. Null until the first save.
+  std::unique_ptr<LogWorker> worker_;  // Last, so that it stops first.
 };
 
 }  // namespace hst::feed

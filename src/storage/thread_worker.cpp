@@ -12,7 +12,6 @@ void ThreadWorker::wake() {
     const std::lock_guard lock(mutex_);
     if (is_stopped_) return;
     is_woken_ = true;
-    if (!thread_.joinable()) start_thread();
   }
   wake_condition_.notify_one();
 }
@@ -46,6 +45,7 @@ void ThreadWorker::run_steps() {
   ::pthread_setname_np(::pthread_self(), "hst-log");
   const auto has_work = [&] { return is_woken_ || is_stopped_; };
   std::unique_lock lock(mutex_);
+  wake_condition_.wait(lock, has_work);
   while (!is_stopped_) {
     is_woken_ = false;
     is_running_ = true;

@@ -8,10 +8,11 @@
 
 namespace hst::storage {
 
-// Its thread starts with the first wake().
+// Its thread starts at once, so that a thread limit cannot fail a later wake(). No step precedes the first
+// wake().
 class ThreadWorker final : public LogWorker {
  public:
-  explicit ThreadWorker(Step step) : step_(std::move(step)) {}
+  explicit ThreadWorker(Step step) : step_(std::move(step)) { start_thread(); }
   ~ThreadWorker() override { stop_steps(); }
 
   void wake() override;

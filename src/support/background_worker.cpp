@@ -5,7 +5,6 @@ namespace hst {
 void BackgroundWorker::post_task(std::function<void()> task) {
   const std::scoped_lock lock{mutex_};
   tasks_.push_back(std::move(task));
-  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run_tasks(stop); });
   condition_.notify_one();
 }
 

@@ -9,7 +9,8 @@
 namespace hst {
 
 // Runs tasks in order on a thread of its own, so that an event loop does not wait for a disk. Thread-safe.
-// The thread starts with the first task, and destruction waits for the last.
+// The thread starts at once, so that a thread limit cannot fail a later task. Destruction waits for the last
+// task.
 class BackgroundWorker {
  public:
   // `task` must not throw.
@@ -21,7 +22,7 @@ class BackgroundWorker {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<std::function<void()>> tasks_;
-  std::jthread thread_;
+  std::jthread thread_{[this](const std::stop_token& stop) { run_tasks(stop); }};
 };
 
 }  // namespace hst
