@@ -53,5 +53,5 @@ transport delivered inside that call, which woke nobody. Fifteen tests had passe
 
 The endpoint no longer waits for its log, but `hst_run_once` was documented to, and a program may act on an order after it returns. Making it
 asynchronous would change that silently. Renaming `log_directory` would stop every server with a log from compiling, although most do not
-depend on it. So the call still waits by default, and `commit_in_background` selects the endpoint's own behavior. Its gain is that a hanging
-sync stops no keepalive or vote; its effect on throughput was not measured.
+depend on it. So the call still waits by default, and `commit_in_background` selects the endpoint's own behavior. Its gain is that the
+call returns while a sync hangs; its effect on throughput was not measured.

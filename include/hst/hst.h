@@ -70,7 +70,9 @@ typedef struct hst_reason {
 // --- Events ---
 
 typedef enum hst_event_type {
-  // More bytes or the end of the stream have arrived. Unread bytes do not repeat it, except after a handoff.
+  // More bytes or the end of the stream have arrived. Unread bytes do not repeat it, except after a handoff
+  // or
+  // after a stall at max_uncommitted_bytes.
   HST_EVENT_READABLE,
   // The send buffer has capacity again after a partial hst_write(), or after hst_request_writable().
   HST_EVENT_WRITABLE,
@@ -190,7 +192,7 @@ typedef struct hst_config {
   size_t max_mtu;
   size_t max_uncommitted_bytes;
 
-  // If true, hst_run_once() never waits for the disk, so keepalives and votes continue while a sync hangs.
+  // If true, hst_run_once() never waits for the disk, so it also returns while a sync hangs.
   // Acknowledgements and written bytes still wait for their records. Leave it false only if the program acts
   // on consumed bytes outside the connection after hst_run_once() returns (journal/language-bindings.md).
   bool commit_in_background;
@@ -265,7 +267,7 @@ hst_status hst_write(hst_endpoint* endpoint, hst_connection connection, const vo
                      size_t* written_size);
 // The number of bytes that hst_write() would accept now.
 size_t hst_get_send_capacity(const hst_endpoint* endpoint, hst_connection connection);
-// Asks for one HST_EVENT_WRITABLE when the saved offset next advances.
+// Asks for one HST_EVENT_WRITABLE when the saved offset advances or the send capacity grows.
 hst_status hst_request_writable(hst_endpoint* endpoint, hst_connection connection);
 
 typedef struct hst_input {

@@ -39,15 +39,38 @@ hst_status hst_endpoint::run_once(std::int64_t timeout_ns) noexcept {
     return report_error(HST_ERROR_INVALID_STATE, "event_callback must not call hst_run_once");
   const hst_status status = call_endpoint([&](Endpoint&) {
     const TimePoint now = timeout_ns > 0 ? read_clock() : TimePoint{};
-    loop_.run_once(timeout_ns < 0 ? kNever : now + std::min(Duration{timeout_ns}, kNever - now));
-    if (!log_ || commits_in_background_ || !log_->has_uncommitted_records()) return;
-    log_->flush_records();
-    loop_.run_once(TimePoint{});  // Sends what has waited for the commit.
-    log_->flush_records();
+    const TimePoint deadline = timeout_ns < 0 ? kNever : now + std::min(Duration{timeout_ns}, kNever - now);
+    const bool has_events = dispatch_deferred_events();
+    loop_.run_once(has_events ? TimePoint{} : deadline);
+    if (log_ && !commits_in_background_) wait_for_commit();
   });
   is_running_ = false;
   if (is_destruction_requested_) delete this;
   return status;
+}
+
+// The loop keeps running, so that a slow sync stops no keepalive or vote.
+void hst_endpoint::wait_for_commit() {
+  is_awaiting_commit_ = true;
+  while (log_->has_uncommitted_records()) {
+    while (log_->has_uncommitted_records()) loop_.run_once(kNever);
+    loop_.run_once(TimePoint{});  // Sends what has waited for the commit.
+  }
+  is_awaiting_commit_ = false;
+}
+
+bool hst_endpoint::dispatch_deferred_events() {
+  const bool has_events = !deferred_events_.empty();
+  while (!deferred_events_.empty()) {
+    const auto [handle, is_readable] = deferred_events_.extract(deferred_events_.begin()).value();
+    if (endpoint_.get_info(handle))
+      dispatch_server_event({handle, is_readable ? Event::Details{Readable{}} : Writable{}});
+  }
+  return has_events;
+}
+
+TimePoint hst_endpoint::get_next_deadline() const {
+  return deferred_events_.empty() ? loop_.get_next_deadline() : TimePoint{};
 }
 
 void hst_endpoint::request_destruction() noexcept {
@@ -70,6 +93,12 @@ Status hst_endpoint::resume_connection(hst_connection connection) {
 }
 
 void hst_endpoint::dispatch_server_event(const Event& event) {
+  // Their callbacks would consume more input, so the wait might never end.
+  const bool is_readable = std::holds_alternative<Readable>(event.details);
+  if (is_awaiting_commit_ && (is_readable || std::holds_alternative<Writable>(event.details))) {
+    deferred_events_.emplace(event.handle, is_readable);
+    return;
+  }
   std::string text_storage;
   call_event_callback(to_c_event(event, text_storage));
 }

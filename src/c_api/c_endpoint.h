@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <memory>
+#include <set>
 #include <unordered_map>
 
 #include "c_api/conversions.h"
@@ -45,6 +46,7 @@ struct hst_endpoint {
   hst::Connector* find_connector(hst_connection connection) const;
   hst::Status resume_connection(hst_connection connection);
 
+  hst::TimePoint get_next_deadline() const;
   const hst::Endpoint& get_endpoint() const { return endpoint_; }
   const hst::EventLoop& get_loop() const { return loop_; }
   const hst::CredentialFiles& get_credential_files() const { return credential_files_; }
@@ -52,6 +54,9 @@ struct hst_endpoint {
 
  private:
   hst::EndpointConfig create_endpoint_config(const hst_config& config);
+  void wait_for_commit();
+  // Returns whether there were any.
+  bool dispatch_deferred_events();
   void dispatch_server_event(const hst::Event& event);
   void dispatch_connector_event(hst::ConnectionHandle id, const hst::ConnectorEvent& event);
   void call_event_callback(const hst_event& event);
@@ -68,11 +73,14 @@ struct hst_endpoint {
   hst::Client client_{endpoint_};
   hst::ClientDriver driver_;
   std::unordered_map<hst::ConnectionHandle, std::unique_ptr<hst::Connector>> connectors_;
+  // The Readable (true) and Writable (false) events that occurred during wait_for_commit().
+  std::set<std::pair<hst::ConnectionHandle, bool>> deferred_events_;
   hst_connection resumed_connection_ = 0;  // By the callback that is running.
   std::string local_address_;
   pid_t process_id_ = getpid();
   hst_status failure_ = HST_OK;
   std::array<char, 512> failure_message_{};
   bool is_running_ = false;
+  bool is_awaiting_commit_ = false;
   bool is_destruction_requested_ = false;
 };

@@ -65,7 +65,7 @@ hst_status hst_run_once(hst_endpoint* endpoint, int64_t timeout_ns) { return end
 int hst_get_descriptor(const hst_endpoint* endpoint) { return endpoint->get_loop().get_descriptor(); }
 
 int64_t hst_get_timeout_ns(const hst_endpoint* endpoint) {
-  const TimePoint deadline = endpoint->get_loop().get_next_deadline();
+  const TimePoint deadline = endpoint->get_next_deadline();
   return deadline == kNever ? -1 : std::max(deadline - read_clock(), Duration{}).count();
 }
 

@@ -1,15 +1,30 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <map>
 
 #include "hst/credentials.h"
 #include "hst/hst.h"
 #include "tests/support/temporary_directory.h"
+
+namespace {
+
+std::atomic<bool> is_disk_hung = false;
+
+}  // namespace
+
+// Replaces the C library's function.
+extern "C" int fdatasync(int descriptor) {
+  is_disk_hung.wait(true);
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
 
 namespace hst {
 namespace {
@@ -289,6 +304,34 @@ TEST_F(CApiTest, ABackgroundCommitReleasesTheReply) {
   run_until([&] { return client.peek_text() == "reply"; });
   client.write_text("three");
   EXPECT_THAT(restart_source(), testing::Pair(6, 6));
+}
+
+TEST_F(CApiTest, AServerThatWaitsForAHungSyncAnswersAndDefersItsInput) {
+  const hst_connection server_connection = source.connection;
+  const hst_connection client_connection = client.connection;
+  is_disk_hung = true;
+  EXPECT_EQ(source.consume_bytes(6), HST_OK);
+  source.last_events.clear();
+  client.last_events.clear();
+  auto server_run = std::async(std::launch::async, hst_run_once, source.endpoint, 0);
+  const auto wait_for_handshake = [&] {
+    hst_connection connection = 0;
+    EXPECT_EQ(hst_connect(client.endpoint, source.address.c_str(), "source", &connection), HST_OK);
+    const auto deadline = std::chrono::steady_clock::now() + 20s;
+    while (!client.last_events.contains(HST_EVENT_CONNECTED) && std::chrono::steady_clock::now() < deadline)
+      hst_run_once(client.endpoint, 1'000'000);
+    EXPECT_EQ(client.last_events.erase(HST_EVENT_CONNECTED), 1);
+  };
+  wait_for_handshake();
+  client.connection = client_connection;
+  client.write_text("three");
+  wait_for_handshake();
+  EXPECT_EQ(server_run.wait_for(0s), std::future_status::timeout);
+  is_disk_hung = false;
+  is_disk_hung.notify_all();
+  EXPECT_EQ(server_run.get(), HST_OK);
+  EXPECT_FALSE(source.last_events.contains(HST_EVENT_READABLE));
+  EXPECT_EQ(wait_for_event(source, HST_EVENT_READABLE).fields.connection, server_connection);
 }
 
 TEST_F(CApiTest, TheFinalOffsetIncludesBytesWhoseAcknowledgementWasNotReceived) {
