@@ -6,6 +6,7 @@ import dataclasses
 import os
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from . import _native
@@ -13,6 +14,7 @@ from ._errors import ConnectionFailedError
 from ._transport import ConnectionStarter, ResumeCallback, Transport
 
 _MAX_TIMEOUT = 30 * 24 * 3600
+_LOOKUP_POLL_INTERVAL = 0.05  # Seconds.
 _ATTEMPT_INTERVAL = 0.5  # Seconds until the handshake with a host's next address starts, as in log_on().
 
 
@@ -167,7 +169,17 @@ async def resolve_addresses(host: str, port: int) -> list[str]:
     try:  # As for TCP, a numeric address needs no executor thread.
         results = socket.getaddrinfo(host, None, type=socket.SOCK_DGRAM, flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
-        results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_DGRAM)
+        executor = ThreadPoolExecutor(max_workers=1)
+        lookup = asyncio.wrap_future(executor.submit(socket.getaddrinfo, host, None, type=socket.SOCK_DGRAM))
+        executor.shutdown(wait=False)
+        try:
+            # No thread can wake this loop once a child of fork() has closed its copy. That would also block
+            # the shutdown of the loop's default executor.
+            while not lookup.done():
+                await asyncio.wait([lookup], timeout=_LOOKUP_POLL_INTERVAL)
+        finally:
+            lookup.cancel()
+        results = lookup.result()
     if len(results) > 1:
         results.sort(key=lambda result: (not _has_route(result[0], result[4]), result[0] != socket.AF_INET))
     hosts = (

@@ -1,10 +1,11 @@
 """Resumes after a gateway is killed and its disk is deleted."""
 
 import asyncio
+from unittest import mock
 
 import hst
 from cluster import ClusterTestCase
-from hst import venue
+from hst import _transport, venue
 
 
 class ResumeTest(ClusterTestCase):
@@ -56,6 +57,16 @@ class ResumeTest(ClusterTestCase):
         writer.close()
         await writer.wait_closed()
         self.assertEqual([interruption.final_offset for interruption in interruptions], [0])
+        self.assertEqual(await self.run_command("log", "--raw"), b"order")
+
+    async def test_a_close_succeeds_if_the_connection_had_ended_at_the_logon_reply(self) -> None:
+        await self.start_cluster("--application", "echo")
+        # The library has no information about a connection whose logon reply arrived with a failure.
+        with mock.patch.object(_transport.Transport, "_get_info", return_value=None):
+            _, writer = await hst.log_on(self.addresses, self.config, self.token, initial_offset=1000)
+        writer.write(b"order")
+        writer.close()
+        await writer.wait_closed()
         self.assertEqual(await self.run_command("log", "--raw"), b"order")
 
     async def test_a_declined_resume_fails_with_the_final_offset(self) -> None:
