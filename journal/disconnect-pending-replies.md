@@ -8,6 +8,6 @@
 
 **Fix.** A disconnect stops input, timers and other writers, and runs that handler until the session stops requesting it.
 
-**Cost.** A session that always requests it is closed after `liveness_timeout`. A move or a resume during the wait ends it early.
+**Cost.** A session that always requests it is closed after `liveness_timeout`.
 
 **Test.** `DisconnectWaitsForPendingReplies`.

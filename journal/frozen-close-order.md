@@ -6,8 +6,8 @@
 
 **Cause.** The session passed its close to the endpoint ahead of its queue. The endpoint kept only one deferred request.
 
-**Fix.** A close behind queued bytes waits with them, and is discarded with them if the session leaves. The endpoint keeps a finish that precedes a close, and so does a session.
+**Fix.** A close behind queued bytes waits with them. The endpoint keeps a finish that precedes a close.
 
-**Cost.** None. An operator's disconnect of a frozen session is still passed on at once, because it must not be discarded. A crash or a failed peer link can still lose a call that returned `kFrozen`.
+**Cost.** The first version discarded such a close if the session left: [frozen-close-discarded.md](frozen-close-discarded.md).
 
-**Test.** `CloseOfAFrozenSessionThatStaysFollowsItsOutput`, `CloseOfAFrozenSessionThatLeavesIsDiscardedWithItsOutput` and `FinishOfAFrozenConnectionPrecedesItsClose`.
+**Test.** `CloseOfAFrozenSessionThatStaysFollowsItsOutput` and `FinishOfAFrozenConnectionPrecedesItsClose`.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix that withholds bytes which a resume sends applied to every failure.
 
-**Fix.** After `kTimedOut` the bytes are returned, as in the release. A client can still resume after that cause, which is a known issue.
+**Fix.** After `kTimedOut` the bytes are returned, as in the release.
 
 **Test.** `SessionFailureTest.ResumableSessionThatTimesOutReturnsItsQueuedOutput`.

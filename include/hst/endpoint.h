@@ -174,6 +174,9 @@ class Endpoint {
   // With a replicated store, records that a session of `account` starts, and later that it has ended,
   // wherever that happens. Call it at most once for a connection. It needs EndpointConfig::account_reader.
   Status start_session(ConnectionHandle handle, std::string_view account);
+  // After close(): records the end in the open batch, instead of when the written bytes are saved, so that no
+  // resume follows that batch. Returns kClosed if the connection has ended with another cause.
+  Status end_session(ConnectionHandle handle);
 
   // --- Resumable state ---
 
@@ -183,6 +186,8 @@ class Endpoint {
   // Records how the state differs from the last checkpoint and the changes since; empty if it does not. The
   // state of HandoffActivated is the first checkpoint, and that of Accepted is empty.
   Status record_change(ConnectionHandle handle, ByteView change);
+  // Like record_change(), after freeze(). The target does not get `change`; a resume from this server does.
+  Status record_frozen_change(ConnectionHandle handle, ByteView change);
   // Whether the changes have outgrown their checkpoint. A checkpoint at that time costs O(1) per change.
   bool is_checkpoint_due(ConnectionHandle handle) const;
 

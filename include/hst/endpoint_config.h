@@ -70,7 +70,8 @@ struct EndpointConfig {
   // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.
   std::size_t send_buffer_size = std::size_t{16} << 20;
   std::size_t receive_buffer_size = std::size_t{16} << 20;
-  // Server: a lower receive_buffer_size for connections that arrive by neither a handoff nor a resume.
+  // Server: a lower receive_buffer_size for connections that arrive by a handshake, or resume without a
+  // state.
   std::size_t max_accepted_receive_buffer_size = SIZE_MAX;
   // While all buffers together exceed this size, only one of each direction at a time grows beyond 64 KiB.
   std::size_t max_buffered_bytes = std::size_t{1} << 30;
@@ -99,6 +100,10 @@ struct EndpointConfig {
   // Server: the account in an application state that the validator has accepted. A connection that arrives
   // with an account continues the session that Endpoint::start_session() has started.
   std::function<std::string(ByteView application_state)> account_reader;
+  // Server: a close() of a frozen connection, here or at an earlier owner, has reached its owner. If the
+  // result is true, the application calls close() again after its queued output. By default the close applies
+  // at once.
+  std::function<bool(ConnectionHandle, const Reason&)> deferred_close_handler;
   // Whether the server with this certificate name may have a peer link. By default all may.
   std::function<bool(const std::string& name)> peer_filter;
   // Server: the address that a client is told in place of another server's `public_address`, such as one in

@@ -90,8 +90,9 @@ enum class CloseCause : std::uint8_t {
 };
 
 // The handle is invalid from here on. The event waits until every consumed byte is committed and, with
-// deferred acknowledgement, acknowledged. For a resumable connection, kTimedOut waits until the log group has
-// confirmed that the client did not resume elsewhere.
+// deferred acknowledgement, acknowledged. With a replicated store, kTimedOut waits until the log group has
+// confirmed that it has not fenced the connection. ReplicatedLog::get_resume_status() tells if a resume can
+// follow.
 struct Closed {
   CloseCause cause;
   std::string reason;

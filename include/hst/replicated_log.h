@@ -106,6 +106,13 @@ struct ReplicationStatus {
 // holder.
 std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& statuses);
 
+// Of an ownership that its owner has ended without ending its session.
+enum class ResumeStatus : std::uint8_t {
+  kPossible,
+  kFenced,   // The client has asked for its final offset, and may have resumed.
+  kExpired,  // It has not resumed, and never will.
+};
+
 // Performs no I/O itself: it uses the Endpoint's peer links and the LogFileSystem's workers, and takes its
 // randomness from the LogFileSystem. Not thread-safe.
 class ReplicatedLog final : public ReplicatedStore {
@@ -149,6 +156,8 @@ class ReplicatedLog final : public ReplicatedStore {
 
   // The newest generation of `log` that this node knows of: zero if none, and UINT64_MAX after its seal.
   std::uint64_t get_newest_generation(Incarnation log) const;
+  // For a resumable ownership of this incarnation, after its Closed event.
+  ResumeStatus get_resume_status(ConnectionId connection, Epoch epoch) const;
   ReplicationStatus get_status() const;
   AccountStore& get_account_store();
   // As in DeliveryLog.

@@ -54,7 +54,8 @@ class Session {
   // calls finish(), or close() if there is such a message. It runs again after each activation.
   virtual void handle_end_of_input(ByteView unread_input);
   virtual void handle_timer(std::uint64_t /*timer_key*/) {}
-  // Follows request_writable(), once get_send_capacity() is not zero.
+  // Follows request_writable(), once get_send_capacity() is not zero, on whichever node then owns the
+  // session.
   virtual void handle_writable() {}
   // Returns written bytes that no node will send. The default logs an error.
   virtual void handle_undelivered_output(ByteView output);
@@ -74,7 +75,7 @@ class Session {
   void request_writable();
   // Ends the outgoing direction after the written bytes.
   void finish();
-  // Reads no further input, and ends the connection after the written bytes.
+  // Reads no further input, and ends the connection after the written bytes, on whichever node then owns it.
   void close(const Reason& reason = {});
 
   // Calls handle_timer(timer_key) once, no sooner than after `delay`, on whichever node then owns the

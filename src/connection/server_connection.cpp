@@ -94,6 +94,8 @@ void ServerConnection::advance_state(ResumeAcceptor& acceptor) {
     end_connection(refusal->is_permanent ? CloseCause::kClosedLocally : CloseCause::kNeverActivated,
                    Reason(refusal->reason));
   } else if (std::optional<ResumeAcceptor::Activation> activation = acceptor.take_activation()) {
+    if (activation->state.application_state.empty())
+      stream_.get_receive_buffer().limit_capacity(context_.config.max_accepted_receive_buffer_size);
     activate(activation->predecessor, activation->state, activation->has_session_ended);
     welcome_timer_.start();
     emit_event(std::move(activation->state));
@@ -172,9 +174,9 @@ CloseCause ServerConnection::handle_end(CloseCause cause) {
     }
   }
   state_ = Ended{get_access(), is_announced, std::move(successor)};
-  if (cause == CloseCause::kTimedOut && is_resumable()) {
-    // The silence may be this server's own pause or partition. If the client has resumed elsewhere, the log
-    // has a fence before this record.
+  if (cause == CloseCause::kTimedOut && ownership_recorder_) {
+    // The silence may be this server's own pause or partition. If the client has given up, the log has a
+    // fence or a seal before this record.
     std::exchange(ownership_recorder_, {})->record_end(cause);
     hold_output();
     std::get<Ended>(state_).end_batch = last_batch_;
@@ -206,9 +208,13 @@ Status ServerConnection::apply_end_request(const EndRequestMessage& request, boo
       source != nullptr && source->is_frozen() &&
       (source->get_state() != SourceHandoff::kReleased || has_queued_ownership_event());
   if (!is_outcome_awaited) {
+    is_deferred |= has_queued_ownership_event();
+    const auto& handler = context_.config.deferred_close_handler;
+    if (is_deferred && request.kind == EndKind::kClose && check_owner() == Status::kOk && !close_state_ &&
+        handler && handler(handle_, request.reason))
+      return Status::kOk;
     // An application that does not know that it is the owner would not record its state after this FIN.
-    const bool keeps_state = (is_deferred || has_queued_ownership_event()) && ownership_recorder_ &&
-                             ownership_recorder_->is_state_current();
+    const bool keeps_state = is_deferred && ownership_recorder_ && ownership_recorder_->is_state_current();
     const Status status = Connection::request_end(request);
     if (keeps_state && !ownership_recorder_->is_state_current())
       ownership_recorder_->record_unchanged_state();
@@ -389,6 +395,16 @@ Status ServerConnection::start_session(std::string_view account) {
   return Status::kOk;
 }
 
+Status ServerConnection::end_session() {
+  if (!close_state_) return Status::kInvalidState;
+  if (close_state_->get_cause() != CloseCause::kClosedLocally) return Status::kClosed;
+  if (ownership_recorder_ && !is_closed()) {
+    std::exchange(ownership_recorder_, {})
+        ->record_end(CloseCause::kClosedLocally, close_state_->get_reason().code);
+  }
+  return Status::kOk;
+}
+
 Status ServerConnection::record_checkpoint(ByteView application_state) {
   if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
   if (application_state.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
@@ -397,7 +413,16 @@ Status ServerConnection::record_checkpoint(ByteView application_state) {
 }
 
 Status ServerConnection::record_change(ByteView change) {
-  if (const Status status = check_owner(); status != Status::kOk || !is_resumable()) return status;
+  const Status status = check_owner();
+  return status == Status::kOk ? append_change(change) : status;
+}
+
+Status ServerConnection::record_frozen_change(ByteView change) {
+  return has_ended() ? Status::kClosed : append_change(change);
+}
+
+Status ServerConnection::append_change(ByteView change) {
+  if (!is_resumable()) return Status::kOk;
   if (change.size() > context_.config.max_application_state_size) return Status::kInvalidArgument;
   if (!ownership_recorder_->accepts_change(context_.config.state_version)) return Status::kInvalidState;
   ownership_recorder_->record_change(context_.config.state_version, change);

@@ -50,8 +50,10 @@ class ServerConnection final : public Connection {
   void handle_log_fence(const DeliveryAnswer& answer);
   // See Endpoint.
   Status start_session(std::string_view account);
+  Status end_session();
   Status record_checkpoint(ByteView application_state);
   Status record_change(ByteView change);
+  Status record_frozen_change(ByteView change);
   bool is_checkpoint_due() const {
     return ownership_recorder_ && ownership_recorder_->is_checkpoint_due(context_.config.state_version);
   }
@@ -121,6 +123,7 @@ class ServerConnection final : public Connection {
                 bool has_session_ended = false);
   // The source may forget the connection once it has this confirmation.
   void confirm_activation();
+  Status append_change(ByteView change);
   void hold_output();
   Recorder::HeldOutput get_held_output() const;
   bool should_request_early_vote() const;

@@ -167,12 +167,20 @@ Status Endpoint::start_session(ConnectionHandle handle, std::string_view account
   return implementation_->call_server(handle, &ServerConnection::start_session, account);
 }
 
+Status Endpoint::end_session(ConnectionHandle handle) {
+  return implementation_->call_server(handle, &ServerConnection::end_session);
+}
+
 Status Endpoint::record_checkpoint(ConnectionHandle handle, ByteView application_state) {
   return implementation_->call_server(handle, &ServerConnection::record_checkpoint, application_state);
 }
 
 Status Endpoint::record_change(ConnectionHandle handle, ByteView change) {
   return implementation_->call_server(handle, &ServerConnection::record_change, change);
+}
+
+Status Endpoint::record_frozen_change(ConnectionHandle handle, ByteView change) {
+  return implementation_->call_server(handle, &ServerConnection::record_frozen_change, change);
 }
 
 bool Endpoint::is_checkpoint_due(ConnectionHandle handle) const {

@@ -327,6 +327,15 @@ std::uint64_t ReplicatedLog::get_newest_generation(Incarnation log) const {
   return implementation_->registry.get_newest_generation(log);
 }
 
+ResumeStatus ReplicatedLog::get_resume_status(ConnectionId connection, Epoch epoch) const {
+  const HeldLog* log = implementation_->owner.find_log();
+  if (log == nullptr) return ResumeStatus::kFenced;
+  // A fence keeps the state, and voids a later end.
+  const OwnershipRow* row = log->get_table().find_row({connection, epoch});
+  if (row == nullptr || !row->state) return ResumeStatus::kExpired;
+  return log->get_table().is_fenced({connection, epoch}) ? ResumeStatus::kFenced : ResumeStatus::kPossible;
+}
+
 ReplicationStatus ReplicatedLog::get_status() const {
   const Implementation& self = *implementation_;
   ReplicationStatus status;

@@ -31,7 +31,8 @@ bool has_unhandled_input(const SessionHost& session, Endpoint& endpoint) {
 }
 
 bool needs_account(const SessionHost& session) {
-  return session.is_owned() && session.session && !session.state.close_reason;
+  return session.is_owned() && session.session &&
+         (!session.state.close_reason || (session.state.has_pending_replies && session.state.needs_writable));
 }
 
 }  // namespace
@@ -57,6 +58,12 @@ Account* AccountKeeper::find_account(std::string_view account) {
   if (context_.can_commit()) return entry->second.host->find_account();
   hidden_accounts_.insert(entry->first);
   return nullptr;
+}
+
+AccountHost* AccountKeeper::find_host(std::string_view account) const {
+  const auto entry = accounts_.find(account);
+  return entry == accounts_.end() || entry->second.host->find_account() == nullptr ? nullptr
+                                                                                   : entry->second.host.get();
 }
 
 // The application may have dropped a message, which it requests again only at an activation.

@@ -27,6 +27,8 @@ class AccountKeeper {
   }
   // Null unless is_owner(). Account::handle_activation() follows each null result, here or on another node.
   Account* find_account(std::string_view account);
+  // For a session that has left the SessionTable. Null unless this node has the account's state.
+  AccountHost* find_host(std::string_view account) const;
   std::size_t get_count() const;
   // Whether this node has an account, and another gateway may take it.
   bool can_move_accounts() const;

@@ -33,7 +33,16 @@ class Disconnector {
     if (context_.directory.is_account_revoked(host.state.account)) close_host(host, get_revocation_reason());
   }
 
+  // The EndpointConfig::deferred_close_handler, for an operator's close and for a session's own.
+  bool handle_deferred_close(ConnectionHandle handle, const Reason& reason) const {
+    SessionHost* host = context_.sessions.find_host(handle);
+    if (host == nullptr || !host->session || host->phase == SessionPhase::kClosing) return false;
+    if (!host->state.close_reason) runner_.set_close_reason(*host, reason, is_disconnect(reason));
+    return true;
+  }
+
   void handle_activation(SessionHost& host) const {
+    host.state.has_pending_replies = host.state.close_reason && is_disconnect(*host.state.close_reason);
     check_revocation(host);
     const auto accounts = std::move(host.disconnected_accounts);
     if (accounts && std::ranges::count(*accounts, host.state.account) > 0)
@@ -43,6 +52,11 @@ class Disconnector {
  private:
   static Reason get_disconnect_reason() {
     return {ReasonCode::kUnauthorized, "an operator disconnected the account"};
+  }
+
+  // Between nodes, only its reason distinguishes a disconnect from Session::close().
+  static bool is_disconnect(const Reason& reason) {
+    return reason.text == get_disconnect_reason().text || reason.text == get_revocation_reason().text;
   }
 
   bool close_host(SessionHost& host, const Reason& reason) const {

@@ -144,6 +144,7 @@ void EventRouter::serve_host(SessionHost& host) const {
 }
 
 void EventRouter::handle_activation(SessionHost& host) const {
+  timed_out_sessions.handle_activation(host.connection_id);
   if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
   if (host.state.account.empty()) return admission.wait_for_logon(host, {});
   if (host.session && host.state.logon &&
@@ -198,13 +199,15 @@ void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   log_connection_end(host, closed);
   ++context.metrics.closes_by_cause[to_string(closed.cause)];
   host.phase = SessionPhase::kClosing;
-  runner.end_session(host, /*was_frozen=*/false, {closed.cause});
+  const bool may_resume = closed.cause == CloseCause::kTimedOut && host.changes != nullptr;
+  if (!may_resume) runner.end_session(host, /*was_frozen=*/false, {closed.cause});
   admission.handle_close(host);
   const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
   context.accounts.handle_close(host);
-  context.sessions.remove_host(host);
+  std::unique_ptr<SessionHost> removed_host = context.sessions.remove_host(host);
+  if (may_resume) timed_out_sessions.add_session(std::move(removed_host));
 }
 
 }  // namespace hst::server

@@ -4,6 +4,7 @@
 #include "server/control_service.h"
 #include "server/placement_reconciler.h"
 #include "server/session_runner.h"
+#include "server/timed_out_sessions.h"
 
 namespace hst::server {
 
@@ -22,6 +23,7 @@ struct EventRouter {
   PlacementReconciler& reconciler;
   ControlService& control;
   const Disconnector& disconnector;
+  TimedOutSessions& timed_out_sessions;
 
  private:
   SessionHost& add_host(ConnectionHandle handle, SessionPhase phase) const;

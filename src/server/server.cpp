@@ -62,6 +62,9 @@ class Server::Implementation {
     result.state_validator = [this](ConnectionHandle handle, const HandoffActivated& activated) {
       return router.validate_state(handle, activated);
     };
+    result.deferred_close_handler = [this](ConnectionHandle handle, const Reason& reason) {
+      return disconnector.handle_deferred_close(handle, reason);
+    };
     result.account_reader = server::decode_session_account;
     result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
     result.public_address_selector = std::bind_front(&Directory::select_public_address, &directory);
@@ -97,9 +100,10 @@ class Server::Implementation {
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
-  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
-  const server::EventRouter router{context, runner,     targets, scheduler,   admission,
-                                   drainer, reconciler, control, disconnector};
+  server::TimedOutSessions timed_out_sessions{context, runner};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner, timed_out_sessions};
+  const server::EventRouter router{context, runner,     targets, scheduler,    admission,
+                                   drainer, reconciler, control, disconnector, timed_out_sessions};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {

@@ -1,6 +1,6 @@
 // A Session's calls change only its SessionHost. The SessionRunner passes the result to the Endpoint at the
 // end of a turn, together with the record of the state. So the calls on a frozen session take effect together
-// if it stays, and not at all if it leaves.
+// if it stays. If it leaves, only close() does.
 #include "hst/session.h"
 
 #include "server/account_host.h"
@@ -51,7 +51,7 @@ WriteStatus Session::write(ByteView data) {
 std::size_t Session::get_send_capacity() const { return get_host().runner->get_send_capacity(*host_); }
 
 void Session::request_writable() {
-  get_host().flags.needs_writable = true;
+  get_host().state.needs_writable = true;
   mark_state_changed();
 }
 

@@ -44,7 +44,6 @@ class SessionHost {
     bool is_input_paused = false;
     bool is_input_ended = false;  // handle_end_of_input() has run.
     bool needs_input = false;     // The last turn left no complete message and no output.
-    bool needs_writable = false;
     bool has_unrecorded_changes = false;
     bool needs_checkpoint = false;  // A change cannot describe what happened.
     bool awaits_account = false;    // No handler runs until this node owns the account.

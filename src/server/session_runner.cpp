@@ -108,7 +108,7 @@ void SessionRunner::call_final_handler(SessionHost& host, const std::function<vo
   handler();
 } catch (...) {
   log_session_problem(context_, host, "session handler failed", describe_current_exception());
-  if (host.account != nullptr) context_.accounts.reload_account(host.state.account);
+  if (std::exchange(host.account, nullptr) != nullptr) context_.accounts.reload_account(host.state.account);
 }
 
 std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
@@ -118,25 +118,30 @@ std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
 }
 
 void SessionRunner::request_close(SessionHost& host, const Reason& reason) {
-  host.state.has_pending_replies = false;
-  if (host.state.close_reason) return;
-  host.state.close_reason = std::make_unique<Reason>(reason);
-  // The state has left without the reason. The Endpoint can pass it on, but only ahead of queued output.
-  if (host.phase == SessionPhase::kFrozen && host.state.output.is_empty()) {
-    if (host.state.is_finished) context_.endpoint.finish(host.handle);
-    context_.endpoint.close(host.handle, reason);
-  }
-  host.flags.needs_checkpoint = true;
-  context_.timers.cancel_timer(host.timer);
-  mark_changed(host);
+  host.state.needs_writable = false;
+  start_close(host, reason, /*has_pending_replies=*/false);
 }
 
-void SessionRunner::request_disconnect(SessionHost& host, const Reason& reason) {
-  if (host.state.close_reason) return;
-  request_close(host, reason);
-  host.state.has_pending_replies = host.phase == SessionPhase::kActive;
-  // Unlike the session's own close, this one must not be discarded if the session leaves.
-  if (host.phase == SessionPhase::kFrozen) context_.endpoint.close(host.handle, reason);
+void SessionRunner::start_close(SessionHost& host, const Reason& reason, bool has_pending_replies) {
+  if (host.state.close_reason) {
+    if (std::exchange(host.state.has_pending_replies, false)) mark_changed(host);
+    return;
+  }
+  set_close_reason(host, reason, has_pending_replies);
+  if (host.phase != SessionPhase::kFrozen) return;
+  // The state has left without the reason. The Endpoint passes it to the owner's deferred_close_handler.
+  context_.endpoint.record_frozen_change(host.handle, encode_close_change(reason));
+  context_.endpoint.close(host.handle, reason);
+  // Only this node can send the held bytes ahead of the close.
+  if (host.state.output.get_size() > host.complete_output_size) context_.endpoint.cancel_handoff(host.handle);
+}
+
+void SessionRunner::set_close_reason(SessionHost& host, const Reason& reason, bool has_pending_replies) {
+  host.state.close_reason = std::make_unique<Reason>(reason);
+  host.state.has_pending_replies = has_pending_replies;
+  host.flags.needs_checkpoint = true;
+  context_.timers.cancel_timer(host.timer);
+  if (host.phase != SessionPhase::kOffered) mark_changed(host);
 }
 
 void SessionRunner::replace_record(const SessionHost& host, ByteView record) {
@@ -198,9 +203,9 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
     host.session->cancel_timer(key);
     host.session->handle_timer(key);
   }
-  if ((prepare_next_handler() || state.has_pending_replies) && host.flags.needs_writable &&
+  if ((prepare_next_handler() || state.has_pending_replies) && host.state.needs_writable &&
       get_send_capacity(host) > 0) {
-    host.flags.needs_writable = false;
+    host.state.needs_writable = false;
     mark_changed(host);
     host.session->handle_writable();
   }
@@ -266,9 +271,9 @@ void SessionRunner::record_state(SessionHost& host) try {
   } else {
     if (dynamic_cast<IncrementalSession*>(host.session.get()) == nullptr)
       host.changes->add_application_state(save_application_state(context_, host));
-    status = endpoint.record_change(host.handle, host.changes->finish_change(host.state.output));
+    status = endpoint.record_change(host.handle, host.changes->finish_change(host.state));
   }
-  host.changes->reset_changes(host.state.output);
+  host.changes->reset_changes(host.state);
   if (status == Status::kInvalidArgument)
     throw Error(ErrorKind::kInvalidArgument, "the state exceeds max_application_state_size");
 } catch (...) {
@@ -290,10 +295,9 @@ void SessionRunner::continue_close(SessionHost& host) {
     context_.timers.cancel_timer(host.timer);
     context_.endpoint.close(host.handle, reason);
   };
-  host.state.has_pending_replies &=
-      host.flags.needs_writable && !host.flags.awaits_account && !host.state.is_finished;
-  if (host.state.output.is_empty()) {
-    if (!host.state.has_pending_replies) return close_connection();
+  host.state.has_pending_replies &= host.state.needs_writable && !host.state.is_finished;
+  if (host.state.output.is_empty() && !host.state.has_pending_replies) return close_connection();
+  if (host.state.output.is_empty() && !host.flags.awaits_account) {
     if (context_.endpoint.get_send_capacity(host.handle) > 0) {
       queue_runnable(host);
     } else {
@@ -308,14 +312,14 @@ void SessionRunner::continue_close(SessionHost& host) {
 // If output is queued, the Endpoint's Writable event starts the next turn.
 void SessionRunner::schedule_next_turn(SessionHost& host, End end) {
   const bool has_output = !host.state.output.is_empty();
-  host.flags.needs_input = end == End::kNeedsInput && !has_output && !host.flags.needs_writable;
+  host.flags.needs_input = end == End::kNeedsInput && !has_output && !host.state.needs_writable;
   if (end == End::kOrderLimit) {
     if (!std::exchange(host.flags.is_throttled, true)) throttled_.push_back(host.handle);
     schedule_throttled_turns();
   }
-  if (!has_output && (end == End::kTurnLimit || (host.flags.needs_writable && get_send_capacity(host) > 0))) {
+  if (!has_output && (end == End::kTurnLimit || (host.state.needs_writable && get_send_capacity(host) > 0))) {
     queue_runnable(host);
-  } else if (host.flags.needs_writable) {
+  } else if (host.state.needs_writable) {
     context_.endpoint.request_writable(host.handle);
   }
   if (const TimePoint deadline = host.state.timers.get_next_deadline(); deadline < host.timer.deadline) {

@@ -31,7 +31,12 @@ class SessionRunner {
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
   void end_session(SessionHost& host, bool was_frozen, const SessionEnd& end);
   // Stops the input, and closes the connection once the session no longer waits for handle_writable().
-  void request_disconnect(SessionHost& host, const Reason& reason);
+  // Requires that it has no close_reason.
+  void request_disconnect(SessionHost& host, const Reason& reason) {
+    start_close(host, reason, /*has_pending_replies=*/true);
+  }
+  // The session's next turn on this node starts to close the connection. It does not call the Endpoint.
+  void set_close_reason(SessionHost& host, const Reason& reason, bool has_pending_replies);
 
   // For Session.
   void mark_changed(SessionHost& host) {
@@ -61,6 +66,7 @@ class SessionRunner {
   void flush_output(SessionHost& host);
   void record_state(SessionHost& host);
   void call_final_handler(SessionHost& host, const std::function<void()>& handler);
+  void start_close(SessionHost& host, const Reason& reason, bool has_pending_replies);
   void continue_close(SessionHost& host);
   void schedule_next_turn(SessionHost& host, End end);
   void schedule_throttled_turns();

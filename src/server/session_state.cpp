@@ -24,6 +24,17 @@ enum class Item : std::uint8_t {
   kApplicationChange,
 };
 
+// An empty kOutputRemoval sets the request and an empty kOutput clears it. Earlier releases write neither and
+// ignore both, whereas they would refuse a new item type.
+void write_writable_request(StateWriter& writer, bool needs_writable) {
+  if (needs_writable) return writer.write_fields(Item::kOutputRemoval, std::uint64_t{0});
+  writer.write_fields(Item::kOutput, ByteView{});
+}
+
+void write_close(StateWriter& writer, const Reason& reason) {
+  writer.write_fields(Item::kClose, reason.code, reason.text, reason.retry_delay);
+}
+
 void remove_output(OutputQueue& output, std::uint64_t size) {
   if (size > output.get_size())
     throw_invalid_input("the state removes {} bytes from {} bytes of output", size, output.get_size());
@@ -47,10 +58,16 @@ void read_item(StateReader& reader, TimePoint now, DecodedState& decoded) {
       Reason& reason = *(state.close_reason = std::make_unique<Reason>());
       return reader.read_fields(reason.code, reason.text, reason.retry_delay);
     }
-    case Item::kOutput:
-      return state.output.append_bytes(reader.read_field<ByteView>());
-    case Item::kOutputRemoval:
-      return remove_output(state.output, reader.read_field<std::uint64_t>());
+    case Item::kOutput: {
+      const auto output = reader.read_field<ByteView>();
+      if (output.empty()) state.needs_writable = false;
+      return state.output.append_bytes(output);
+    }
+    case Item::kOutputRemoval: {
+      const auto size = reader.read_field<std::uint64_t>();
+      if (size == 0) state.needs_writable = true;
+      return remove_output(state.output, size);
+    }
     case Item::kTimer: {
       const auto key = reader.read_field<std::uint64_t>();
       return state.timers.set_timer(key, now, reader.read_field<Duration>());
@@ -75,12 +92,19 @@ Bytes encode_session_state(const SessionState& state, ByteView application_state
   if (state.logon) writer.write_fields(Item::kLogon, state.logon->parameters, state.logon->attributes);
   if (state.is_pinned) writer.write_fields(Item::kPin);
   if (state.is_finished) writer.write_fields(Item::kFinish);
-  if (const auto& reason = state.close_reason)
-    writer.write_fields(Item::kClose, reason->code, reason->text, reason->retry_delay);
+  if (state.needs_writable) write_writable_request(writer, true);
+  if (state.close_reason) write_close(writer, *state.close_reason);
   if (!state.output.is_empty()) writer.write_fields(Item::kOutput, state.output.get_bytes());
   for (const auto& [key, deadline] : state.timers.get_deadlines())
     writer.write_fields(Item::kTimer, key, deadline - now);
   return output;
+}
+
+Bytes encode_close_change(const Reason& reason) {
+  Bytes change;
+  StateWriter writer(change);
+  write_close(writer, reason);
+  return change;
 }
 
 DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now) {
@@ -125,18 +149,22 @@ void ChangeEncoder::add_output_removal(std::size_t size) {
   recorded_output_size_ -= recorded_size;
 }
 
-ByteView ChangeEncoder::finish_change(const OutputQueue& output) {
-  const ByteView new_output = output.get_bytes().subspan(recorded_output_size_);
-  if (!new_output.empty()) StateWriter(change_).write_fields(Item::kOutput, new_output);
+ByteView ChangeEncoder::finish_change(const SessionState& state) {
+  StateWriter writer(change_);
+  const ByteView new_output = state.output.get_bytes().subspan(recorded_output_size_);
+  if (!new_output.empty()) writer.write_fields(Item::kOutput, new_output);
+  if (state.needs_writable != has_recorded_writable_request_)
+    write_writable_request(writer, state.needs_writable);
   return change_;
 }
 
-void ChangeEncoder::reset_changes(const OutputQueue& output) {
+void ChangeEncoder::reset_changes(const SessionState& state) {
   // A buffer of this size serves ordinary orders without allocation, and is small beside an idle connection.
   constexpr std::size_t kMaxRetainedSize = 256;
   change_.clear();
   if (change_.capacity() > kMaxRetainedSize) change_.shrink_to_fit();
-  recorded_output_size_ = output.get_size();
+  recorded_output_size_ = state.output.get_size();
+  has_recorded_writable_request_ = state.needs_writable;
 }
 
 }  // namespace hst::server

@@ -19,10 +19,12 @@ struct SessionState {
   std::unique_ptr<Logon> logon;          // Until a gateway has answered it.
   bool is_pinned = false;                // A deliberate move took it away from its account's gateway.
   bool is_finished = false;              // The stream ends after `output`.
+  bool needs_writable = false;           // handle_writable() has yet to follow request_writable().
   std::unique_ptr<Reason> close_reason;  // The connection closes after `output`.
   OutputQueue output;
   SessionTimers timers;
-  // `close_reason` also waits for what handle_writable() has yet to write. It is not encoded.
+  // `close_reason` also waits for what handle_writable() has yet to write. A new owner infers it from the
+  // reason.
   bool has_pending_replies = false;
   std::uint32_t send_capacity_at_freeze = 0;  // Not encoded.
 };
@@ -36,6 +38,8 @@ struct DecodedState {
 
 // Timers are encoded as the time that remains at `now`, because nodes share no clock.
 Bytes encode_session_state(const SessionState& state, ByteView application_state, TimePoint now);
+// A change that sets `close_reason`.
+Bytes encode_close_change(const Reason& reason);
 // Applies the Server's own changes to the checkpoint. Throws Error if either is malformed.
 DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now);
 
@@ -54,13 +58,14 @@ class ChangeEncoder {
 
   std::size_t get_recorded_output_size() const { return recorded_output_size_; }
   // Completes the change. The result is valid until reset_changes().
-  ByteView finish_change(const OutputQueue& output);
-  // The log now holds the current state, with `output`.
-  void reset_changes(const OutputQueue& output);
+  ByteView finish_change(const SessionState& state);
+  // The log now holds `state`.
+  void reset_changes(const SessionState& state);
 
  private:
   Bytes change_;
   std::size_t recorded_output_size_ = 0;  // The log has this prefix of the OutputQueue.
+  bool has_recorded_writable_request_ = false;
 };
 
 }  // namespace hst::server

@@ -69,20 +69,28 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
     context_.timers.add_timer(time, [this] { advance_phase(); });
 }
 
-// It does not wait for the clients' confirmations, by which time the log group may have stopped too.
+// It does not wait for the clients' confirmations, by which time the log group may have stopped too. The
+// handler's changes commit together with the end of the connection, which prevents a resume.
 void Shutdown::end_closed_sessions() {
   for (SessionHost& host : context_.sessions.get_hosts()) {
-    if (host.phase == SessionPhase::kClosing)
-      runner_.end_session(host, /*was_frozen=*/false, {CloseCause::kClosedLocally});
+    if (host.phase != SessionPhase::kClosing || context_.endpoint.end_session(host.handle) != Status::kOk)
+      continue;
+    runner_.end_session(
+        host, /*was_frozen=*/false,
+        {host.changes && !context_.can_commit() ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally});
   }
+  timed_out_sessions_.end_sessions();
   context_.accounts.run_due_work();
 }
 
-// The remaining sessions were frozen when the connections were closed, or have resumed here since.
+// The remaining sessions were frozen or had failed when the connections were closed, or have resumed here
+// since.
 void Shutdown::stop_application() {
+  timed_out_sessions_.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
-    const CloseCause cause = was_frozen ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
+    const CloseCause cause =
+        was_frozen || host.changes ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
     scheduler_.handle_close(host, {cause, ReasonCode::kShuttingDown});
     runner_.end_session(host, was_frozen, {cause});
   }
@@ -91,6 +99,7 @@ void Shutdown::stop_application() {
 
 void Shutdown::abandon_sessions() {
   context_.accounts.destroy_accounts();
+  timed_out_sessions_.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     runner_.end_session(host, was_frozen, {CloseCause::kFenced});

@@ -45,10 +45,11 @@ TEST(SessionStateTest, ChangesReproduceTheStateAndDoNotGrowWithIt) {
     changes.add_timer(turn, 1s);
     state.timers.cancel_timer(turn / 2);
     changes.add_timer_removal(turn / 2);
-    const ByteView change = changes.finish_change(state.output);
+    state.needs_writable = turn % 3 == 1;
+    const ByteView change = changes.finish_change(state);
     ASSERT_LT(change.size(), 150);
     activated.state_changes.emplace_back(change.begin(), change.end());
-    changes.reset_changes(state.output);
+    changes.reset_changes(state);
   }
   const Bytes expected = encode_session_state(state, {}, kStateTime);
   EXPECT_GT(expected.size(), 10'000);
@@ -58,7 +59,7 @@ TEST(SessionStateTest, ChangesReproduceTheStateAndDoNotGrowWithIt) {
 
 TEST(SessionStateTest, MutatedStateIsRejectedOrCanMoveAgain) {
   std::mt19937 random_generator{1};
-  SessionState state{"alice", std::make_unique<Logon>(), true, true, std::make_unique<Reason>("text")};
+  SessionState state{"alice", std::make_unique<Logon>(), true, true, true, std::make_unique<Reason>("text")};
   state.output.append_bytes(to_bytes("output"));
   state.timers.set_timer(1, kStateTime, 1s);
   const Bytes original = encode_session_state(state, to_bytes("application"), kStateTime);

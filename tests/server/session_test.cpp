@@ -83,16 +83,30 @@ TEST_F(SessionTest, CloseOfAFrozenSessionThatStaysFollowsItsOutput) {
   EXPECT_EQ(terminal.output, accepted_output + "held\n");
 }
 
-TEST_F(SessionTest, CloseOfAFrozenSessionThatLeavesIsDiscardedWithItsOutput) {
+TEST_F(SessionTest, CloseBehindHeldBytesAbortsAnUndecidedHandoff) {
+  start_cluster(2);
+  TestTerminal& terminal = log_on("alice");
+  const std::string accepted_output = write_until_frozen();
+  get_gateway(0).get_session("alice").write("held\n");
+  get_gateway(0).get_session("alice").close("goodbye");
+  run_for(1s);
+  EXPECT_EQ(terminal.output, accepted_output + "held\n");
+  EXPECT_EQ(terminal.closed.value().reason, "goodbye");
+}
+
+TEST_F(SessionTest, CloseOfAFrozenSessionThatLeavesAppliesAtTheTarget) {
   start_cluster(2);
   TestTerminal& terminal = log_on("alice");
   write_until_frozen();
+  get_gateway(0).is_cut_off = true;  // The target and the terminal commit without it.
+  run_for(100ms);
   Session& session = get_gateway(0).get_session("alice");
   session.write("held\n");
   session.close("goodbye");
+  get_gateway(0).is_cut_off = false;
   run_for(1s);
   EXPECT_EQ(get_gateway(0).probe.undelivered_output, "held\n");
-  EXPECT_FALSE(terminal.closed.has_value());
+  EXPECT_EQ(terminal.closed.value().reason, "goodbye");
 }
 
 TEST_F(SessionTest, FinishOfAFrozenConnectionPrecedesItsClose) {
