@@ -48,7 +48,7 @@ BridgeListener::~BridgeListener() {
 
 SocketAddress BridgeListener::get_local_address() const { return get_socket_address(socket_); }
 
-void BridgeListener::shut_down(const std::string& reason) {
+void BridgeListener::shut_down(const Reason& reason) {
   close_socket();
   for (auto& [bridge_id, bridge] : bridges_) bridge.abort(reason);
   discard_timer_ = client_.get_loop().add_timer(read_clock() + kShutdownReadTimeout, [this] {

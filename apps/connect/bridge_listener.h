@@ -19,7 +19,7 @@ class BridgeListener {
 
   SocketAddress get_local_address() const;
   // Stops accepting, aborts every bridge, and stops the loop when all have ended.
-  void shut_down(const std::string& reason);
+  void shut_down(const Reason& reason);
   // After shut_down(): reports the bridges that still lack a final offset, and resets every socket. While
   // stderr is blocked, it runs the loop until that is stopped.
   void abandon_bridges();

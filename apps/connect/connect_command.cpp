@@ -132,7 +132,7 @@ int run_on_standard_streams(VenueClient& client) {
 int run_listener(VenueClient& client, const SocketAddress& address, bool allows_other_users) {
   BridgeListener listener(client, address, allows_other_users);
   const TerminationHandler termination(client.get_loop(),
-                                       [&](const Reason& reason) { listener.shut_down(reason.text); });
+                                       [&](const Reason& reason) { listener.shut_down(reason); });
   fmt::print("listening on {}\n", to_string(listener.get_local_address()));
   std::fflush(stdout);
   client.get_loop().run();

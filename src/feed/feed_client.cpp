@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kReconnectDelay = std::chrono::milliseconds{250};
 // A new attempt replaces a silent one, whose exponential backoff would delay contact with a restarted node.
 constexpr Duration kAttemptTimeout = std::chrono::seconds{2};
+// A slow callback makes polls rare, and each round trip of an attempt needs one.
+constexpr int kMinAttemptPollCount = 8;
 
 }  // namespace
 
@@ -62,12 +64,15 @@ class FeedClient::Implementation {
   struct Node {
     SocketAddress address;
     std::optional<ConnectionHandle> handle;
-    TimePoint connect_time;  // Of the current connection, or of the next.
+    TimePoint connect_time;          // Of the current connection, or of the next.
+    int unreachable_poll_count = 0;  // Since `connect_time`.
   };
 
   void connect_nodes(TimePoint now) {
     for (const std::string& name : reader_.list_unreachable_nodes()) {
-      if (now - nodes_.at(name).connect_time >= kAttemptTimeout) disconnect_node(name, now);
+      Node& node = nodes_.at(name);
+      if (++node.unreachable_poll_count >= kMinAttemptPollCount && now - node.connect_time >= kAttemptTimeout)
+        disconnect_node(name, now);
     }
     for (auto& [name, node] : nodes_) {
       if (node.handle || now < node.connect_time) continue;

@@ -1,7 +1,9 @@
 #include "support/command_line.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
@@ -190,9 +192,20 @@ int parse_and_run(const Command& program, int argument_count, const char* const*
   return kExitInvalidInput;
 }
 
+// Otherwise the next file or socket would become a closed standard stream. The placeholder is open in the
+// other direction, so each use still fails with EBADF.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 &&
+        open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY) < 0)
+      throw_from_errno("cannot open /dev/null");
+  }
+}
+
 }  // namespace
 
 int run_command_line(const Command& program, int argument_count, const char* const* arguments) try {
+  reserve_standard_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   const int exit_status = parse_and_run(program, argument_count, arguments);
