@@ -16,6 +16,7 @@ LogStorage::LogStorage(Environment& environment, Host& host)
       host_(host),
       disk_(environment.scheduler.get_random().draw_bits(),
             [&environment] { return environment.scheduler.get_time(); }) {
+  disk_.set_block_size(host.get_config().block_size);
   disk_.set_sync_delay([this] { return draw_sync_delay(); });
 }
 

@@ -21,7 +21,9 @@ std::string describe_missing_repairs(Simulation& simulation) {
       return member.state == LogMemberState::kCurrent &&
              (*std::ranges::find(simulation.get_servers(), member.name, &Host::get_name))->is_running();
     });
-    if (status.can_commit && std::cmp_greater_equal(current_count, ReplicatedLogConfig{}.replica_count) &&
+    const std::size_t replica_count =
+        std::min(server->get_config().replication.replica_count, simulation.get_servers().size());
+    if (status.can_commit && std::cmp_greater_equal(current_count, replica_count) &&
         status.orphaned_logs.empty() && status.under_replicated_logs.empty()) {
       continue;
     }

@@ -8,7 +8,8 @@ namespace hst::sim {
 void FeedProgram::start_consumer() {
   FeedOptions options{.event_callback = std::bind_front(&FeedProgram::verify_event, this)};
   if (client_) options.cursor = parse_feed_cursor(format_feed_cursor(client_->get_cursor()));
-  client_.emplace(endpoint_, options, ReplicatedLogConfig{}.replica_count,
+  const HostConfig& config = process_.get_environment().servers.front()->get_config();
+  client_.emplace(endpoint_, options, config.replication.replica_count,
                   std::bind_front(&FeedProgram::verify_record, this));
   std::map<std::string, SocketAddress> addresses;
   for (const Host* node : process_.get_environment().servers)

@@ -3,9 +3,9 @@
 #include "sim/simulator/random_configuration.h"
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
-#include "sim/venue/account_ledger.h"
 #include "sim/venue/session_ends.h"
 #include "sim/venue/venue.h"
+#include "sim/venue/venue_checks.h"
 
 namespace hst::sim {
 namespace {
@@ -183,6 +183,7 @@ class VenueRun {
     directory.drain_marks.clear();
     venue_.set_directory(directory);
     venue_.wait_for_restarts();
+    faults_.restore_quorums();  // A stop that has ended meanwhile may have been the second fault.
     if (is_replicated_) faults_.repair_cluster();
     std::erase_if(directory.members, [&](const ClusterNode& member) {
       return is_replicated_ &&
@@ -222,44 +223,11 @@ class VenueRun {
     history_.may_terminals_finish = true;
     for (Host* host : terminal_hosts_) host->schedule_task({}, [] {});
     simulation_.run_until_closed();
-    if (is_replicated_) verify_feed();
-    if (has_accounts_) verify_accounts();
+    if (is_replicated_) verify_feed(simulation_, history_);
+    if (has_accounts_) verify_accounts(simulation_, history_);
     if (is_replicated_) abandon_sessions(simulation_, venue_, history_);
     venue_.stop_feed();
     simulation_.run_to_completion();
-  }
-
-  void verify_feed() {
-    for (const TerminalHistory& terminal : history_.terminals) {
-      const std::uint64_t expected_count = terminal.placed_count.value_or(terminal.reply_count);
-      const bool is_complete =
-          simulation_.run_until([&] { return terminal.fed_count >= expected_count; }, 60s);
-      SIM_REQUIRE(is_complete && terminal.fed_count <= terminal.placed_count.value_or(terminal.order_count),
-                  "feed: terminal {}: it has {} orders, expected {}", terminal.index, terminal.fed_count,
-                  expected_count);
-    }
-  }
-
-  std::vector<const Account*> find_accounts(const std::string& name) {
-    std::vector<const Account*> accounts;
-    for (Host* node : simulation_.get_servers()) {
-      if (!node->is_running()) continue;
-      if (const Account* account = node->get_program<ServerProgram>().get_server().find_account(name))
-        accounts.push_back(account);
-    }
-    return accounts;
-  }
-
-  // No session claims them any more, so those of a failed owner have to be adopted.
-  void verify_accounts() {
-    simulation_.run_for(1s);  // The feed has the orders of a terminal without a final offset.
-    for (const TerminalHistory& terminal : history_.terminals) {
-      const std::string& name = terminal.account;
-      if (terminal.fed_count == 0) continue;
-      SIM_REQUIRE(simulation_.run_until([&] { return find_accounts(name).size() == 1; }, 60s),
-                  "P7: {} has {} owners after 60 s", name, find_accounts(name).size());
-      verify_account_ledger(history_, name, dynamic_cast<const AccountLedger&>(*find_accounts(name).front()));
-    }
   }
 
   const bool has_accounts_;
