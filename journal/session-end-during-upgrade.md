@@ -6,8 +6,8 @@
 
 **Cause.** That release removes an ownership's row at its own handoff. The source had missed the confirmation, and read the absent row as a target that was never activated.
 
-**Fix.** For such a target the source records a position that no log reaches, so the answer is unknown and the source writes no end.
+**Fix.** The source marks such a target, and its group then [reads the log's entries](expired-final-offsets.md) instead of trusting an absent row. The first fix answered *unknown*, which left a session without an end if the target really was never activated.
 
-**Cost.** If that target really was never activated, the session has no end, like others that have involved that release.
+**Cost.** That read.
 
-**Test.** A run with real processes of both releases, which is not part of the test suite.
+**Test.** `SessionCloserTest.EndsASessionOnlyIfATargetWithoutSessionRecordsWasNeverActivated`.

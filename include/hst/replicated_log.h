@@ -36,8 +36,9 @@ struct ReplicatedLogConfig {
   Duration member_timeout = std::chrono::seconds{2};
   // The members seal the log of an owner that is silent for this long. Use EndpointConfig::liveness_timeout.
   Duration seal_timeout = std::chrono::seconds{30};
-  // How long the final offset and the resumable state of an ended ownership are kept. It must exceed the sum
-  // of the clients' liveness_timeout and final_offset_timeout.
+  // How long the final offset and the resumable state of an ended ownership are kept in memory. It must
+  // exceed the sum of the clients' liveness_timeout and final_offset_timeout. Later offsets are read from the
+  // log.
   Duration answer_retention = std::chrono::minutes{5};
   // How long a session whose ownership has ended may continue in another one, before the log group ends it.
   // It must be less than answer_retention by more than seal_timeout.
@@ -138,8 +139,8 @@ class ReplicatedLog final : public ReplicatedStore {
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
   // driving the Endpoint until is_closed(), and then call flush_changes().
   void start_close();
-  // True once the seal is committed and no other log needs this node, or after at most twice member_timeout.
-  // An owner that is stopping too, and has no quorum without this node, extends that to seal_timeout.
+  // True once the seal is committed and no other log needs this node, or after twice member_timeout. An owner
+  // that is silent, or that is stopping too and has no quorum without this node, adds up to seal_timeout.
   bool is_closed() const;
   // Waits for the disk.
   void flush_changes();
@@ -149,8 +150,8 @@ class ReplicatedLog final : public ReplicatedStore {
   bool needs_restart() const;
   // Starts to seal each orphaned log of `owner_name` with the members that this node reaches and those in
   // `running_nodes`, and returns those logs. The caller asserts that the other members are lost for good, and
-  // that no reachable one runs on an old disk. If fewer than half of the members still have the log, its
-  // final offsets become unknown. Otherwise this node's own log continues with other members.
+  // that no reachable one runs on an undetected old disk. If fewer than half of the members still have the
+  // log, its final offsets become unknown. Otherwise this node's own log continues with other members.
   std::vector<Incarnation> force_recovery(const std::string& owner_name,
                                           const std::vector<std::string>& running_nodes = {});
 

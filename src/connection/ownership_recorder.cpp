@@ -92,13 +92,12 @@ void OwnershipRecorder::record_session(SessionRecord::Kind kind, std::string acc
 void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept,
                                               bool target_records_sessions) {
   if (!has_open_session()) return;
-  // A target without session records removes its row when it hands off. No log reaches the greatest position,
-  // so the absence of that row is then answered as unknown instead of as never activated.
-  Successor target{epoch,
-                   accept.target_ticket.incarnation,
-                   target_records_sessions ? accept.target_ticket.store_position : UINT64_MAX,
-                   accept.target_group.version,
-                   {}};
+  Successor target{
+      epoch,
+      accept.target_ticket.incarnation,
+      accept.target_ticket.store_position | (target_records_sessions ? 0 : Successor::kRemovesRowBit),
+      accept.target_group.version,
+      {}};
   for (const LogMember& member : accept.target_group.members) target.member_names.push_back(member.name);
   handoff_target_ = std::make_unique<Bytes>();
   append_values(*handoff_target_, target);

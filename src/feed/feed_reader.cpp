@@ -189,8 +189,12 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
   ActiveLog& log = activate_log(id);
   move_events_to_entries(reply);
   if (const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
-      reply.begin_index < end_index && reply.entries.back().index + 1 >= end_index)
-    log.is_seal_lossy = reply.extension && reply.extension->ends_with_lossy_seal;
+      reply.begin_index < end_index && reply.entries.back().index + 1 >= end_index) {
+    // A cursor beyond the seal's position shows a loss that no member has detected.
+    log.is_seal_lossy =
+        (reply.extension && reply.extension->ends_with_lossy_seal) ||
+        (log.is_replicated && cursor_.positions.at(id).committed_position > reply.entries.back().position);
+  }
   if (log.prober.is_expected(reply)) {
     log.prober.skip_reply(node_name, reply, now);
     log.probed_index = reply.begin_index;

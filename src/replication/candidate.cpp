@@ -23,6 +23,7 @@ void Candidate::run_update(const SyncedState&) {
   if (!request_timer_.poll_due(context_.schedule)) return;
   for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot) {
     if (slot == group_.get_local_slot() || voters_[slot] != Incarnation{}) continue;
+    context_.disk_witness.send_evidence(group_.get_member(slot), group_.get_generation());
     context_.peers.send_message(group_.get_member(slot),
                                 VoteRequest{replica_.get_header(), term_, replica_.get_progress()});
   }
@@ -49,7 +50,7 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   // A candidate whose disk is slow or has failed can win without its own vote.
   if (synced.promised_term == term_) {
     voters_[*group_.get_local_slot()] = context_.incarnation;
-    integrities_[*group_.get_local_slot()] = replica_.get_state().integrity;
+    integrities_[*group_.get_local_slot()] = group_.get_vote_integrity(context_.disk_witness);
   }
   if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
@@ -57,7 +58,7 @@ bool Candidate::poll_victory(const SyncedState& synced) {
   // an order, and a change of members would hide the loss behind intact copies.
   if (!has_every_commit()) replica_.mark_undecided_entries_unconfirmed(term_);
   replica_.accept_term(term_);
-  replica_.set_integrity(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
+  group_.renew_copy(has_every_commit() ? CopyIntegrity::kIntact : CopyIntegrity::kPossiblyLost);
   return true;
 }
 

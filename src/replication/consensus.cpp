@@ -62,7 +62,7 @@ void Consensus::handle_append(Peer& sender, const Append& append) {
   replica_.accept_suffix(std::move(suffix));
   replica_.advance_commit_index(append.commit_index);
   if (is_from_leader) {
-    replica_.set_integrity(append.integrity);
+    group_.renew_copy(append.integrity);
     find_follower()->handle_stream_id(append.stream_id);
   }
 }
@@ -97,6 +97,8 @@ void Consensus::handle_message(std::size_t slot, const Poll& poll) {
   // The entries that the member lacks may make its election unnecessary, so they precede the reply.
   catch_up_member(slot, poll.progress);
   if (!poll.min_silence) return;
+  // The candidate passes it on to the other voters, ahead of its request.
+  context_.disk_witness.send_evidence(group_.get_member(slot), group_.get_generation());
   context_.peers.send_message(group_.get_member(slot),
                               PollReply{poll.header, replica_.get_progress(), replica_.get_promised_term(),
                                         should_grant_pre_vote(slot, poll)});

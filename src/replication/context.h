@@ -4,6 +4,7 @@
 #include <deque>
 #include <string>
 
+#include "replication/disk_witness.h"
 #include "replication/peer_table.h"
 #include "replication/replica.h"
 #include "replication/sync_queue.h"
@@ -19,7 +20,8 @@ struct Context {
         storage(file_system, config.storage, config.node_name, cache),
         incarnation(storage.get_incarnation()),
         sync_queue(storage),
-        peers(config, incarnation, schedule, listener) {}
+        peers(config, incarnation, schedule, listener),
+        disk_witness(storage, sync_queue, peers) {}
 
   void report_event(Incarnation log, const std::string& text) const {
     if (config.event_callback) config.event_callback(log, text);
@@ -42,6 +44,7 @@ struct Context {
   SyncQueue sync_queue;
   Schedule schedule;
   PeerTable peers;
+  DiskWitness disk_witness;
   std::deque<OwnershipNotice> notices;       // The Endpoint empties it after every input.
   std::vector<Member> selected_members;      // For this node's own log, in the last tick. Empty if undecided.
   std::vector<OwnershipId> account_notices;  // Like `notices`, for the AccountService.

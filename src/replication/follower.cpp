@@ -53,7 +53,7 @@ void Follower::run_update(const SyncedState& synced) {
 void Follower::send_vote(Peer& candidate) {
   const Replica& replica = group_.get_replica();
   Vote vote{replica.get_header(), replica.get_promised_term(), replica.get_progress(),
-            replica.get_state().integrity, std::nullopt};
+            group_.get_vote_integrity(context_.disk_witness), std::nullopt};
   if (vote.progress.get_rank() > candidate_progress_->get_rank()) {
     vote.suffix = replica.make_suffix(*candidate_progress_);
   }

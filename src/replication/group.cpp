@@ -24,6 +24,18 @@ LogMemberState Group::get_member_state(std::size_t slot) const {
   return LogMemberState::kCurrent;
 }
 
+void Group::renew_copy(CopyIntegrity integrity) {
+  replica_.set_integrity(integrity);
+  is_copy_renewed_ = true;
+}
+
+CopyIntegrity Group::get_vote_integrity(const DiskWitness& witness) const {
+  const bool is_old =
+      !is_copy_renewed_ && witness.is_rolled_back(get_generation().members[*local_slot_].original);
+  return std::max(replica_.get_state().integrity,
+                  is_old ? CopyIntegrity::kPossiblyLost : CopyIntegrity::kIntact);
+}
+
 bool Group::is_quorum(const Supporters& supporters) const {
   if (replication::is_quorum(get_generation().members, supporters)) return true;
   for (std::size_t slot = 0; slot < members_.size(); ++slot) {

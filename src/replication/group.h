@@ -25,6 +25,11 @@ class Group {
   // Never kJoining, which only the leader can tell.
   LogMemberState get_member_state(std::size_t slot) const;
 
+  // A leader or an election has replaced this node's copy with one of that `integrity`.
+  void renew_copy(CopyIntegrity integrity);
+  // With which this node votes. Requires get_local_slot().
+  CopyIntegrity get_vote_integrity(const DiskWitness& witness) const;
+
   bool is_quorum(const Supporters& supporters) const;
   // Whether the usable members for which `is_included(const Peer&)` holds are a quorum.
   bool has_usable_quorum(const auto& is_included) const {
@@ -60,6 +65,7 @@ class Group {
   std::vector<Peer*> members_;
   std::optional<std::size_t> local_slot_;
   std::bitset<kMaxMemberCount> forced_slots_;
+  bool is_copy_renewed_ = false;
 };
 
 }  // namespace hst::replication

@@ -31,10 +31,12 @@ void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
   context_.schedule.request_update();
 }
 
-bool HeldLog::has_blocked_accounts() const {
+bool HeldLog::has_blocked_rows() const {
   const Group& group = get_group();
-  if (!table_.is_sealed() || table_.get_account_rows().empty() || may_lack_entries() ||
-      !group.get_local_slot() || group.has_usable_quorum()) {
+  const bool needs_quorum =
+      !table_.get_account_rows().empty() || context_.schedule.get_time() < overdue_end_time_;
+  if (!table_.is_sealed() || !needs_quorum || may_lack_entries() || !group.get_local_slot() ||
+      group.has_usable_quorum()) {
     return false;
   }
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
@@ -176,6 +178,7 @@ void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
 
 // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
 void HeldLog::handle_remote_expiry() {
+  has_expired_elsewhere_ = true;
   if (recovered_commit_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
 }
 
@@ -237,6 +240,7 @@ void HeldLog::run_tick() {
   const Group& group = get_group();
   const Leader* leader = consensus_->find_leader();
   proposals_.remove_expired(now);
+  request_disk_reports();
   update_next_members();
   bool is_disturbed = !table_.is_sealed() && owner_monitor_.is_lost(owner_monitor_.get_min_silence());
   // The links between all members are open in advance, so that an election needs no handshake.
@@ -251,6 +255,16 @@ void HeldLog::run_tick() {
   }
   if ((!table_.is_sealed() || table_.has_rows()) && inquiry_timer_.poll_due(now, is_disturbed))
     send_inquiry();
+}
+
+// Only new entries cause a report. Saving one advances the receiver's position too.
+void HeldLog::request_disk_reports() {
+  const Group& group = get_group();
+  const std::uint64_t synced_index = writer_.poll_synced_state().end_index;
+  if (!group.get_local_slot() || std::exchange(reported_index_, synced_index) == synced_index) return;
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    if (slot != group.get_local_slot()) context_.disk_witness.request_report(group.get_member(slot));
+  }
 }
 
 void HeldLog::update_next_members() {

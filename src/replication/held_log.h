@@ -27,8 +27,11 @@ class HeldLog {
   const Generation& get_generation() const { return get_group().get_generation(); }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
-  // Whether it is sealed, and its accounts cannot leave because a quorum needs a silent or failed member.
-  bool has_blocked_accounts() const;
+  // Whether it is sealed, and its accounts cannot leave or its overdue sessions cannot end, because a quorum
+  // needs a silent or failed member.
+  bool has_blocked_rows() const;
+  // Whether another member has retired this sealed generation, so that it may never have a quorum again.
+  bool has_expired_elsewhere() const { return has_expired_elsewhere_; }
   bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
   bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
   // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
@@ -48,7 +51,11 @@ class HeldLog {
   // Whether clients may still need it, and its members can replace one of themselves without the owner.
   bool is_movable() const;
 
-  void postpone_expiry(TimePoint time) { min_expiry_time_ = time; }
+  // For a session that needs an end. `is_overdue` means that it has waited for answer_retention.
+  void postpone_expiry(TimePoint time, bool is_overdue) {
+    min_expiry_time_ = time;
+    if (is_overdue) overdue_end_time_ = time;
+  }
   std::vector<OwnershipKey> take_interrupted_sessions() { return table_.take_interrupted_sessions(); }
   // The storage has the replica from an earlier process.
   void mark_recovered();
@@ -96,6 +103,7 @@ class HeldLog {
   void handle_proposal(const Command& command);
   void exchange_owner_report(Peer& sender, const Message& message);
   void run_tick();
+  void request_disk_reports();
   void update_next_members();
   Command make_close_command() const;
   void send_inquiry();
@@ -116,6 +124,7 @@ class HeldLog {
   OwnershipTable table_;
   std::uint64_t applied_index_;
   std::uint64_t recovered_commit_index_ = 0;
+  std::uint64_t reported_index_ = 0;  // The synced end index at the last DiskReport.
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
   TimePoint next_move_time_ = TimePoint::min();
@@ -123,6 +132,8 @@ class HeldLog {
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   TimePoint table_request_end_time_ = TimePoint::min();
   TimePoint min_expiry_time_ = TimePoint::min();
+  TimePoint overdue_end_time_ = TimePoint::min();
+  bool has_expired_elsewhere_ = false;
   InquiryTimer inquiry_timer_;
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;   // Since the last tick.

@@ -145,7 +145,13 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
     expiry_marks_.push_back({now + retention, log.get_replica().get_commit_index()});
   }
   if (now < expiry_marks_.front().due_time) return;
-  if (log.get_table().has_ended_rows()) leader.append_command(ExpireCommand{expiry_marks_.front().end_index});
+  const std::uint64_t end_index = expiry_marks_.front().end_index;
+  // A fence gives a row a new end_index on the members of every release.
+  for (const OwnershipKey& key : unsettled_rows_) {
+    const OwnershipRow* row = log.get_table().find_row(key);
+    if (row && row->has_ended() && row->end_index < end_index) leader.append_command(FenceCommand{key});
+  }
+  if (log.get_table().has_ended_rows()) leader.append_command(ExpireCommand{end_index});
   expiry_marks_.pop_front();
 }
 

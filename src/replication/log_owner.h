@@ -33,6 +33,8 @@ class LogOwner {
   void request_new_generation();
   // Seals the log behind the batches that have been submitted by the time that it can be appended.
   void request_seal() { is_seal_requested_ = true; }
+  // The rows whose sessions still need an end. They do not expire.
+  void set_unsettled_rows(std::vector<OwnershipKey> keys) { unsettled_rows_ = std::move(keys); }
   // The process has not run for member_timeout, which is the shortest silence that can cause a seal.
   void handle_pause() { commit_probe_.start_probe(); }
   // It precedes the registry's update, which writes and sends what it has appended.
@@ -84,6 +86,7 @@ class LogOwner {
   std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
   std::deque<ExpiryMark> expiry_marks_;
+  std::vector<OwnershipKey> unsettled_rows_;
   TimePoint generation_start_time_;
   TimePoint restart_time_ = kNever;
   bool is_established_ = false;

@@ -16,6 +16,8 @@ void LogRegistry::recover_logs() {
 bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
   if (recovered.id.number == Tombstones::kStorageGeneration)
     return tombstones_.recover_tombstone(recovered.state);
+  if (recovered.id.number == DiskWitness::kStorageGeneration)
+    return context_.disk_witness.recover_positions(recovered);
   auto decoded = decode_tagged<std::variant<ReplicaState>>(recovered.state);
   if (!decoded || recovered.entries.empty() || logs_.contains(recovered.id.log)) return false;
   ReplicaState& state = std::get<ReplicaState>(*decoded);
@@ -114,6 +116,11 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
   return answer.state == DeliveryState::kUnknown ? DeliveryAnswer{DeliveryState::kPending, {}} : answer;
 }
 
+bool LogRegistry::may_have_expired_rows(Incarnation log) const {
+  const HeldLog* held_log = find_log(log);
+  return !held_log || !held_log->get_table().may_lack_entries();
+}
+
 void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, const Message& message) {
   HeldLog* log = find_log(header.log);
   if (!log) {
@@ -191,6 +198,18 @@ void LogRegistry::run_update(bool is_tick) {
       retire_log(log, {log.get_generation(), end_index});
     }
   }
+  if (is_tick) update_disk_witness();
+}
+
+void LogRegistry::update_disk_witness() {
+  context_.disk_witness.send_reports();
+  const TimePoint now = context_.schedule.get_time();
+  if (!context_.disk_witness.is_save_due(now) || !find_log(context_.incarnation)) return;
+  std::set<Incarnation> originals;
+  for (const auto& [id, log] : logs_) {
+    for (const Member& member : log.get_generation().members) originals.insert(member.original);
+  }
+  context_.disk_witness.save_positions(originals, now);
 }
 
 }  // namespace hst::replication

@@ -29,6 +29,9 @@ class LogRegistry {
   const Secret* find_log_secret(Incarnation log) const;
   DeliveryAnswer answer_query(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions,
                               QueryKind query, Duration failover_timeout);
+  // Whether a kUnknown from answer_query() can mean that the row has expired, which a HistoryScanner
+  // resolves.
+  bool may_have_expired_rows(Incarnation log) const;
 
   void handle_group_message(Peer& sender, const GroupHeader& header, const Message& message);
   void handle_seal_query(Peer& sender, const SealQuery& query);
@@ -44,6 +47,7 @@ class LogRegistry {
   HeldLog* install_snapshot(const Append& append);
   void report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message);
   void retire_log(HeldLog& log, const Redirect& redirect);
+  void update_disk_witness();
 
   Context& context_;
   std::map<Incarnation, HeldLog> logs_;

@@ -249,10 +249,23 @@ struct DrainReport {
   HST_WIRE_FIELDS(is_finished)
 };
 
-using Message =
-    std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
-                 GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
-                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply, DrainReport>;
+// Each `process` has made the batches of its directory before `position` durable.
+struct DiskReport {
+  struct Position {
+    Incarnation process;
+    std::uint64_t position = 0;
+    HST_WIRE_FIELDS(process, position)
+  };
+  static constexpr std::uint8_t kType = 50;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::vector<Position> positions;
+  HST_WIRE_FIELDS(positions)
+};
+
+using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
+                             Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
+                             Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery,
+                             LocationQuery, LocationReply, DrainReport, DiskReport>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

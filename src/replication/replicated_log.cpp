@@ -12,6 +12,7 @@
 #include "replication/contact_witness.h"
 #include "replication/departure.h"
 #include "replication/drain_witness.h"
+#include "replication/history_scanner.h"
 #include "replication/log_locator.h"
 #include "replication/member_lag_monitor.h"
 #include "replication/repair_adapter.h"
@@ -111,6 +112,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       resumes.run_update();
       context.sync_queue.submit_changes();
     }
+    history.advance_scans();
+    sessions.advance_scans();
     repairer->advance_time(schedule.get_time());
     schedule.request_update_at(repairer->get_next_deadline());
     drain_reporter.report_drain(
@@ -125,6 +128,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   ContactWitness contact_witness;
   LogRegistry registry{context};
   LogLocator locator{context, registry};
+  HistoryScanner history{context};
   MemberSelector selector{context};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
@@ -190,6 +194,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
             [&](const DrainReport& report) { drain_witness.handle_report(sender, report); },
+            [&](const DiskReport& report) { context.disk_witness.handle_report(report); },
             [&](const RepairMessage& repair) {
               repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
             },
@@ -312,7 +317,7 @@ std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_
   std::vector<Incarnation> forced_logs;
   for (auto& [id, log] : implementation_->registry.get_logs()) {
     const bool is_blocked = id == get_incarnation() ? !log.get_group().has_usable_quorum()
-                                                    : log.is_orphaned() || log.has_blocked_accounts();
+                                                    : log.is_orphaned() || log.has_blocked_rows();
     if (log.get_generation().get_owner_name() != owner_name || !is_blocked ||
         !log.get_group().get_local_slot()) {
       continue;
@@ -370,7 +375,7 @@ ReplicationStatus ReplicatedLog::get_status() const {
   for (const auto& [id, log] : self.registry.get_logs()) {
     if (id != status.log && !log.get_table().is_sealed()) ++status.membership_count;
     if (log.is_seal_under_replicated()) under_replicated_logs.insert(id);
-    if (!log.is_orphaned() && !log.has_blocked_accounts()) continue;
+    if (!log.is_orphaned() && !log.has_blocked_rows()) continue;
     status.orphaned_logs.push_back(get_orphan_status(log));
     under_replicated_logs.insert(id);
   }
@@ -483,7 +488,11 @@ void ReplicatedLog::locate_log(Incarnation log, std::uint64_t group_version) {
 
 DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                            QueryKind query, Duration failover_timeout) {
-  return implementation_->registry.answer_query(ownership, positions, query, failover_timeout);
+  Implementation& self = *implementation_;
+  const DeliveryAnswer answer = self.registry.answer_query(ownership, positions, query, failover_timeout);
+  const bool needs_scan =
+      answer.state == DeliveryState::kUnknown && self.registry.may_have_expired_rows(ownership.incarnation);
+  return needs_scan ? self.history.find_answer(ownership, positions) : answer;
 }
 
 bool ReplicatedLog::is_owner_active(Incarnation log, Duration failover_timeout) const {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace hst::replication {
 namespace {
 
@@ -29,6 +31,16 @@ void SessionCloser::run_tick() {
   for (auto task = tasks_.begin(); task != tasks_.end();)
     task = advance_task(task->first, task->second) ? std::next(task) : tasks_.erase(task);
   for (const SuccessorReply& reply : std::exchange(local_replies_, {})) handle_reply(reply);
+  owner_.set_unsettled_rows(std::exchange(unsettled_rows_, {}));
+}
+
+// False if no returning node and no forced recovery would help.
+bool SessionCloser::can_finish_task(const HeldLog& log, const Task& task) const {
+  if (log.get_consensus().may_lack_entries() || log.has_expired_elsewhere()) return false;
+  return !task.successor || task.is_successor_void ||
+         std::ranges::any_of(task.successor->member_names, [&](const std::string& name) {
+           return std::ranges::count(context_.config.nodes, name, &LogNode::name) > 0;
+         });
 }
 
 bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
@@ -55,13 +67,15 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     task.due_time = std::max(task.due_time, now);
     return true;
   }
-  if (now >= task.due_time + context_.config.answer_retention) {
+  const bool is_overdue = now >= task.due_time + context_.config.answer_retention;
+  if (is_overdue && !can_finish_task(*log, task)) {
     context_.report_event(ownership.incarnation,
                           fmt::format("cannot establish whether the session of connection {:016x} has ended",
                                       ownership.connection.get_value()));
     return false;
   }
-  log->postpone_expiry(now + 2 * Schedule::kTickInterval);
+  log->postpone_expiry(now + 2 * Schedule::kTickInterval, is_overdue);
+  if (log->get_id() == context_.incarnation) unsettled_rows_.push_back(to_key(ownership));
 
   if (successor && successor->log == context_.incarnation && successor->epoch == task.claimed_epoch) {
     const OwnershipKey key{ownership.connection, std::exchange(task.claimed_epoch, {})};
@@ -129,12 +143,14 @@ SuccessorReply SessionCloser::make_reply(const SuccessorQuery& query) {
   SuccessorReply reply{query, false};
   update_group(reply.query.successor, registry_.find_group(successor.log));
   if (is_activated(query.predecessor.connection, successor)) return reply;
-  const DeliveryState state =
-      registry_
-          .answer_query({query.predecessor.connection, successor.epoch, successor.log},
-                        {successor.first_position, successor.first_position},
-                        successor.log == context_.incarnation ? QueryKind::kFence : QueryKind::kProbe, 0s)
-          .state;
+  const OwnershipId ownership{query.predecessor.connection, successor.epoch, successor.log};
+  const std::uint64_t position = successor.first_position & ~Successor::kRemovesRowBit;
+  const QueryKind kind = successor.log == context_.incarnation ? QueryKind::kFence : QueryKind::kProbe;
+  DeliveryState state = registry_.answer_query(ownership, {position, position}, kind, 0s).state;
+  if ((state == DeliveryState::kUnknown && registry_.may_have_expired_rows(successor.log)) ||
+      (state == DeliveryState::kNothing && position != successor.first_position)) {
+    state = history_.find_answer(ownership, {position, position}).state;
+  }
   reply.is_replaceable = state == DeliveryState::kNothing;
   if (state == DeliveryState::kPending) reply.is_replaceable.reset();
   return reply;

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "replication/history_scanner.h"
 #include "replication/log_owner.h"
 
 namespace hst::replication {
@@ -18,6 +19,8 @@ class SessionCloser {
       : context_(context), registry_(registry), owner_(owner) {}
 
   void run_tick();
+  // As in HistoryScanner.
+  void advance_scans() { history_.advance_scans(); }
   void handle_query(Peer& sender, const SuccessorQuery& query);
   void handle_reply(const SuccessorReply& reply);
 
@@ -33,6 +36,7 @@ class SessionCloser {
 
   // Returns false once the task is finished.
   bool advance_task(const OwnershipId& ownership, Task& task);
+  bool can_finish_task(const HeldLog& log, const Task& task) const;
   void end_session(HeldLog& log, const OwnershipKey& key, const OwnershipRow& row, Task& task);
   void append_end(const OwnershipKey& key, const OwnershipRow& row);
   void send_queries(const OwnershipId& ownership, Task& task);
@@ -42,7 +46,9 @@ class SessionCloser {
   Context& context_;
   LogRegistry& registry_;
   LogOwner& owner_;
+  HistoryScanner history_{context_};  // The clients have another, because they choose their positions.
   std::map<OwnershipId, Task> tasks_;
+  std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this tick.
   std::vector<SuccessorReply> local_replies_;
   std::size_t query_count_ = 0;  // In this tick.
 };

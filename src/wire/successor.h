@@ -9,6 +9,10 @@ namespace hst::core {
 
 // The ownership that continues another one, with what is needed to fence it in turn.
 struct Successor {
+  // Set in `first_position` if the server of `log` removes an ownership's row at its handoff, so that only
+  // the entries show whether it was activated. No log reaches such a position, so a table answers unknown.
+  static constexpr std::uint64_t kRemovesRowBit = std::uint64_t{1} << 63;
+
   Epoch epoch;
   Incarnation log;
   std::uint64_t first_position = 0;  // Its records follow this position of `log`.

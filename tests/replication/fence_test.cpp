@@ -186,24 +186,27 @@ TEST(FenceTest, RestoredCopyOfASealedLogExpiresWithTheOthers) {
   Process& process = group.cluster.get_process(1);
   group.cluster.run_for(1s);
   EXPECT_EQ(group.workload.query_process(process, group.ownership, QueryKind::kProbe), make_delivered(100));
+  EXPECT_TRUE(group.holds_table(1));
   group.cluster.run_for(2s);
-  EXPECT_EQ(group.workload.query_process(process, group.ownership, QueryKind::kProbe), kUnknown);
+  EXPECT_FALSE(group.holds_table(1));
 }
 
-TEST(FenceTest, ExpiredAnswerIsUnknownAndNeverNothing) {
+TEST(FenceTest, ExpiredAnswerIsExactAndAllowsNoResume) {
   GroupFixture group({.answer_retention = 10s});
   const OwnershipId idle = group.workload.open_connection(0);
   group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
   group.cluster.run_for(9s);
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
   group.cluster.run_for(15s);
-  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
   EXPECT_EQ(group.workload.repeat_query(idle), make_delivered(0));
 
   group.cluster.restart_node(0);
   group.cluster.run_for(15s);
   for (const std::size_t member : group.members) group.cluster.restart_node(member);
-  EXPECT_EQ(group.workload.repeat_query(idle), kUnknown);
+  EXPECT_EQ(group.workload.repeat_query(idle), make_delivered(0));
+  const OwnershipId successor = group.workload.start_resume(group.cluster.get_process(1), idle);
+  EXPECT_TRUE(std::holds_alternative<ResumeDenied>(group.workload.wait_for_resume(successor)));
 }
 
 TEST(FenceTest, OnlyAnOperatorContinuesAfterALossAndARestart) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "storage/log_source.h"
 #include "workload.h"
 
 namespace hst::replication_test {
@@ -37,6 +38,17 @@ struct GroupFixture {
   }
   bool is_member(std::size_t node_index) {
     return std::ranges::count(cluster.list_members(0), node_index) > 0;
+  }
+  // Whether the node has the table of the log of `ownership` in memory.
+  bool holds_table(std::size_t node_index) {
+    return std::ranges::any_of(cluster.get_log(node_index).get_source().list_logs(), [&](const auto& log) {
+      return log.log == ownership.incarnation && log.member.generation > 0;
+    });
+  }
+  void restart_with_old_disk(std::size_t node_index, const sim::MemoryDisk::Snapshot& snapshot) {
+    cluster.kill_node(node_index);
+    cluster.get_disk(node_index).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
+    cluster.restart_node(node_index);
   }
   void restart_with_empty_disk(std::size_t node_index) {
     cluster.kill_node(node_index);

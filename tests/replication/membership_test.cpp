@@ -400,11 +400,14 @@ TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
        group.cluster.run_for(Workload::kQueryInterval)) {
     for (const std::size_t member : group.members) {
       const DeliveryAnswer answer = query_member(member);
-      ASSERT_TRUE(answer == kPending || answer == kUnknown);
+      ASSERT_TRUE(answer == kPending || answer == make_delivered(200));
     }
   }
   EXPECT_TRUE(group.wait_for_full_replication()) << group.cluster.describe_statuses();
-  for (const std::size_t member : group.members) EXPECT_EQ(query_member(member), kUnknown);
+  for (const std::size_t member : group.members) {
+    EXPECT_FALSE(group.holds_table(member));
+    EXPECT_EQ(query_member(member), make_delivered(200));
+  }
 }
 
 TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
@@ -436,7 +439,8 @@ TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
     cluster.restart_node(0);
     cluster.run_for(5s);
     EXPECT_TRUE(group.wait_for_full_replication()) << cluster.describe_statuses();
-    EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+    for (const std::size_t member : group.members) EXPECT_FALSE(group.holds_table(member));
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(has_later_order ? 200 : 100));
   }
 }
 

@@ -124,10 +124,8 @@ TEST(SealedLogTest, ExpiresOnNewMembersAtItsUsualTime) {
   group.drain_and_kill_nodes({group.members[1], group.members[2]});
   EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
   group.cluster.run_for(5s);
-  for (const LogMember& member : group.workload.get_histories().at(group.ownership).group.members) {
-    Process& process = group.cluster.get_process(TestCluster::get_node_index(member.name));
-    EXPECT_EQ(process.log->answer_query(group.ownership, {}, QueryKind::kProbe, {}), kUnknown);
-  }
+  for (const LogMember& member : group.workload.get_histories().at(group.ownership).group.members)
+    EXPECT_FALSE(group.holds_table(TestCluster::get_node_index(member.name)));
 }
 
 TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
@@ -143,7 +141,8 @@ TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
   for (int count = 0; count < 5; ++count) EXPECT_EQ(query_after_restart(), make_delivered(100));
   cluster.kill_node(0);
   cluster.run_for(5s);
-  EXPECT_EQ(query_after_restart(), kUnknown);
+  EXPECT_EQ(query_after_restart(), kPending);
+  EXPECT_FALSE(group.holds_table(0));
 }
 
 TEST(SealedLogTest, KeepsItsMembersWhileAVoterHasStoreVersion1) {

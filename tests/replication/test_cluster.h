@@ -53,6 +53,8 @@ struct ClusterOptions {
   // One character for each node. By default each node has a domain of its own.
   std::string failure_domains{};
   std::uint64_t uncompacted_size = DeliveryLogConfig{}.uncompacted_size;
+  std::uint64_t retention_size = DeliveryLogConfig{}.retention_size;
+  Duration resume_timeout = ReplicatedLogConfig{}.resume_timeout;
 };
 
 class TestCluster {
@@ -89,6 +91,8 @@ class TestCluster {
   void set_store_version(std::size_t node_index, std::uint32_t version) {
     nodes_[node_index].store_version = version;
   }
+  // For the processes that start from now on.
+  void set_replica_count(std::size_t count) { options_.replica_count = count; }
   void set_drain_mark(std::size_t node_index, bool is_draining);
   void set_failure_domain(std::size_t node_index, const std::string& domain);
   // Returns the removed entry.
