@@ -132,6 +132,7 @@ void Connector::handle_attempt_close(ConnectionHandle handle, Closed& closed) {
       retained_input_ = std::make_unique<core::RetainedInput>();
       retained_input_->retain_input(input);
       retained_input_->consume(reply_size);
+      retained_input_->acknowledge(StreamOffset{get_logon_reply_size()});
     }
     if (peek().empty()) input.clear();
   }

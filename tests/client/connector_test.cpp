@@ -384,6 +384,19 @@ TEST_F(DeferringConnectorTest, RejectedLogonEnds) {
   EXPECT_EQ(wait_for_event<Closed>().reason_code, ReasonCode::kUnauthorized);
 }
 
+TEST_F(DeferringConnectorTest, LogonReplyThatWasReadAfterTheFailureIsAcknowledged) {
+  start_logon();
+  while (servers[0].request_count == 0) run_for(1ms);
+  is_polling_events = false;
+  send_output("");
+  time_out_connection();
+  ASSERT_EQ(connector->resume(), Status::kOk);
+  wait_for_event<Resumed>();
+  run_for(1s);
+  connector->abort("done");
+  EXPECT_EQ(wait_for_event<Closed>().reason, "done");
+}
+
 TEST_F(DeferringConnectorTest, AcknowledgementsExcludeTheLogonReplyAndSurviveAResume) {
   log_on_and_receive("abcdef");
   EXPECT_EQ(connector->consume(2), Status::kOk);

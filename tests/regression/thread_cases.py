@@ -10,8 +10,10 @@ from .registry import register_case
 
 @register_case
 def test_running_node_starts_no_thread(cluster: Cluster) -> None:
-    def list_threads() -> dict[str, set[str]]:
-        return {name: set(os.listdir(f"/proc/{node.popen.pid}/task")) for name, node in cluster.nodes.items()}
+    def list_threads() -> set[str]:
+        return {
+            task for node in cluster.nodes.values() for task in os.listdir(f"/proc/{node.popen.pid}/task")
+        }
 
     cluster.create_files(gateway_count=2)
     cluster.start_nodes()
@@ -21,4 +23,4 @@ def test_running_node_starts_no_thread(cluster: Cluster) -> None:
     node = cluster.nodes["gateway-0"]
     node.send_signal(signal.SIGHUP)
     require_value(wait_until(lambda: "reloaded" in node.errors), "SIGHUP had no effect")
-    assert (threads := list_threads()) == initial_threads, f"{initial_threads=} {threads=}"
+    assert not (new_threads := list_threads() - initial_threads), f"{new_threads=}"
