@@ -13,9 +13,8 @@ saved list delays its clients until the first round has ended.
 Versioned entries, which would also spread an `unrevoke`, were rejected by reasoning: a revoked operator who finds one uninformed node could
 then lift its own revocation everywhere. With the union of the lists, one revoked node could revoke everybody.
 
-One gap remains. A node with an empty disk that gets no answer within 1 s cannot tell itself from the first node of a new cluster, and
-serves clients until a later round succeeds. The costs are one more UDP socket, up to eight handshakes in 30 s, and up to 1 s before a new
-node answers.
+A node with an empty disk that got no answer within 1 s still served clients; [that gap](isolated-empty-node.md) is closed. The costs are one more UDP socket
+and up to eight handshakes in 30 s.
 
 **Test.** `DirectoryTest`: `NodeCopiesTheRevocationsThatItHasLostOrMissed` and
 `NodeWithUnreadableRevocationsServesNoOperatorUntilAnotherNodeAnswers`.

@@ -8,4 +8,4 @@
 
 **Fix.** A node clears that mark when a request changes only the drain mark. Later tools always send both. It costs nothing.
 
-**Test.** Checked with the tool of e07677a on real nodes; the test suite has no case for it.
+**Test.** `EarlierToolTest.ChangeOfADrainMarkClearsTheKeepLogsMark`.

@@ -79,6 +79,7 @@ int CtlSession::show_status() {
 
 int CtlSession::locate_account() {
   controller_.require_stored_directory();
+  controller_.request_directory_reports(/*lists_directory=*/true);
   const OperationResult result = query_nodes(controller_.get_node_names(), LocateRequest{get_account()});
   print_location(format_, controller_.get_directory(), get_account(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
@@ -163,13 +164,19 @@ int CtlSession::clear_overrides() {
   DirectoryChange change;
   if (options_.should_clear_all) {
     controller_.require_stored_directory();
-    for (const auto& [account, gateway] : controller_.get_directory().get_state().overrides)
-      change.overrides[account] = "";
+    // This machine's file can have an override that no node has.
+    std::set<std::string> accounts = controller_.list_overridden_accounts();
+    controller_.request_directory_reports(/*lists_directory=*/true);
+    controller_.merge_directory_reports();
+    accounts.merge(controller_.list_overridden_accounts());
+    for (const std::string& account : accounts) change.overrides[account] = "";
   } else {
     change.overrides[escape_account(get_account())] = "";
   }
   controller_.update_directory(change);
   if (controller_.has_unsaved_change()) return finish_command();
+  controller_.request_directory_reports(/*lists_directory=*/true);
+  controller_.merge_directory_reports();
   print_count(format_, "remaining_override_count", controller_.get_directory().get_state().overrides.size());
   return finish_command();
 }
@@ -197,8 +204,9 @@ int CtlSession::set_revocation(bool is_revoked) {
       is_certificate ? read_certificate_identity(read_file(options_.certificate_path)) : PeerIdentity{};
   const std::string entry =
       is_certificate ? make_key_revocation(identity.key_fingerprint) : make_account_revocation(get_account());
-  if (is_revoked &&
-      entry == make_key_revocation(load_operator_credentials(cluster_)->get_identity().key_fingerprint))
+  const PeerIdentity own_identity = load_operator_credentials(cluster_)->get_identity();
+  if (is_revoked && is_certificate &&
+      std::ranges::count(own_identity.list_chain_fingerprints(), identity.key_fingerprint) > 0)
     throw_invalid_input("this command uses that certificate; replace operator.pem first");
   const DirectoryChange change = controller_.update_directory({.revocations = {{entry, is_revoked}}});
   // Unlike other changes, it has failed unless every node confirms it.
@@ -212,10 +220,12 @@ int CtlSession::set_revocation(bool is_revoked) {
     return finish_command(fmt::format("{} did not confirm the change, so repeat the command later: {}",
                                       result.failures.begin()->first, result.failures.begin()->second));
   }
-  if (is_revoked && is_certificate && is_authority_certificate(read_file(options_.certificate_path))) {
-    return finish_command(
-        "--certificate is an authority, and the certificates that it issues stay valid until authority.pem "
-        "rejects it; see docs/access.md");
+  const NodeNames outdated_nodes = controller_.list_outdated_nodes();
+  if (is_revoked && is_certificate && !outdated_nodes.empty() &&
+      is_authority_certificate(read_file(options_.certificate_path))) {
+    return finish_command(fmt::format(
+        "--certificate is an authority, and {} accepts the certificates that it has issued until its upgrade",
+        outdated_nodes.front()));
   }
   return finish_command();
 }
@@ -288,8 +298,11 @@ int CtlSession::recover_logs() {
 
 OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {
   std::optional<OperationResult> final_result;
+  controller_.request_directory_reports(/*lists_directory=*/false);
   start_operation([&](const OperationResult& result) { final_result = result; });
   while (!final_result) loop_.run_once(kNever);
+  controller_.merge_directory_reports();
+  controller_.discard_revoked_replies(*final_result);
   return *std::move(final_result);
 }
 

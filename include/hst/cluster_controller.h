@@ -14,6 +14,7 @@
 namespace hst {
 
 class ControlClient;
+class DirectoryReports;
 class DirectoryStore;
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds{2};
@@ -49,6 +50,16 @@ class ClusterController {
   const Directory& get_directory() const { return directory_; }
   // Throws Error if etcd was unavailable, so that get_directory() lacks the marks, overrides and accounts.
   void require_stored_directory() const;
+  // Without etcd, this machine's directory file may be stale or absent. The first call then asks all nodes
+  // for their revoked keys, and with `lists_directory` for everything else too. It does not wait.
+  void request_directory_reports(bool lists_directory);
+  // Runs the loop until those reports are decisive, and merges them into get_directory(). Call it outside the
+  // loop's callbacks.
+  void merge_directory_reports();
+  // The accounts that have an override in get_directory() or in any of the reports.
+  std::set<std::string> list_overridden_accounts() const;
+  // Replaces the replies of the nodes whose certificates are revoked by failures.
+  void discard_revoked_replies(OperationResult& result) const;
   NodeNames get_node_names(std::optional<NodeRole> role = {}) const;
   // `callback` receives the partial result of an operation that moves connections.
   void set_progress_callback(Callback callback) { progress_callback_ = std::move(callback); }
@@ -81,9 +92,11 @@ class ClusterController {
   // share the store. If the store fails, it logs an error and still sends the change. Returns `change` with
   // its revision.
   DirectoryChange update_directory(const DirectoryChange& change);
-  // Sets the drain marks of the nodes that use the key of `identity`, and returns their names. A node that no
-  // request has reached counts if `identity` has its name.
+  // Sets the drain marks of the nodes that have the key of `identity` in their chain, and returns their
+  // names. A node that no request has reached counts if `identity` has its name.
   NodeNames mark_certificate_users(const PeerIdentity& identity);
+  // The reached nodes of earlier releases, which ignore the revocation of an authority.
+  NodeNames list_outdated_nodes() const;
   // Whether the store or a reachable node failed to save a change. Final after close_connections().
   bool has_unsaved_change() const { return has_unsaved_change_; }
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
@@ -92,24 +105,37 @@ class ClusterController {
   void close_connections();
 
  private:
+  struct DrainProgress {
+    bool are_requests_sent = false;
+    bool are_marks_saved = false;
+  };
   using RequestFactory = std::function<ControlRequest::Body(const std::string& name)>;
 
   bool is_in_scope(const std::string& name) const { return !scope_ || scope_->contains(name); }
   NodeNames select_running_nodes(NodeNames nodes) const;
   std::size_t count_in_scope(const NodeNames& nodes) const;
+  bool is_node_revoked(const std::string& name) const;
+  // Sends `change` to each of `nodes` now and periodically, until `progress` says that the store has it.
+  void repeat_unsaved_marks(const NodeNames& nodes, const DirectoryChange& change,
+                            const std::shared_ptr<const DrainProgress>& progress);
   void send_change(const std::string& name, const DirectoryChange& change);
   // `start_callback` runs when each node that is not paused has sent a first reply or failed.
   void send_requests(const NodeNames& nodes, const RequestFactory& make_request, const Callback& callback,
                      const std::function<void()>& start_callback = {});
   template <typename Request>
-  void send_paced_request(const NodeNames& nodes, const Request& request,
-                          const ControlRequest::Body& count_request, const Callback& callback,
-                          const std::function<void()>& start_callback = {});
+  void send_paced_request(
+      const NodeNames& nodes, const Request& request, const ControlRequest::Body& count_request,
+      const Callback& callback, const std::function<void()>& start_callback = {},
+      const std::function<void()>& send_callback = [] {});
 
   EventLoop& loop_;
   std::unique_ptr<DirectoryStore> store_;
   Directory directory_;
   bool has_stored_directory_;
+  const bool uses_etcd_;
+  std::unique_ptr<DirectoryReports> reports_;  // Null before request_directory_reports().
+  std::size_t pending_report_count_ = 0;
+  bool lists_directory_ = false;           // Until the reports are merged.
   std::shared_ptr<ControlClient> client_;  // Posted callbacks hold weak references, to detect destruction.
   std::optional<std::set<std::string>> scope_;
   std::set<std::string> paused_nodes_;

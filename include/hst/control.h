@@ -16,8 +16,9 @@ inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{2
 
 // --- Requests that are answered with MoveProgress: at once, every kControlProgressInterval, and at the end.
 
-// Refuses new connections and moves all away. Finishes when the node is drained or the timeout expires; the
-// node refuses connections until UndrainRequest either way. Control connections do not delay a drain.
+// Moves all connections away, and finishes when the node is drained or the timeout expires. Until
+// UndrainRequest it refuses logons and handoffs, and moves on what remains or resumes. Control connections
+// delay no drain.
 struct DrainRequest {
   MovePolicy policy;
   bool sets_drain_mark = false;  // A node with a mark is drained only when other nodes hold all its logs.
@@ -59,6 +60,7 @@ struct StatusRequest {
   std::uint64_t account_limit = 0;  // The maximum size of busiest_accounts.
   Incarnation queried_log;
   bool lists_key_revocations = false;
+  bool lists_directory = false;
 };
 
 // Answered with AccountLocation.
@@ -77,7 +79,7 @@ struct RecoverRequest {
   std::vector<std::string> running_nodes;  // Those that the operator reaches, and that have a working disk.
 };
 
-// Answered with RevocationList. It is the only request that a member's certificate may issue.
+// Answered with RevocationList. It is the only request that a member's or a consumer's certificate may issue.
 struct RevocationsRequest {};
 
 struct ControlRequest {
@@ -116,6 +118,10 @@ struct NodeStatus {
   std::vector<std::string> key_revocations;  // Entries of the revocation list.
   std::vector<FeedConsumerStatus> consumers;
   Duration retained_duration{};  // FeedService::get_retained_duration().
+  // With lists_directory: the node's view, as a change of an empty directory.
+  DirectoryChange directory;
+  // False for releases that ignore lists_directory.
+  bool supports_directory_listing = false;
 };
 
 struct LocatedConnection {
@@ -155,7 +161,7 @@ struct RecoveredLogs {
 
 struct RevocationList {
   std::vector<std::string> entries;
-  bool is_complete = false;  // The node has compared it with other nodes' lists since its start.
+  bool is_complete = false;  // The node has kept it on its disk, or has copied it from other nodes.
 };
 
 struct ControlReply {
@@ -174,6 +180,8 @@ bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings);
 // Throws Error if a value is out of range.
 void check_move_policy(const MovePolicy& policy);
 
+// The value of its "type" field.
+std::string_view get_request_type(const ControlRequest& request);
 // Lines exclude the newline. The decoders throw Error, also for a value that is out of range.
 std::string encode_control_request(const ControlRequest& request);
 std::string encode_control_reply(const ControlReply& reply);

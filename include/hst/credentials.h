@@ -20,11 +20,16 @@ struct PeerIdentity {
   // `name`, and then the alternative names.
   std::vector<std::string> get_names() const;
   bool has_name(std::string_view expected_name) const;
+  // `key_fingerprint`, and then `issuer_fingerprints`. The revocation of any of them revokes the certificate.
+  std::vector<std::string> list_chain_fingerprints() const;
 
   PeerRole role = PeerRole::kAnonymous;
   std::string name;                            // The common name, or else the first alternative name.
   std::vector<std::string> alternative_names;  // DNS names and email addresses.
   std::string key_fingerprint;                 // SHA-256 of the public key, in hexadecimal.
+  // Both are known only for a verified certificate, and cover its chain up to the trusted authority.
+  std::vector<std::string> issuer_fingerprints;
+  std::chrono::sys_seconds expiry = std::chrono::sys_seconds::max();  // The earliest one.
 };
 
 class Handshake;
@@ -49,13 +54,15 @@ struct TlsConfig {
   std::string authority_pem;
   std::string certificate_pem;  // Then any intermediate certificates. Empty for an anonymous client.
   std::string private_key_pem;  // ECDSA P-256 or P-384, Ed25519 or RSA, unencrypted.
+  // The preferred group. A peer may use X25519, X448, P-256, P-384 or P-521 instead.
   std::string key_exchange_group = "X25519";
 };
 
 // Throws Error if a PEM is malformed, the key does not match, or the certificate is expired or untrusted.
 std::shared_ptr<const Credentials> create_tls_credentials(const TlsConfig& config);
 
-// The identity in the first certificate, which is not verified. Throws Error.
+// The identity in the first certificate, which is not verified. That of an authority may have only
+// `key_fingerprint`. Throws Error.
 PeerIdentity read_certificate_identity(std::string_view certificate_pem);
 // Whether the first certificate may issue others. Throws Error.
 bool is_authority_certificate(std::string_view certificate_pem);

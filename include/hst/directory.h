@@ -2,6 +2,7 @@
 // overrides.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -112,6 +113,12 @@ class Directory {
   }
   bool is_key_revoked(const std::string& key_fingerprint) const {
     return state_.revocations.contains(make_key_revocation(key_fingerprint));
+  }
+  // Whether its key or that of an authority in its chain is revoked.
+  bool is_certificate_revoked(const PeerIdentity& identity) const {
+    return std::ranges::any_of(identity.list_chain_fingerprints(), [this](const std::string& fingerprint) {
+      return is_key_revoked(fingerprint);
+    });
   }
 
   // The highest-ranked gateway for `account` that has no drain mark and passes `is_eligible`, or null. The

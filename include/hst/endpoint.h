@@ -218,6 +218,8 @@ class Endpoint {
   void set_credentials(std::shared_ptr<const Credentials> credentials);
   // Applies peer_filter and peer_key_filter to the open peer links, and aborts those that they reject.
   void apply_peer_filter();
+  // Aborts the peer links whose PeerIdentity::expiry is not after `wall_time`. Call it periodically.
+  void close_expired_links(std::chrono::sys_seconds wall_time);
   // Whether peek() is empty for all recorded connections, because the store is behind or cannot commit.
   bool is_delivery_stalled() const;
   // How long the datagrams of established connections have recently waited. Zero without overload.

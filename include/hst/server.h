@@ -133,6 +133,9 @@ class Server {
   // While it is low, a gateway drains, but still takes logons, because every other gateway may be low too.
   // Call it periodically: it does not override another drain, and end_drain() ends this one too.
   void set_disk_space_low(bool is_low);
+  // Aborts the peer links, and the connections of operators and consumers, whose certificates have expired by
+  // `wall_time`. Call it periodically.
+  void close_expired_connections(std::chrono::sys_seconds wall_time);
   // Drains for as long as another gateway may take a connection, and then calls close_connections().
   void start_shutdown();
   // Closes every connection and a replicated log, and waits briefly for the peers to confirm that.

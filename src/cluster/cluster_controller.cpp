@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "cluster/control_client.h"
+#include "cluster/directory_reports.h"
 #include "cluster/etcd_store.h"
 #include "cluster/operator_store.h"
+#include "cluster/pending_changes.h"
 #include "cluster/revocation_votes.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
@@ -12,6 +14,8 @@
 
 namespace hst {
 namespace {
+
+constexpr const char* kRevokedNodeReason = "the node's certificate is revoked";
 
 DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked,
                                  bool keeps_logs = false) {
@@ -106,9 +110,10 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
       store_(std::make_unique<OperatorStore>(cluster, reply_timeout)),
       directory_(store_->load_state()),
       has_stored_directory_(!cluster.etcd || directory_.get_state().revision > 0),
+      uses_etcd_(cluster.etcd.has_value()),
       client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
   // The nodes would refuse the requests, but not the changes that a command writes to the store.
-  if (directory_.is_key_revoked(load_operator_credentials(cluster)->get_identity().key_fingerprint))
+  if (directory_.is_certificate_revoked(load_operator_credentials(cluster)->get_identity()))
     throw Error(ErrorKind::kCredentials, "the operator's certificate is revoked; replace operator.pem");
 }
 
@@ -117,6 +122,54 @@ ClusterController::~ClusterController() = default;
 void ClusterController::require_stored_directory() const {
   if (!has_stored_directory_)
     throw Error(ErrorKind::kSystem, "this command must read the directory, but etcd is unavailable");
+}
+
+void ClusterController::request_directory_reports(bool lists_directory) {
+  if (uses_etcd_ || reports_) return;
+  reports_ = std::make_unique<DirectoryReports>();
+  lists_directory_ = lists_directory;
+  const StatusRequest request{.lists_key_revocations = true, .lists_directory = lists_directory};
+  for (const ClusterNode& node : directory_.get_state().members) {
+    ++pending_report_count_;
+    client_->send_request(node, request, [this, name = node.name](const ControlReply::Body& reply) {
+      if (is_last_reply(reply)) --pending_report_count_;
+      const auto* status = std::get_if<NodeStatus>(&reply);
+      if (status != nullptr && !is_node_revoked(name)) reports_->add_report(name, *status);
+    });
+  }
+}
+
+void ClusterController::merge_directory_reports() {
+  if (!reports_) return;
+  const std::size_t node_count = directory_.get_state().members.size();
+  while (pending_report_count_ > 0 && (lists_directory_ || !reports_->has_key_majority(node_count)))
+    loop_.run_once(kNever);
+  DirectoryState state = directory_.get_state();
+  for (const std::string& entry : reports_->select_key_revocations()) state.revocations.insert(entry);
+  directory_ = Directory{std::move(state)};
+  if (!std::exchange(lists_directory_, false)) return;
+  for (const std::string& name : get_node_names()) {
+    if (is_node_revoked(name)) reports_->remove_report(name);
+  }
+  directory_ = Directory{reports_->select_state(directory_.get_state())};
+}
+
+std::set<std::string> ClusterController::list_overridden_accounts() const {
+  std::set<std::string> accounts = reports_ ? reports_->list_overridden_accounts() : std::set<std::string>{};
+  for (const auto& [account, gateway] : directory_.get_state().overrides) accounts.insert(account);
+  return accounts;
+}
+
+bool ClusterController::is_node_revoked(const std::string& name) const {
+  return directory_.is_certificate_revoked(client_->get_handshake_result(name).peer);
+}
+
+void ClusterController::discard_revoked_replies(OperationResult& result) const {
+  std::erase_if(result.replies, [&](const auto& reply) {
+    if (std::holds_alternative<Acknowledged>(reply.second) || !is_node_revoked(reply.first)) return false;
+    result.failures[reply.first] = kRevokedNodeReason;
+    return true;
+  });
 }
 
 ClusterController::NodeNames ClusterController::get_node_names(std::optional<NodeRole> role) const {
@@ -167,9 +220,9 @@ void ClusterController::send_requests(const NodeNames& nodes, const RequestFacto
         [this, operation, name, is_running = !paused_nodes_.contains(name)](const ControlReply::Body& reply) {
           OperationResult& result = operation->result;
           const bool is_first_reply = !result.replies.contains(name);
-          const bool is_untrusted = is_last_reply(reply) && !std::holds_alternative<Acknowledged>(reply) &&
-                                    directory_.is_key_revoked(client_->get_key_fingerprint(name));
-          add_reply(result, name, is_untrusted ? RequestFailed{"the node's certificate is revoked"} : reply,
+          const bool is_untrusted =
+              is_last_reply(reply) && !std::holds_alternative<Acknowledged>(reply) && is_node_revoked(name);
+          add_reply(result, name, is_untrusted ? RequestFailed{kRevokedNodeReason} : reply,
                     read_clock() - operation->start_time);
           if (is_first_reply && is_running && --operation->unstarted_count == 0 && operation->start_callback)
             operation->start_callback();
@@ -197,10 +250,12 @@ template <typename Request>
 void ClusterController::send_paced_request(const NodeNames& nodes, const Request& request,
                                            const ControlRequest::Body& count_request,
                                            const Callback& callback,
-                                           const std::function<void()>& start_callback) {
+                                           const std::function<void()>& start_callback,
+                                           const std::function<void()>& send_callback) {
   check_nodes(nodes);
   check_nodes(request.policy.targets, NodeRole::kGateway);
   if (request.policy.rate == 0) {
+    send_callback();
     return send_requests(nodes, [&](const std::string&) { return request; }, callback, start_callback);
   }
   send_request(select_running_nodes(nodes), count_request, [=, this](const OperationResult& counts) {
@@ -229,6 +284,7 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
       node_request.policy.rate = scope_rate * count / std::max(total_count, count);
       return node_request;
     };
+    send_callback();
     send_requests(reachable_nodes, make_request, include_step(counts, callback), start_callback);
   });
 }
@@ -273,12 +329,37 @@ DirectoryChange ClusterController::update_directory(const DirectoryChange& chang
 ClusterController::NodeNames ClusterController::mark_certificate_users(const PeerIdentity& identity) {
   NodeNames nodes = get_node_names();
   std::erase_if(nodes, [&](const std::string& name) {
-    const std::string fingerprint = client_->get_key_fingerprint(name);
-    if (!fingerprint.empty()) return fingerprint != identity.key_fingerprint;
+    const PeerIdentity peer = client_->get_handshake_result(name).peer;
+    if (!peer.key_fingerprint.empty())
+      return std::ranges::count(peer.list_chain_fingerprints(), identity.key_fingerprint) == 0;
     return identity.role != PeerRole::kServer || !identity.has_name(name);
   });
   if (!nodes.empty()) update_directory(make_mark_change(nodes, true));
   return nodes;
+}
+
+ClusterController::NodeNames ClusterController::list_outdated_nodes() const {
+  NodeNames nodes = get_node_names();
+  std::erase_if(nodes, [this](const std::string& name) {
+    const Connected handshake = client_->get_handshake_result(name);
+    return handshake.peer.key_fingerprint.empty() || !is_earlier_release(handshake);
+  });
+  return nodes;
+}
+
+void ClusterController::repeat_unsaved_marks(const NodeNames& nodes, const DirectoryChange& change,
+                                             const std::shared_ptr<const DrainProgress>& progress) {
+  for (const std::string& name : nodes) {
+    DirectoryChange node_change = change;
+    if (!progress->are_requests_sent) node_change.drain_marks.erase(name);
+    send_change(name, node_change);
+  }
+  if (!uses_etcd_) return;
+  loop_.add_timer(read_clock() + PendingChanges::kUnsavedChangeLifetime / 3,
+                  [=, this, client = std::weak_ptr{client_}] {
+                    if (!client.expired() && !progress->are_marks_saved)
+                      repeat_unsaved_marks(nodes, change, progress);
+                  });
 }
 
 // A node that saw its own mark first would drain without `policy`, so the marks are saved only after every
@@ -294,15 +375,16 @@ void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& po
       removals.drain_marks[make_keep_logs_mark(name)] = false;
   }
   if (!removals.drain_marks.empty()) update_directory(removals);
-  DirectoryChange change = make_mark_change(nodes, true, keeps_logs);
-  for (const std::string& name : nodes) {
-    auto own_mark = change.drain_marks.extract(name);
-    send_change(name, change);
-    change.drain_marks.insert(std::move(own_mark));
-  }
+  const DirectoryChange change = make_mark_change(nodes, true, keeps_logs);
+  const auto progress = std::make_shared<DrainProgress>();
+  repeat_unsaved_marks(nodes, change, progress);
+  const auto save_marks = [this, change, progress] {
+    progress->are_marks_saved = true;
+    update_directory(change);
+  };
   send_paced_request(nodes, DrainRequest{.policy = policy, .sets_drain_mark = true}, StatusRequest{},
-                     keeps_logs ? callback : require_copied_logs(callback),
-                     [this, change] { update_directory(change); });
+                     keeps_logs ? callback : require_copied_logs(callback), save_marks,
+                     [progress] { progress->are_requests_sent = true; });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,
@@ -345,7 +427,7 @@ void ClusterController::rebalance_connections(const RebalanceRequest& request, c
 void ClusterController::disconnect_node(const std::string& name) { client_->disconnect_node(name); }
 
 void ClusterController::close_connections() {
-  while (client_->has_pending_requests()) loop_.run_once(kNever);
+  while (client_->count_pending_requests() > pending_report_count_) loop_.run_once(kNever);
   for (const std::string& name : get_node_names()) client_->disconnect_node(name);
   loop_.run_once(read_clock());
 }

@@ -71,9 +71,9 @@ void ControlClient::disconnect_node(const std::string& name) {
     abort_connection(entry->second);
 }
 
-std::string ControlClient::get_key_fingerprint(const std::string& name) const {
-  const auto entry = key_fingerprints_.find(name);
-  return entry == key_fingerprints_.end() ? "" : entry->second;
+Connected ControlClient::get_handshake_result(const std::string& name) const {
+  const auto entry = handshake_results_.find(name);
+  return entry == handshake_results_.end() ? Connected{} : entry->second;
 }
 
 void ControlClient::abort_connection(ConnectionHandle handle) {
@@ -94,7 +94,7 @@ void ControlClient::handle_event(const Event& event) {
   std::visit(
       Overloaded{[&](const Connected& connected) {
                    ++handshake_count_;
-                   key_fingerprints_[connections_.at(event.handle).name] = connected.peer.key_fingerprint;
+                   handshake_results_[connections_.at(event.handle).name] = connected;
                  },
                  [&](const Readable&) { read_replies(event.handle); },
                  [&](const Writable&) { connections_.at(event.handle).channel.flush_output(); },

@@ -17,6 +17,9 @@ SocketConfig make_operator_socket_config(const ClusterConfig& cluster);
 // Whether no further reply to the same request follows.
 bool is_last_reply(const ControlReply::Body& reply);
 
+// Whether the node runs a release that cannot list its revocations, and ignores that of an authority.
+inline bool is_earlier_release(const Connected& handshake) { return handshake.store_version < 3; }
+
 // Requests to single nodes, over one socket and one connection per node.
 class ControlClient {
  public:
@@ -35,9 +38,10 @@ class ControlClient {
   void send_request(const ClusterNode& node, const ControlRequest::Body& request, ReplyCallback callback);
   // Its requests in progress fail in a later callback of the loop.
   void disconnect_node(const std::string& name);
-  // Of the certificate in the last handshake with that node; empty if there was none.
-  std::string get_key_fingerprint(const std::string& name) const;
+  // The result of the last handshake with that node; empty if there was none.
+  Connected get_handshake_result(const std::string& name) const;
   bool has_pending_requests() const { return !requests_.empty(); }
+  std::size_t count_pending_requests() const { return requests_.size(); }
 
  private:
   struct NodeConnection {
@@ -68,7 +72,7 @@ class ControlClient {
   std::map<std::string, ConnectionHandle> handle_by_name_;  // The connections that take new requests.
   std::map<ConnectionHandle, NodeConnection> connections_;
   std::map<std::uint64_t, PendingRequest> requests_;
-  std::map<std::string, std::string> key_fingerprints_;  // By node name.
+  std::map<std::string, Connected> handshake_results_;  // By node name.
   std::uint64_t last_request_id_ = 0;
   std::uint64_t handshake_count_ = 0;
 };

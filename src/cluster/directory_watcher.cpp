@@ -5,12 +5,15 @@
 #include "cluster/etcd_cache.h"
 #include "cluster/file_store.h"
 #include "cluster/operator_store.h"
+#include "support/files.h"
 #include "support/logging.h"
 
 namespace hst {
 namespace {
 
 constexpr Duration kExpiryRetryInterval = std::chrono::seconds{2};
+// Beside the view file. While it exists, the other files are no evidence that the node knows the revocations.
+constexpr const char* kUnknownRevocationsFile = "revocations-unknown";
 
 // The store's watcher logs an outage.
 std::optional<DirectoryState> try_load_state(DirectoryStore& store) try {
@@ -49,11 +52,15 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
   if (!directory_file_.empty()) {
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
     restore_local_changes(state.value_or(DirectoryState{}));
+    if (node != nullptr) check_saved_revocations();
     merge_directory_file(std::move(state));
   } else {
     // With etcd, earlier releases did not remove an unrevoked entry from the view file.
     if (node == nullptr || !is_etcd_cache_newer(view_file_)) restore_local_changes({});
-    if (node != nullptr) restore_etcd_cache(*node);
+    if (node != nullptr) {
+      restore_etcd_cache(*node);
+      check_saved_revocations();
+    }
     merge_etcd_state();
   }
   update_view();
@@ -85,11 +92,39 @@ void DirectoryWatcher::restore_local_changes(const DirectoryState& stored) try {
   log_warning("ignoring the saved drain marks, overrides and revocations", {{"error", error.what()}});
 }
 
+// It must precede every other write to the directory.
+void DirectoryWatcher::check_saved_revocations() {
+  const std::filesystem::path directory = view_file_.parent_path();
+  std::error_code error;  // An absent directory has no entries.
+  if (exists(directory / kUnknownRevocationsFile, error)) return;
+  const auto is_file = [](const std::filesystem::directory_entry& entry) { return entry.is_regular_file(); };
+  has_saved_revocations_ =
+      !has_damaged_file_ &&
+      std::ranges::any_of(std::filesystem::directory_iterator{directory, error}, is_file);
+  if (has_saved_revocations_) return;
+  try_save([&] {
+    using std::filesystem::perms;
+    // The log keeps the mode of a directory that exists.
+    if (create_directories(directory))
+      permissions(directory, perms::group_write | perms::others_all, std::filesystem::perm_options::remove);
+    write_file_atomically(directory / kUnknownRevocationsFile, "");
+  });
+}
+
+void DirectoryWatcher::confirm_revocations() {
+  worker_.post_task([path = view_file_, changes = local_changes_] {
+    try_save([&] {
+      changes.save_file(path);
+      remove(path.parent_path() / kUnknownRevocationsFile);
+    });
+  });
+}
+
 void DirectoryWatcher::merge_etcd_state() {
   DirectoryState kept;
   kept.apply_change(local_changes_.get_change());
   // A change that the stored state includes still lifts a kept revocation, but not one of that state.
-  pending_changes_.apply_changes(kept);
+  pending_changes_.apply_revocations(kept);
   pending_changes_.remove_reported_changes(stored_state_);
   kept.revocations.insert(stored_state_.revocations.begin(), stored_state_.revocations.end());
   pending_changes_.apply_changes(kept);

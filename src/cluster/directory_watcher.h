@@ -37,6 +37,11 @@ class DirectoryWatcher {
   bool has_revocation_list() const { return has_revocation_list_; }
   // Whether a saved file, which may have had revocations, was unreadable at the start.
   bool has_damaged_file() const { return has_damaged_file_; }
+  // Whether the node's disk had its revocations at the start: it was neither empty nor damaged, and no
+  // earlier process ended between such a start and confirm_revocations().
+  bool has_saved_revocations() const { return has_saved_revocations_; }
+  // Makes the current revocations count as saved at the next start.
+  void confirm_revocations();
   // Adds a local change. With etcd, which every node shares, only a revocation outlasts the PendingChanges.
   // `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
@@ -53,6 +58,7 @@ class DirectoryWatcher {
   void merge_directory_file(std::optional<DirectoryState> state);
   void save_local_changes();
   void restore_local_changes(const DirectoryState& stored);
+  void check_saved_revocations();
   void restore_etcd_cache(const ClusterNode& node);
   // Applies the stored state and the pending changes to the node's revocations, and updates the view.
   void merge_etcd_state();
@@ -73,6 +79,7 @@ class DirectoryWatcher {
   LocalChanges local_changes_;
   LocalChanges saved_changes_;
   bool has_damaged_file_ = false;
+  bool has_saved_revocations_ = false;
   PendingChanges pending_changes_;
   TimerId expiry_timer_;
   bool is_expiry_scheduled_ = false;

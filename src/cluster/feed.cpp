@@ -2,6 +2,7 @@
 
 #include "cluster/control_client.h"
 #include "cluster/directory_watcher.h"
+#include "cluster/revocation_poller.h"
 #include "hst/cluster_credentials.h"
 #include "hst/feed_client.h"
 #include "hst/server.h"
@@ -22,11 +23,19 @@ class Feed::Implementation {
       : loop_(loop),
         cluster_(load_cluster_file(cluster_file)),
         batch_callback_(std::move(batch_callback)),
-        endpoint_(make_operator_endpoint_config(cluster_, load_feed_credentials(cluster_)), read_clock()),
+        endpoint_(make_operator_endpoint_config(cluster_, credentials_), read_clock()),
         driver_(loop, endpoint_, make_operator_socket_config(cluster_),
                 [this](const Event& event) { handle_event(event); }),
         client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
         directory_(loop, cluster_, {}, [this] { update_nodes(); }) {
+    // This machine's copy of the directory file may be stale.
+    if (!cluster_.etcd) {
+      delayed_events_.emplace();
+      revocation_poller_.emplace(loop, cluster_, /*node_name=*/"", directory_, credentials_, [this](bool) {
+        const auto events = std::exchange(delayed_events_, std::nullopt);
+        for (const Event& event : *events) handle_event(event);
+      });
+    }
     update_nodes();
   }
   ~Implementation() { loop_.cancel_timer(timer_); }
@@ -46,28 +55,36 @@ class Feed::Implementation {
       nodes.push_back({node.name, directory.find_node(node.name)->control_address, node.failure_domain,
                        node.is_draining, node.keeps_logs});
     client_.set_nodes(nodes, read_clock());
-    for (const auto& [handle, fingerprint] : key_fingerprints_) abort_if_revoked(handle);
+    for (const auto& [handle, identity] : identities_) abort_if_revoked(handle);
     schedule_client();
   }
 
   void handle_event(const Event& event) {
+    if (delayed_events_) return delayed_events_->push_back(event);
     if (const auto* connected = std::get_if<Connected>(&event.details)) {
-      key_fingerprints_[event.handle] = connected->peer.key_fingerprint;
+      identities_[event.handle] = connected->peer;
       abort_if_revoked(event.handle);
     }
+    // The replies of a revoked node can have arrived during the delay.
+    if (std::holds_alternative<Readable>(event.details) && is_revoked(event.handle)) return;
     client_.handle_event(event, loop_.get_time());
     schedule_client();
     if (const auto* closed = std::get_if<Closed>(&event.details)) {
       if (closed->reason_code == ReasonCode::kUnauthorized &&
           std::exchange(last_refusal_, closed->reason) != closed->reason)
         log_warning("the feed cannot read from a node", {{"reason", closed->reason}});
-      key_fingerprints_.erase(event.handle);
+      identities_.erase(event.handle);
       reload_credentials();
     }
   }
 
+  bool is_revoked(ConnectionHandle handle) const {
+    const auto entry = identities_.find(handle);
+    return entry != identities_.end() && directory_.get_directory().is_certificate_revoked(entry->second);
+  }
+
   void abort_if_revoked(ConnectionHandle handle) {
-    if (directory_.get_directory().is_key_revoked(key_fingerprints_.at(handle)))
+    if (is_revoked(handle))
       endpoint_.abort(handle, {ReasonCode::kUnauthorized, "the node's certificate is revoked"});
   }
 
@@ -86,7 +103,8 @@ class Feed::Implementation {
     if (loop_.get_time() - credentials_time_ < kCredentialsReloadInterval) return;
     credentials_time_ = loop_.get_time();
     try {
-      endpoint_.set_credentials(load_feed_credentials(cluster_));
+      credentials_ = load_feed_credentials(cluster_);
+      endpoint_.set_credentials(credentials_);
     } catch (const Error& error) {
       log_warning("cannot reload the feed's credentials", {{"error", error.what()}});
     }
@@ -95,11 +113,14 @@ class Feed::Implementation {
   EventLoop& loop_;
   const ClusterConfig cluster_;
   const std::function<void()> batch_callback_;
+  std::shared_ptr<const Credentials> credentials_ = load_feed_credentials(cluster_);
   Endpoint endpoint_;
   UdpDriver driver_;
   FeedClient client_;
   DirectoryWatcher directory_;
-  std::map<ConnectionHandle, std::string> key_fingerprints_;  // Of the connected nodes.
+  std::optional<RevocationPoller> revocation_poller_;
+  std::optional<std::vector<Event>> delayed_events_;     // Until the poller's first result.
+  std::map<ConnectionHandle, PeerIdentity> identities_;  // Of the connected nodes.
   std::string last_refusal_;
   TimerId timer_;
   TimePoint credentials_time_ = read_clock();

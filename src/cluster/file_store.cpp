@@ -58,7 +58,7 @@ DirectoryState read_directory(const TomlValue& root) {
 
 std::int64_t read_revision(std::string_view text) {
   const std::size_t offset = text.find(kRevisionPrefix);
-  if (offset == std::string_view::npos) return text.starts_with(kFileHeader) ? kUnknownRevision : 0;
+  if (offset == std::string_view::npos) return 0;
   text.remove_prefix(offset + kRevisionPrefix.size());
   std::uint32_t revision = 0;
   return absl::SimpleAtoi(std::string{text.substr(0, text.find('\n'))}, &revision) ? revision : 0;
@@ -106,8 +106,7 @@ std::int64_t FileStore::save_change(const DirectoryChange& change) {
   if (flock(lock.get(), LOCK_EX) != 0) throw_from_errno("cannot lock " + directory_file_.string());
   DirectoryState state = load_directory_file(directory_file_);
   state.apply_change(change);
-  // The Unix time exceeds the count that an earlier release has removed.
-  state.revision = state.revision == kUnknownRevision ? std::time(nullptr) : state.revision + 1;
+  ++state.revision;
   write_directory_file(directory_file_, state);
   return state.revision;
 }

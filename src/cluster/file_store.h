@@ -4,9 +4,6 @@
 
 namespace hst {
 
-// Of a directory file that the `hst ctl` of an earlier release wrote.
-inline constexpr std::int64_t kUnknownRevision = -1;
-
 // The marks, overrides and revocations of a directory file. An absent file has none. Both throw Error.
 DirectoryState load_directory_file(const std::filesystem::path& path);
 void write_directory_file(const std::filesystem::path& path, const DirectoryState& state);

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "cluster/file_store.h"
 #include "hst/toml_value.h"
 #include "support/files.h"
 
@@ -60,7 +59,7 @@ std::optional<bool> check_shared_entry(RevisionMap& revisions, const std::string
   const auto entry = revisions.find(name);
   if (entry == revisions.end()) return std::nullopt;
   SavedRevision& saved = entry->second;
-  const bool is_current = file_revision >= saved.revision || file_revision == kUnknownRevision;
+  const bool is_current = file_revision >= saved.revision;
   saved.is_shared = is_stored ? saved.is_shared || is_current : saved.is_shared && is_current;
   return saved.is_shared ? std::optional{!is_stored} : std::nullopt;
 }

@@ -5,15 +5,14 @@
 #include <utility>
 
 #include "cluster/control_client.h"
+#include "cluster/directory_reports.h"
 #include "hst/error.h"
 #include "support/logging.h"
 
 namespace hst {
 namespace {
 
-struct RevocationReports {
-  std::size_t node_count = 0;
-  std::map<std::string, std::set<std::string>> nodes_by_entry;
+struct RevocationReports : DirectoryReports {
   std::string last_failure;
 };
 
@@ -24,8 +23,7 @@ RevocationReports query_key_revocations(const ClusterConfig& cluster, Duration r
   for (const ClusterNode& node : cluster.nodes) {
     const auto add_reply = [&reports, name = node.name](const ControlReply::Body& reply) {
       if (const auto* status = std::get_if<NodeStatus>(&reply)) {
-        ++reports.node_count;
-        for (const std::string& entry : status->key_revocations) reports.nodes_by_entry[entry].insert(name);
+        reports.add_report(name, *status);
       } else if (const auto* failure = std::get_if<RequestFailed>(&reply)) {
         reports.last_failure = name + ": " + failure->reason;
       }
@@ -43,7 +41,7 @@ RevocationReports query_key_revocations(const ClusterConfig& cluster, Duration r
 DirectoryState OperatorStore::load_state() try { return store_->load_state(); } catch (const Error& error) {
   if (error.get_kind() == ErrorKind::kInvalidArgument) throw;
   const RevocationReports reports = query_key_revocations(cluster_, reply_timeout_);
-  if (2 * reports.node_count <= cluster_.nodes.size()) {
+  if (2 * reports.count_reports() <= cluster_.nodes.size()) {
     throw Error(
         ErrorKind::kSystem,
         fmt::format(
@@ -53,10 +51,7 @@ DirectoryState OperatorStore::load_state() try { return store_->load_state(); } 
   log_warning("directory is unavailable; using the cluster file and the nodes' revocation lists",
               {{"error", error.what()}});
   DirectoryState state{.members = cluster_.nodes};
-  // A revoked node may omit its own key and list those of others.
-  for (const auto& [entry, nodes] : reports.nodes_by_entry) {
-    if (2 * nodes.size() >= reports.node_count) state.revocations.insert(entry);
-  }
+  for (const std::string& entry : reports.select_key_revocations()) state.revocations.insert(entry);
   return state;
 }
 

@@ -25,16 +25,22 @@ void PendingChanges::add_change(const DirectoryChange& change, TimePoint now) {
 }
 
 void PendingChanges::remove_reported_changes(const DirectoryState& stored) {
-  std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.change.revision > 0 && entry.change.revision <= stored.revision;
-  });
-  // Without a revision, an unrevoke that etcd already reflects must not hide its next revocation.
   for (Entry& entry : entries_) {
-    if (entry.change.revision > 0) continue;
-    std::erase_if(entry.change.revocations,
+    DirectoryChange& change = entry.change;
+    if (change.revision > 0 && change.revision <= stored.revision) {
+      entry.has_ended = true;
+      change.drain_marks.clear();
+      change.overrides.clear();
+      std::erase_if(change.revocations, [](const auto& mark) { return mark.second; });
+    }
+    // An unrevoke that etcd already reflects must not hide its next revocation.
+    if (change.revision > 0 && !entry.has_ended) continue;
+    std::erase_if(change.revocations,
                   [&](const auto& mark) { return !mark.second && !stored.revocations.contains(mark.first); });
   }
-  std::erase_if(entries_, [](const Entry& entry) { return entry.change == DirectoryChange{}; });
+  std::erase_if(entries_, [](const Entry& entry) {
+    return entry.change == DirectoryChange{.revision = entry.change.revision};
+  });
 }
 
 void PendingChanges::remove_expired_changes(TimePoint time) {
@@ -46,7 +52,13 @@ TimePoint PendingChanges::get_next_expiry() const {
 }
 
 void PendingChanges::apply_changes(DirectoryState& state) const {
-  for (const Entry& entry : entries_) state.apply_change(entry.change);
+  for (const Entry& entry : entries_) {
+    if (!entry.has_ended) state.apply_change(entry.change);
+  }
+}
+
+void PendingChanges::apply_revocations(DirectoryState& state) const {
+  for (const Entry& entry : entries_) state.apply_change({.revocations = entry.change.revocations});
 }
 
 }  // namespace hst

@@ -11,11 +11,13 @@ namespace hst {
 class PendingChanges {
  public:
   // After this time a current stored state overrules a change, which etcd has then never saved or has lost.
-  // `hst ctl drain` saves its marks only after every node has replied, which takes up to the reply timeout.
+  // `hst ctl drain` saves its marks only after every node has replied, and repeats them until then.
   static constexpr Duration kUnsavedChangeLifetime = std::chrono::seconds{10};
 
   void add_change(const DirectoryChange& change, TimePoint now);
-  // Removes the changes that `stored` includes or follows.
+  // Ends the changes whose revision `stored` has reached. An unrevoke of an entry that `stored` still has
+  // stays for apply_revocations(), because etcd may have been restored to a lower revision since `stored` was
+  // read.
   void remove_reported_changes(const DirectoryState& stored);
   // Removes the changes whose lifetime ended by `time`. The stored state must be known to
   // have been current after that time.
@@ -23,11 +25,14 @@ class PendingChanges {
   // kNever without a change.
   TimePoint get_next_expiry() const;
   void apply_changes(DirectoryState& state) const;
+  // Includes the ended changes. `state` has the revocations that the node keeps beyond etcd's.
+  void apply_revocations(DirectoryState& state) const;
 
  private:
   struct Entry {
     DirectoryChange change;
     TimePoint expiry;
+    bool has_ended = false;
   };
 
   std::vector<Entry> entries_;  // By arrival. No two have the same key.

@@ -17,6 +17,12 @@ class RevocationVotes {
     return std::ranges::count_if(lists_, &RevocationList::is_complete);
   }
 
+  // The number of complete lists that equal `entries`.
+  std::size_t count_equal_lists(const std::vector<std::string>& entries) const {
+    return std::ranges::count_if(
+        lists_, [&](const RevocationList& list) { return list.is_complete && list.entries == entries; });
+  }
+
   // Without a complete list, as when all nodes start together, an empty one may be that of an empty disk.
   // `has_own_list` adds the caller's vote against each entry. A caller without a list also takes those of a
   // tie.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "connection/endpoint_context.h"
+#include "crypto/erasing.h"
 #include "handoff/vote_exchange.h"
 #include "recovery/received_packets.h"
 #include "stream/stream.h"
@@ -63,7 +64,7 @@ class Channel {
   void update_send_key();
   bool has_receive_key(PacketNumber number) const;
 
-  Keys keys_;  // For the packets numbered received_end_ and next_number_.
+  Erasing<Keys> keys_;  // For the packets numbered received_end_ and next_number_.
   Epoch epoch_;
   Route peer_route_;
   SocketAddress peer_address_;
@@ -78,7 +79,7 @@ class Channel {
   [[no_unique_address]] ReceivedPackets received_;  // The next member uses its padding.
   std::uint8_t path_response_count_ = 0;
   EpochVotes votes_;
-  Secret secret_;
+  Erasing<Secret> secret_;
 };
 
 }  // namespace hst::core

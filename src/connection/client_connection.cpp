@@ -214,7 +214,8 @@ void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
     owner_.emplace(context_, get_route(), ConnectionEpoch{id_, channel_->get_epoch()},
                    channel_->get_peer_address(), welcome.ticket);
   }
-  Connected connected{handshake_->get_peer()};
+  Connected connected{handshake_->get_peer(),
+                      handshake_->get_server_parameters().capabilities.get_store_version()};
   handshake_.reset();
   ++context_.statistics.handshakes_completed;
   emit_event(std::move(connected));

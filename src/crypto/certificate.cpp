@@ -165,7 +165,22 @@ std::optional<PeerIdentity> read_identity(X509& certificate) {
 
 PeerIdentity read_certificate_identity(std::string_view certificate_pem) {
   const auto certificates = parse_certificates(certificate_pem, "certificate_pem");
-  return require_identity(*sk_X509_value(certificates.get(), 0));
+  X509& certificate = *sk_X509_value(certificates.get(), 0);
+  if (!read_identity(certificate) && X509_check_ca(&certificate) != 0)
+    return {.key_fingerprint = compute_key_fingerprint(certificate)};
+  return require_identity(certificate);
+}
+
+void read_verified_chain(const X509_STORE_CTX& context, PeerIdentity& identity) {
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(&context);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    const X509& certificate = *sk_X509_value(chain, index);
+    if (index > 0) identity.issuer_fingerprints.push_back(compute_key_fingerprint(certificate));
+    std::tm time{};  // The verification has rejected a malformed time.
+    ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time);
+    identity.expiry =
+        std::min(identity.expiry, std::chrono::sys_seconds{std::chrono::seconds{timegm(&time)}});
+  }
 }
 
 bool is_authority_certificate(std::string_view certificate_pem) {
@@ -183,6 +198,12 @@ std::vector<std::string> PeerIdentity::get_names() const {
   std::vector<std::string> names = alternative_names;
   names.insert(names.begin(), name);
   return names;
+}
+
+std::vector<std::string> PeerIdentity::list_chain_fingerprints() const {
+  std::vector<std::string> fingerprints = issuer_fingerprints;
+  fingerprints.insert(fingerprints.begin(), key_fingerprint);
+  return fingerprints;
 }
 
 bool PeerIdentity::has_name(std::string_view expected_name) const {

@@ -17,6 +17,8 @@ OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem, std::string_vie
 std::optional<PeerIdentity> read_identity(X509& certificate);
 // The same for TlsConfig::certificate_pem. Throws an Error that names the fix.
 PeerIdentity require_identity(X509& certificate);
+// Sets the issuer_fingerprints and the expiry of `identity` from a chain that OpenSSL has verified.
+void read_verified_chain(const X509_STORE_CTX& context, PeerIdentity& identity);
 
 // A digest of the whole certificate would not do: its holder can re-encode an ECDSA signature.
 std::string compute_key_fingerprint(const X509& certificate);

@@ -3,6 +3,7 @@
 #include <string>
 #include <variant>
 
+#include "crypto/erasing.h"
 #include "hst/credentials.h"
 
 namespace hst {
@@ -12,7 +13,7 @@ class Handshake {
  public:
   struct Incomplete {};
   struct Complete {
-    Secret secret;
+    Erasing<Secret> secret;
     PeerIdentity peer;
     Bytes peer_parameters;  // Empty if the peer sent none.
   };

@@ -41,10 +41,9 @@ Secret read_key_material(const EVP_PKEY& key) {
 }
 
 // Fails at start-up with the cause, instead of in every handshake with only an alert from the peer.
-// Returns the earliest expiry in the chain.
-std::chrono::sys_seconds verify_local_certificate(X509_STORE& authorities, X509& certificate,
-                                                  STACK_OF(X509) & intermediates, const std::string& name,
-                                                  int purpose) {
+// Returns `identity` with the values of its chain.
+PeerIdentity verify_local_certificate(X509_STORE& authorities, X509& certificate,
+                                      STACK_OF(X509) & intermediates, PeerIdentity identity, int purpose) {
   const OpenSslPointer<X509_STORE_CTX> context{X509_STORE_CTX_new()};
   require_success(context && X509_STORE_CTX_init(context.get(), &authorities, &certificate, &intermediates) &&
                       X509_STORE_CTX_set_purpose(context.get(), purpose),
@@ -54,20 +53,14 @@ std::chrono::sys_seconds verify_local_certificate(X509_STORE& authorities, X509&
     throw Error(
         ErrorKind::kCredentials,
         fmt::format(
-            "the certificate of \"{}\" is invalid: {}; {}", name, X509_verify_cert_error_string(error),
+            "the certificate of \"{}\" is invalid: {}; {}", identity.name,
+            X509_verify_cert_error_string(error),
             error == X509_V_ERR_INVALID_PURPOSE
                 ? "it and its authorities must permit signatures and clientAuth, plus serverAuth for a server"
                 : "use a current one from the configured authority"));
   }
-  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context.get());
-  auto expiry = std::chrono::sys_seconds::max();
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    std::tm time{};
-    require_success(ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, index)), &time),
-                    "cannot read a certificate's expiry");
-    expiry = std::min(expiry, std::chrono::sys_seconds{std::chrono::seconds{timegm(&time)}});
-  }
-  return expiry;
+  read_verified_chain(*context, identity);
+  return identity;
 }
 
 // Whether it is a result of `openssl x509 -addreject anyExtendedKeyUsage`.
@@ -113,7 +106,7 @@ class TlsCredentials final : public Credentials {
     return create_tls_server_handshake(*context_, revoked_keys_);
   }
   PeerIdentity get_identity() const override { return identity_; }
-  std::chrono::sys_seconds get_expiry() const override { return expiry_; }
+  std::chrono::sys_seconds get_expiry() const override { return identity_.expiry; }
   Secret derive_status_secret() const override { return status_secret_; }
 
  private:
@@ -139,13 +132,12 @@ class TlsCredentials final : public Credentials {
   void load_certificate(const TlsConfig& config) {
     const auto chain = parse_certificates(config.certificate_pem, "certificate_pem");
     const OpenSslPointer<X509> certificate{sk_X509_shift(chain.get())};
-    identity_ = require_identity(*certificate);
+    const PeerIdentity identity = require_identity(*certificate);
     // A server is the TLS client of the peer links that it opens.
-    expiry_ = verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name,
-                                       X509_PURPOSE_SSL_CLIENT);
-    if (identity_.role == PeerRole::kServer)
-      verify_local_certificate(get_authorities(), *certificate, *chain, identity_.name,
-                               X509_PURPOSE_SSL_SERVER);
+    identity_ =
+        verify_local_certificate(get_authorities(), *certificate, *chain, identity, X509_PURPOSE_SSL_CLIENT);
+    if (identity.role == PeerRole::kServer)
+      verify_local_certificate(get_authorities(), *certificate, *chain, identity, X509_PURPOSE_SSL_SERVER);
 
     const auto key = parse_private_key(config.private_key_pem, "private_key_pem");
     status_secret_ = hst::derive_status_secret(read_key_material(*key));
@@ -157,7 +149,6 @@ class TlsCredentials final : public Credentials {
   OpenSslPointer<SSL_CTX> context_;
   RevokedKeys revoked_keys_;
   PeerIdentity identity_;
-  std::chrono::sys_seconds expiry_ = std::chrono::sys_seconds::max();
   Secret status_secret_{};
 };
 

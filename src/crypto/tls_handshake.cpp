@@ -102,6 +102,7 @@ class TlsHandshake final : public Handshake {
                          fmt::format("its name is \"{}\", expected \"{}\"", identity->name, *server_name_));
     }
     peer_ = std::move(*identity);
+    read_verified_chain(chain, peer_);
     return true;
   }
 
@@ -122,6 +123,19 @@ class TlsHandshake final : public Handshake {
   std::optional<std::string> rejection_reason_;
 };
 
+// A client sends a key share for the first group, and a server takes that share if it has the group. So
+// parties that prefer different groups connect, as in a rolling restart that changes the setting.
+void set_groups(SSL_CTX& context, std::string groups) {
+  require_success(
+      SSL_CTX_set1_groups_list(&context, groups.c_str()),
+      fmt::format("key_exchange_group=\"{}\" is not a TLS group such as X25519 or P-256", groups));
+  // OpenSSL keeps its list if the new one has a duplicate, or a group that no configured provider offers.
+  for (const char* group : {":X25519", ":P-256", ":X448", ":P-384", ":P-521"}) {
+    if (SSL_CTX_set1_groups_list(&context, (groups + group).c_str()) == 1) groups += group;
+  }
+  ERR_clear_error();
+}
+
 }  // namespace
 
 OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group) {
@@ -135,9 +149,7 @@ OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group
           SSL_CTX_set1_sigalgs_list(
               context, "ecdsa_secp256r1_sha256:ed25519:ecdsa_secp384r1_sha384:rsa_pss_rsae_sha256"),
       "cannot configure TLS 1.3");
-  require_success(SSL_CTX_set1_groups_list(context, key_exchange_group.c_str()),
-                  fmt::format("key_exchange_group=\"{}\" is not a TLS group such as X25519 or P-256",
-                              key_exchange_group));
+  set_groups(*context, key_exchange_group);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_options(context,
                       SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);

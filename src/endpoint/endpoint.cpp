@@ -238,6 +238,10 @@ void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
 
 void Endpoint::apply_peer_filter() { implementation_->get_peer_router().apply_peer_filter(); }
 
+void Endpoint::close_expired_links(std::chrono::sys_seconds wall_time) {
+  implementation_->get_peer_router().close_expired_links(wall_time);
+}
+
 bool Endpoint::is_delivery_stalled() const { return implementation_->get_context().recorder.is_stalled(); }
 
 Duration Endpoint::get_queue_delay() const { return implementation_->get_context().queue_delay; }

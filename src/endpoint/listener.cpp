@@ -10,6 +10,9 @@ constexpr std::size_t kAmplificationLimit = 3;
 constexpr Duration kCookiePeriod = 30s;
 // The last quarter of max_pending_handshakes is reserved for hosts that have fewer than this.
 constexpr std::size_t kReservedHandshakesPerHost = 8;
+// At the limit, a host takes the slot of a handshake that is this old, plus as much for each one that it has
+// pending. A host without any, such as an operator's, therefore precedes those that keep renewing theirs.
+constexpr Duration kEvictionAge = 1s;
 
 // An IPv6 host can usually choose the last 64 bits of its address.
 SocketAddress get_host(SocketAddress address) {
@@ -81,24 +84,29 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   const std::size_t limit = context_.config.max_pending_handshakes;
   if (packet.offset != 0 || packet.received_size != 0) return drop(DropReason::kDuplicate);
   if (datagram_size < kBaseDatagramSize) return drop(DropReason::kMalformed);
-  if (handshakes_.size() >= limit) return drop(DropReason::kHandshakeLimit);
   if (!packet.is_peer_link && context_.is_at_connection_limit()) return drop(DropReason::kConnectionLimit);
   std::optional<SocketAddress> host;
   if (handshakes_.size() >= limit / 4) {
     if (!require_cookie(source, packet)) return handshakes_.end();
     host = get_host(source);
-    std::size_t& host_count = handshake_counts_by_host_[*host];
+    const auto entry = handshake_counts_by_host_.find(*host);
+    const std::size_t host_count = entry == handshake_counts_by_host_.end() ? 0 : entry->second;
     if (handshakes_.size() >= limit - limit / 4 && host_count >= kReservedHandshakesPerHost)
       return drop(DropReason::kHandshakeLimit);
-    ++host_count;
+    if (handshakes_.size() >= limit) {
+      const Duration min_age = kEvictionAge * static_cast<int>(host_count + 1);
+      if (handshakes_.empty() || context_.now - handshakes_.front().start_time < min_age)
+        return drop(DropReason::kHandshakeLimit);
+      fail_oldest_handshake();
+    }
+    ++handshake_counts_by_host_[*host];
   }
 
   if (!packet.is_peer_link) retry_schedule_.count_handshake();
   const ConnectionHandle handle = table_.allocate_handle();
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
-  handshakes_.push_back({std::make_shared<Exchange>(context_, identity, source), handle,
-                         context_.now + context_.config.liveness_timeout, host});
+  handshakes_.push_back({std::make_shared<Exchange>(context_, identity, source), handle, context_.now, host});
   return handshakes_by_token_[packet.id.token] = std::prev(handshakes_.end());
 }
 
@@ -144,11 +152,13 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
 }
 
 void Listener::expire_handshakes() {
-  while (context_.now >= get_deadline()) {
-    ++context_.statistics.handshakes_failed;
-    table_.release_route(get_index(handshakes_.front().handle));
-    remove_handshake(handshakes_.begin());
-  }
+  while (context_.now >= get_deadline()) fail_oldest_handshake();
+}
+
+void Listener::fail_oldest_handshake() {
+  ++context_.statistics.handshakes_failed;
+  table_.release_route(get_index(handshakes_.front().handle));
+  remove_handshake(handshakes_.begin());
 }
 
 void Listener::remove_handshake(HandshakeList::iterator pending) {

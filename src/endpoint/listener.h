@@ -20,7 +20,9 @@ class Listener {
   Duration get_retry_backlog_time() const { return retry_schedule_.get_backlog_time(context_.now); }
   bool is_pending(const HandshakeId& id) const { return handshakes_by_token_.contains(id.token); }
   void expire_handshakes();
-  TimePoint get_deadline() const { return handshakes_.empty() ? kNever : handshakes_.front().expiry_time; }
+  TimePoint get_deadline() const {
+    return handshakes_.empty() ? kNever : handshakes_.front().start_time + context_.config.liveness_timeout;
+  }
 
  private:
   // The part of a handshake that EndpointConfig::handshake_runner may use on another thread.
@@ -35,7 +37,7 @@ class Listener {
   struct PendingHandshake {
     std::shared_ptr<Exchange> exchange;
     ConnectionHandle handle;
-    TimePoint expiry_time;
+    TimePoint start_time;
     std::optional<SocketAddress> host;  // Only if a cookie proved it: anyone can forge a source address.
     bool is_running = false;            // Another thread has `exchange`.
   };
@@ -49,6 +51,7 @@ class Listener {
                    std::size_t datagram_size);
   void send_flight(HandshakeStream& stream, const SocketAddress& destination, std::size_t received_size);
   void accept_connection(HandshakeList::iterator pending, const SocketAddress& source);
+  void fail_oldest_handshake();
   void remove_handshake(HandshakeList::iterator pending);
   MacField make_cookie(const SocketAddress& source, const HandshakeId& id, TimePoint time) const;
   // Returns whether the packet's cookie validates `source`. If not, sends a RetryPacket.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/timers.h"
+#include "crypto/erasing.h"
 #include "wire/peer_messages.h"
 
 namespace hst::core {
@@ -14,7 +15,7 @@ class OfferQueue {
   struct Entry {
     ConnectionHandle link;
     ConnectionEpoch attempt;
-    OfferMessage offer;
+    Erasing<OfferMessage> offer;
   };
 
   std::size_t get_size() const { return positions_.size(); }

@@ -1,5 +1,7 @@
 #include "peer/peer_link.h"
 
+#include <algorithm>
+
 namespace hst::core {
 
 void PeerLink::send_message(const PeerMessage& message) {
@@ -27,13 +29,14 @@ void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& hand
   }
 }
 
-void PeerLink::verify_peer(const std::string& name, const std::string& key_fingerprint) {
+void PeerLink::verify_peer(const std::string& name, const PeerIdentity& identity) {
   const auto& key_filter = context_.config.peer_key_filter;
   const auto& filter = context_.config.peer_filter;
   const bool is_established = connection_.get_info().id != ConnectionId{};
   if (filter && !name.empty() && !filter(name)) {
     abort({ReasonCode::kUnauthorized, fmt::format("{} is not a member of the cluster", name)});
-  } else if (key_filter && !key_fingerprint.empty() && !key_filter(key_fingerprint)) {
+  } else if (key_filter && !identity.key_fingerprint.empty() &&
+             !std::ranges::all_of(identity.list_chain_fingerprints(), std::cref(key_filter))) {
     abort({ReasonCode::kUnauthorized, fmt::format("the certificate of {} is revoked", name)});
   } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
     abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});

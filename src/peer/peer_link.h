@@ -18,8 +18,9 @@ class PeerLink {
   void send_urgent_message(const PeerMessage& message);
   // Calls `handler` for each complete message that has arrived.
   void read_messages(const std::function<void(const PeerMessage&)>& handler);
-  // Fails the link unless the server `name` is a compatible member of the cluster.
-  void verify_peer(const std::string& name, const std::string& key_fingerprint);
+  // Fails the link unless the server `name` is a compatible member of the cluster. `identity` is empty until
+  // the handshake is complete.
+  void verify_peer(const std::string& name, const PeerIdentity& identity);
   // See Connection.
   void set_dormant(bool is_dormant) { use_connection().set_dormant(is_dormant); }
   void abort(const Reason& reason) { use_connection().abort(reason); }

@@ -9,7 +9,7 @@ struct PeerRouter::Peer {
   bool is_target = false;
   bool is_kept_alive = false;  // Otherwise a link without an attempt sends nothing.
   PeerKey key;
-  absl::btree_map<ConnectionHandle, std::string> key_fingerprints;  // By link.
+  absl::btree_map<ConnectionHandle, PeerIdentity> identities;  // By link.
   // They fail together, and are empty from then on.
   std::optional<PeerLink> control_link;
   std::optional<PeerLink> bulk_link;
@@ -172,7 +172,15 @@ std::string PeerRouter::select_member_name(const PeerIdentity& identity) const {
 
 void PeerRouter::apply_peer_filter() {
   for (const auto& [handle, peer] : peers_by_link_) {
-    PeerLink(context_, *table_.find(handle)).verify_peer(peer->key.name, peer->key_fingerprints[handle]);
+    PeerLink(context_, *table_.find(handle)).verify_peer(peer->key.name, peer->identities[handle]);
+  }
+}
+
+void PeerRouter::close_expired_links(std::chrono::sys_seconds wall_time) {
+  for (const auto& [handle, peer] : peers_by_link_) {
+    if (wall_time < peer->identities[handle].expiry) continue;
+    PeerLink(context_, *table_.find(handle))
+        .abort({ReasonCode::kUnauthorized, fmt::format("the certificate of {} has expired", peer->key.name)});
   }
 }
 
@@ -209,10 +217,7 @@ Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
 
 std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
   const PeerLink* peer_link = find_link(link);
-  if (peer_link == nullptr) return 1;
-  const Capabilities capabilities = peer_link->get_peer_capabilities();
-  if (capabilities.contains(Capability::kStoreVersion3)) return 3;
-  return capabilities.contains(Capability::kStoreVersion2) ? 2 : 1;
+  return peer_link == nullptr ? 1 : peer_link->get_peer_capabilities().get_store_version();
 }
 
 // --- Routing ---
@@ -248,8 +253,8 @@ void PeerRouter::handle_event(const Event& event) {
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
   if (accepted != nullptr || connected != nullptr) {
     const PeerIdentity& identity = accepted != nullptr ? accepted->peer : connected->peer;
-    peer->key_fingerprints[event.handle] = identity.key_fingerprint;
-    link.verify_peer(peer->key.name, identity.key_fingerprint);
+    peer->identities[event.handle] = identity;
+    link.verify_peer(peer->key.name, identity);
     peer->update_dormancy();
   } else if (std::holds_alternative<Readable>(event.details)) {
     link.read_messages([&](const PeerMessage& message) { dispatch_message(event.handle, peer, message); });

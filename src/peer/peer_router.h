@@ -22,6 +22,7 @@ class PeerRouter final : public PeerNetwork {
   PeerLinkState get_link_state(const HandoffTarget& target) const;
   Duration get_silence(const HandoffTarget& target) const;
   void apply_peer_filter();
+  void close_expired_links(std::chrono::sys_seconds wall_time);
   // Connects the source of `attempt` with `target`.
   std::unique_ptr<PeerSender> open_sender(const HandoffTarget& target, const ConnectionEpoch& attempt,
                                           ConnectionHandle source);

@@ -12,8 +12,7 @@ namespace hst::runtime {
 // Delays the events of new terminals, operators and consumers while the node does not know the revocations.
 class ClientGate {
  public:
-  ClientGate(bool is_open, std::function<void(const Event&)> handler)
-      : is_open_(is_open), handler_(std::move(handler)) {}
+  explicit ClientGate(std::function<void(const Event&)> handler) : handler_(std::move(handler)) {}
 
   bool is_open() const { return is_open_; }
 
@@ -36,7 +35,7 @@ class ClientGate {
   }
 
  private:
-  bool is_open_;
+  bool is_open_ = false;
   std::function<void(const Event&)> handler_;
   std::map<ConnectionHandle, std::vector<Event>> delayed_events_;
 };

@@ -161,7 +161,6 @@ void NodeProcess::bind_sockets() {
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { client_gate_.handle_event(event); });
   revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
-                             /*has_saved_list=*/client_gate_.is_open(),
                              std::bind_front(&NodeProcess::handle_revocation_round, this));
   if (self_.socket_type == SocketType::kXdp) {
     auto sockets = open_xdp_sockets(loop_, config.bind_address, config.buffer_size);
@@ -176,19 +175,13 @@ void NodeProcess::bind_sockets() {
   }
 }
 
-bool NodeProcess::has_saved_revocations() const {
-  std::error_code error;  // An absent directory has no entries.
-  const auto is_file = [](const std::filesystem::directory_entry& entry) { return entry.is_regular_file(); };
-  return !directory_.has_damaged_file() &&
-         std::ranges::any_of(std::filesystem::directory_iterator{self_.log_directory, error}, is_file);
-}
-
-// The first node of a new cluster has an empty disk too, and nobody to ask.
-void NodeProcess::handle_revocation_round(std::size_t list_count) {
-  if (client_gate_.is_open()) return;
-  if (list_count > 0 || !directory_.has_damaged_file()) return client_gate_.release_events();
-  log_warning(
-      "clients wait until another node supplies the revocations, because the saved ones are unreadable");
+void NodeProcess::handle_revocation_round(bool are_revocations_known) {
+  if (are_revocations_known) {
+    if (!directory_.has_saved_revocations()) directory_.confirm_revocations();
+    return client_gate_.release_events();
+  }
+  if (std::exchange(is_client_delay_logged_, true)) return;
+  log_info("clients wait until another node supplies the revocations, or most nodes of a new cluster run");
 }
 
 void NodeProcess::handle_signal(int signal) {
@@ -249,10 +242,12 @@ bool NodeProcess::is_certificate_expired() const {
 // It polls, because the wall clock can be set.
 void NodeProcess::check_certificate() {
   loop_.add_timer(read_clock() + kCertificateCheckInterval, [this] { check_certificate(); });
+  server_->close_expired_connections(
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
   const bool is_expired = is_certificate_expired();
   if (std::exchange(is_expiry_logged_, is_expired) || !is_expired) return;
   log_error(
-      "the certificate or its authority has expired, so logons, new peer links and hst ctl fail; renew it, "
+      "the certificate or its authority has expired, so logons, peer links and hst ctl fail; renew it, "
       "as with hst init --rotate-certificates, and send SIGHUP",
       {{"expiry_unix_time", credentials_.tls->get_expiry().time_since_epoch().count()}});
 }

@@ -48,8 +48,7 @@ class NodeProcess final : private Runtime {
   void check_factory_is_running(std::string_view function_name) const;
   ServerConfig make_server_config(const NodeOptions& options);
   void bind_sockets();
-  bool has_saved_revocations() const;
-  void handle_revocation_round(std::size_t list_count);
+  void handle_revocation_round(bool are_revocations_known);
   void handle_signal(int signal);
   void reload_credentials();
   void save_members();
@@ -68,8 +67,7 @@ class NodeProcess final : private Runtime {
   NodeCredentials& credentials_ = configuration_.credentials;
   TokenAuthenticator token_authenticator_{credentials_};
   DirectoryWatcher directory_;
-  ClientGate client_gate_{has_saved_revocations(),
-                          [this](const Event& event) { server_->handle_event(event); }};
+  ClientGate client_gate_{[this](const Event& event) { server_->handle_event(event); }};
   std::optional<RevocationPoller> revocation_poller_;
   std::unique_ptr<Application> application_;
   std::unique_ptr<Authenticator> authenticator_;
@@ -82,6 +80,7 @@ class NodeProcess final : private Runtime {
   double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
   bool is_expiry_logged_ = false;
+  bool is_client_delay_logged_ = false;
   bool is_stopping_ = false;
   bool must_move_connections_ = false;  // After SIGTERM.
   BackgroundWorker credentials_worker_;

@@ -66,6 +66,13 @@ MoveProgress make_drain_result(const MoveProgress& ended, const MoveProgress& re
   return result;
 }
 
+DirectoryChange describe_directory(const DirectoryState& state) {
+  DirectoryChange change{.overrides = {state.overrides.begin(), state.overrides.end()}};
+  for (const std::string& name : state.drain_marks) change.drain_marks[name] = true;
+  for (const std::string& entry : state.revocations) change.revocations[entry] = true;
+  return change;
+}
+
 bool has_uncopied_logs(const Context& context) {
   if (context.replicated_log == nullptr)
     return context.endpoint_config.delivery_store != nullptr && context.self.role == NodeRole::kGateway;
@@ -81,8 +88,15 @@ void ControlService::add_connection(ConnectionHandle handle, const PeerIdentity&
 
 void ControlService::close_revoked_connections() {
   for (const auto& [handle, client] : operators_) {
-    if (context_.directory.is_key_revoked(client.key_fingerprint))
+    if (context_.directory.is_certificate_revoked(client))
       context_.endpoint.abort(handle, get_revocation_reason());
+  }
+}
+
+void ControlService::close_expired_connections(std::chrono::sys_seconds wall_time) {
+  for (const auto& [handle, client] : operators_) {
+    if (wall_time >= client.expiry)
+      context_.endpoint.abort(handle, {ReasonCode::kUnauthorized, "the client's certificate has expired"});
   }
 }
 
@@ -165,12 +179,6 @@ void ControlService::collect_metrics(MetricWriter& writer) const {
 }
 
 void ControlService::handle_line(ConnectionHandle handle, std::string_view line) {
-  if (const PeerIdentity& client = operators_.at(handle);
-      !is_node(handle) && !is_operator(client, context_.settings)) {
-    log_warning("control request rejected", {{"reason", "not an operator"}, {"client", client.name}});
-    context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "this certificate may only read the feed"});
-    return;
-  }
   ControlRequest request;
   try {
     request = decode_control_request(line);
@@ -180,20 +188,24 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
     return;
   }
   const bool lists_revocations = std::holds_alternative<RevocationsRequest>(request.body);
-  if (is_node(handle) && !lists_revocations) {
-    log_warning("control request rejected",
-                {{"reason", "not an operator"}, {"client", operators_.at(handle).name}});
-    context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "a node may only list the revocations"});
+  const PeerIdentity& client = operators_.at(handle);
+  if (!lists_revocations && !is_operator(client, context_.settings)) {
+    log_warning("control request rejected", {{"reason", "not an operator"}, {"client", client.name}});
+    context_.endpoint.close(
+        handle, {ReasonCode::kUnauthorized, is_node(handle) ? "a node may only list the revocations"
+                                                            : "this certificate may only read the feed"});
     return;
   }
   const bool is_query = lists_revocations || std::holds_alternative<StatusRequest>(request.body) ||
                         std::holds_alternative<LocateRequest>(request.body);
   if (!is_query || is_log_enabled(LogLevel::kDebug)) {
-    const PeerIdentity& client = operators_.at(handle);
+    // Without the unknown fields of `line`, which could displace the others.
+    const std::string text = encode_control_request(request).substr(0, kMaxLoggedRequestSize);
     const auto log_request = is_query ? log_debug : write_audit_log;
     log_request("control request", {{"operator", client.name},
                                     {"key", client.key_fingerprint},
-                                    {"request", line.substr(0, kMaxLoggedRequestSize)}});
+                                    {"request", text},
+                                    {"type", get_request_type(request)}});
   }
   const Requester requester{handle, request.id};
   send_reply(requester,
@@ -287,6 +299,8 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
     status.consumers = feed_->list_consumers();
     status.retained_duration = feed_->get_retained_duration();
   }
+  status.supports_directory_listing = true;
+  if (request.lists_directory) status.directory = describe_directory(context_.directory.get_state());
   if (request.lists_key_revocations) {
     for (const std::string& entry : context_.directory.get_state().revocations) {
       if (entry.starts_with(make_key_revocation(""))) status.key_revocations.push_back(entry);

@@ -35,6 +35,7 @@ class ControlService {
   // Requires may_read_feed(client) or is_member(client).
   void add_connection(ConnectionHandle handle, const PeerIdentity& client);
   void close_revoked_connections();
+  void close_expired_connections(std::chrono::sys_seconds wall_time);
   // Ignores the events of other handles.
   void handle_event(const Event& event);
   // Call it once in each loop iteration.

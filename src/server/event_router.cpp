@@ -83,7 +83,7 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
 }
 
 void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
-  if (context.directory.is_key_revoked(peer.key_fingerprint)) {
+  if (context.directory.is_certificate_revoked(peer)) {
     context.endpoint.abort(handle, ControlService::get_revocation_reason());
   } else if (may_read_feed(peer, context.settings) || is_member(peer, context.directory)) {
     control.add_connection(handle, peer);

@@ -253,6 +253,11 @@ void Server::end_drain() { implementation_->drainer.end_drain(); }
 
 void Server::set_disk_space_low(bool is_low) { implementation_->drainer.set_disk_space_low(is_low); }
 
+void Server::close_expired_connections(std::chrono::sys_seconds wall_time) {
+  implementation_->endpoint.close_expired_links(wall_time);
+  implementation_->control.close_expired_connections(wall_time);
+}
+
 void Server::start_shutdown() { implementation_->shutdown.start_drain(); }
 
 void Server::close_connections() { implementation_->shutdown.start_immediate_stop(); }

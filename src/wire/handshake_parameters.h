@@ -22,6 +22,10 @@ struct Capabilities {
   HST_WIRE_FIELDS(bits)
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
+  std::uint32_t get_store_version() const {
+    if (contains(Capability::kStoreVersion3)) return 3;
+    return contains(Capability::kStoreVersion2) ? 2 : 1;
+  }
 };
 inline constexpr Capabilities kLocalCapabilities{0b11111111};
 

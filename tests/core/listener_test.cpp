@@ -55,6 +55,19 @@ TEST_F(ListenerTest, OneHostCannotOccupyAllPendingHandshakes) {
   }
 }
 
+TEST_F(ListenerTest, ManyHostsCannotKeepAllPendingHandshakes) {
+  Endpoint server({.credentials = issue_server_credentials(), .max_pending_handshakes = 32}, {});
+  for (int second = 0; second < 6; ++second) {
+    server.advance_time(TimePoint{} + std::chrono::seconds{second});
+    // They renew every slot that they can, just before the operator's attempt.
+    for (int index = 0; index < 64; ++index)
+      run_handshake(server, fmt::format("192.0.2.{}:1", 1 + index % 8), /*should_finish=*/false);
+    run_handshake(server, "192.0.2.50:1");
+  }
+  // A handshake keeps its slot for its first second.
+  EXPECT_EQ(server.get_statistics().handshakes_completed, 5U);
+}
+
 TEST_F(ListenerTest, HandshakeDeferredAtConnectionLimitCompletesOnlyFromValidatedAddress) {
   Endpoint server({.credentials = issue_server_credentials(), .max_connections = 1}, {});
   const SocketAddress client_address = parse_address("192.0.2.1:1");

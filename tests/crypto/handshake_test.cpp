@@ -93,11 +93,14 @@ TEST_F(HandshakeTest, BothSidesLearnTheSecretAndThePeerIdentity) {
       const Exchange exchange = run_exchange(config, server, "gateway-0", chunk_size);
       EXPECT_EQ(get_result(exchange.client).secret, get_result(exchange.server).secret);
       EXPECT_THAT(get_result(exchange.client).peer,
-                  testing::FieldsAre(PeerRole::kServer, "gateway-0", testing::IsEmpty(), testing::_));
+                  testing::FieldsAre(PeerRole::kServer, "gateway-0", testing::IsEmpty(), testing::_,
+                                     testing::SizeIs(1), create_tls_credentials(server)->get_expiry()));
       EXPECT_THAT(get_result(exchange.server).peer,
-                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_));
+                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_, testing::_,
+                                     testing::_));
       EXPECT_THAT(create_tls_credentials(config)->get_identity(),
-                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_));
+                  testing::FieldsAre(expected.role, expected.name, testing::IsEmpty(), testing::_, testing::_,
+                                     testing::_));
     }
   }
 }
@@ -166,11 +169,17 @@ TEST_F(HandshakeTest, MalformedInputFailsOnlyItsOwnHandshake) {
   EXPECT_EQ(get_result(exchange.client).secret, get_result(exchange.server).secret);
 }
 
-TEST_F(HandshakeTest, KeyExchangeGroupsMustOverlap) {
-  anonymous.key_exchange_group = "P-256";
-  EXPECT_THAT(get_failure(run_exchange(anonymous, server).server), HasSubstr("key share"));
-  server.key_exchange_group = "X25519:P-256";
-  EXPECT_EQ(get_result(run_exchange(anonymous, server).client).peer.name, "gateway-0");
+TEST_F(HandshakeTest, PartiesThatPreferDifferentKeyExchangeGroupsConnect) {
+  const char* groups[] = {"X25519", "prime256v1", "P-384", "X25519:P-256", "ffdhe2048", "secp256k1"};
+  for (const char* client_group : groups) {
+    for (const char* server_group : groups) {
+      SCOPED_TRACE(std::string{client_group} + " to " + server_group);
+      anonymous.key_exchange_group = client_group;
+      server.key_exchange_group = server_group;
+      const Exchange exchange = run_exchange(anonymous, server);
+      EXPECT_EQ(get_result(exchange.client).secret, get_result(exchange.server).secret);
+    }
+  }
 }
 
 TEST_F(HandshakeTest, ThreadsShareCredentials) {

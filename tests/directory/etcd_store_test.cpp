@@ -280,6 +280,21 @@ TEST_F(EtcdStoreTest, ChangesOfAnOutageRevertWhenEtcdIsBack) {
   EXPECT_TRUE(run_until(loop, [&] { return view.get_directory().get_state() == expected; }));
 }
 
+// The loop does not run during the restore, so the request precedes the view's first read of the new etcd.
+TEST_F(EtcdStoreTest, UnrevokeAppliesAfterARestoreToALowerRevision) {
+  for (const char* node : {"a", "b", "c"}) store.save_change({.drain_marks = {{node, true}}});
+  store.save_change({.revocations = {{"account:mallory", true}}});
+  DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  etcd.reset();
+  start_etcd("restored");
+  DirectoryChange change{.drain_marks = {{"d", true}}, .revocations = {{"account:mallory", false}}};
+  change.revision = store.save_change(change);
+  view.apply_change(change);
+  ASSERT_TRUE(run_until(loop, [&] { return !view.get_directory().has_drain_mark("a"); }));
+  EXPECT_EQ(view.get_directory().get_state(), store.load_state());
+}
+
 TEST_F(EtcdStoreTest, RevocationsOutlastAChangeOfTheStore) {
   const ClusterConfig file_cluster =
       write_cluster_file(directory.get_path() / "cluster.toml", cluster.nodes, "");

@@ -201,8 +201,9 @@ TEST_F(FileStoreTest, CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit) {
     EXPECT_EQ(has_mark_after_restart("gateway-1"), has_mark);
     return has_mark;
   };
-  // The kept header is that of a deployed file, an edited one, and one from an earlier release.
-  for (const auto& [header_end, is_edit] : {std::pair{"#", false}, {"drained", true}, {"# revision", true}}) {
+  // The kept header is that of a deployed file, an edited one, and a copy from an earlier release.
+  for (const auto& [header_end, is_edit] :
+       {std::pair{"#", false}, {"drained", true}, {"# revision", false}}) {
     DirectoryChange change{.drain_marks = {{"gateway-1", true}}, .overrides = {{"alice", "gateway-2"}}};
     change.revision = store->save_change(change);
     ASSERT_TRUE(has_changes_after(change));

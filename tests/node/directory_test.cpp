@@ -89,6 +89,7 @@ TEST_F(DirectoryTest, NodeWithACertificateButNoEntryInTheClusterFileIsNotAPeer) 
   log_on("alice");
 
   cluster_ = other_cluster;
+  save_empty_revocation_list("admission-1");
   start_node("admission-1");
   const Terminal& terminal = start_logon("bob", {}, "admission-1");
   run_loop_until([&] { return terminal.is_logged_on || terminal.closed; });

@@ -162,6 +162,7 @@ TEST_P(StateLimitTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
   create_cluster(GetParam(),
                  "max_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'\nreplica_count = " +
                      std::to_string(GetParam()));
+  save_empty_revocation_list("gateway-0");
   for (int index = 0; index < GetParam(); ++index) start_node("gateway-" + std::to_string(index));
   wait_for_log_groups();
   Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0"),

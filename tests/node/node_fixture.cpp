@@ -2,6 +2,8 @@
 
 #include <httplib.h>
 
+#include "support/files.h"
+
 namespace hst::node {
 
 void NodeFixture::create_cluster(std::size_t gateway_count, std::string_view settings_toml,
@@ -25,6 +27,10 @@ void NodeFixture::start_cluster(std::size_t gateway_count, std::string_view sett
   create_cluster(gateway_count, settings_toml, admission_count);
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
   wait_for_log_groups();
+}
+
+void NodeFixture::save_empty_revocation_list(const std::string& name) const {
+  write_file_atomically(cluster_.get_node(name).log_directory / "directory-view.toml", "undrained = []");
 }
 
 void NodeFixture::wait_for_log_groups() {

@@ -24,6 +24,8 @@ class NodeFixture : public testing::Test {
   void start_cluster(std::size_t gateway_count, std::string_view settings_toml = {},
                      std::size_t admission_count = 1);
   void start_node(const std::string& name);
+  // The node then serves clients although it can ask no other node for the revocations.
+  void save_empty_revocation_list(const std::string& name) const;
   void wait_for_log_groups();
   // Returns the exit status. The terminals run meanwhile.
   int stop_node(const std::string& name, int signal);

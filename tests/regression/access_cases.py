@@ -2,11 +2,12 @@
 
 import json
 import shutil
+import signal
 import time
 
-from .cluster import Cluster
-from .process import require_value, wait_until
-from .registry import register_expected_failure
+from .cluster import ETCD_URL, Cluster
+from .process import Process, require_value, wait_until
+from .registry import register_case
 
 
 def copy_operator_files(cluster: Cluster, name: str) -> str:
@@ -15,16 +16,67 @@ def copy_operator_files(cluster: Cluster, name: str) -> str:
     return str(shutil.copy(cluster.file, cluster.directory / name))
 
 
-@register_expected_failure
+def query_status(cluster: Cluster, cluster_file: str) -> Process:
+    return cluster.run_command("hst", "ctl", "--cluster", cluster_file, "--reply-timeout", "5s", "status")
+
+
+def issue_certificate(cluster: Cluster, path: str, name: str, issuer_path: str, extension: str) -> None:
+    """Both paths are in the credentials directory, and their files have a key and a certificate chain."""
+    issuer = cluster.credentials_directory / issuer_path
+    command = "openssl req -x509 -config /dev/null -newkey ed25519 -noenc -keyout -".split()
+    content = cluster.check_command(*command, "-CA", issuer, "-subj", f"/CN={name}", "-addext", extension)
+    chain = cluster.check_command("openssl", "x509", "-in", issuer)
+    (cluster.credentials_directory / path).write_bytes(content + chain)
+
+
+@register_case
 def test_second_operator_locates_by_the_override(cluster: Cluster) -> None:
     cluster.start_cluster()
     second_file = copy_operator_files(cluster, "second")
     cluster.move_account("alice", "gateway-1")
-    output = cluster.check_command("hst", "ctl", "--cluster", second_file, "--json", "locate", "alice")
-    assert json.loads(output)["override"] == "gateway-1", output
+    cluster.check_hst("ctl", "revoke", "alice")
+    second_ctl = ["hst", "ctl", "--cluster", second_file, "--json", "--reply-timeout", "20s"]
+    location = json.loads(cluster.check_command(*second_ctl, "locate", "alice"))
+    assert (location["override"], location["is_revoked"]) == ("gateway-1", True), location
+    cluster.check_command(*second_ctl, "clear-override", "--all")
+    assert cluster.query_json("--reply-timeout", "20s", "locate", "alice")["override"] is None
 
 
-@register_expected_failure
+@register_case
+def test_tools_with_stale_directory_file_reject_revoked_node(cluster: Cluster) -> None:
+    cluster.start_cluster()
+    stale_file = copy_operator_files(cluster, "stale")
+    cluster.check_hst("ctl", "revoke", "--certificate", "credentials/nodes/gateway-2.pem")
+    status = query_status(cluster, stale_file)
+    assert "gateway-2 failed: the node's certificate is revoked" in status.output.decode() + status.errors
+    feed = cluster.start_process("hst", "log", "--cluster", stale_file, "--follow")
+    assert wait_until(lambda: "certificate is revoked" in feed.errors, 45), feed.errors
+
+
+@register_case
+def test_revoked_intermediate_authority_revokes_its_certificates(cluster: Cluster) -> None:
+    cluster.create_files()
+    current_file = copy_operator_files(cluster, "current")
+    credentials = cluster.credentials_directory
+    root = (credentials / "authority.pem").read_bytes() + (credentials / "authority.key").read_bytes()
+    (credentials / "root.pem").write_bytes(root)
+    issue_certificate(cluster, "issuer.pem", "issuer", "root.pem", "basicConstraints=critical,CA:TRUE")
+    usage = "extendedKeyUsage=clientAuth"
+    issue_certificate(cluster, "operator.pem", "operator", "issuer.pem", usage)
+    issue_certificate(cluster, "nodes/gateway-2.pem", "gateway-2", "issuer.pem", f"{usage},serverAuth")
+    revoked_file = copy_operator_files(cluster, "revoked")
+    cluster.start_nodes()
+    cluster.wait_for_replication()
+    revocation = ["--reply-timeout", "20s", "revoke", "--certificate", "credentials/issuer.pem"]
+    assert cluster.run_hst("ctl", *revocation).wait_for_exit() == 2, "an operator revoked its own issuer"
+    result = cluster.run_command("hst", "ctl", "--cluster", current_file, *revocation)
+    assert result.wait_for_exit() == 0 and "gateway-2 has that certificate" in result.errors, result.errors
+    assert query_status(cluster, revoked_file).wait_for_exit() == 1
+    metric = b"hst_log_can_commit 0"
+    assert wait_until(lambda: metric in (cluster.fetch_page("gateway-2", "/metrics") or b"")), "peers remain"
+
+
+@register_case
 def test_isolated_node_with_empty_disk_rejects_revoked_operator(cluster: Cluster) -> None:
     cluster.start_cluster()
     revoked_file = copy_operator_files(cluster, "revoked")
@@ -34,13 +86,37 @@ def test_isolated_node_with_empty_disk_rejects_revoked_operator(cluster: Cluster
     cluster.check_command("hst", "ctl", "--cluster", copy_operator_files(cluster, "current"), *revocation)
     cluster.stop_nodes(cluster.names)
     cluster.erase_disk("gateway-0")
-    node = cluster.start_node("gateway-0")
-    require_value(wait_until(lambda: "node started" in node.errors), "gateway-0 did not start")
-    status = cluster.run_command("hst", "ctl", "--cluster", revoked_file, "--reply-timeout", "5s", "status")
-    assert status.wait_for_exit() == 1, status.output
+    for _ in range(2):  # At the second start, the disk has the files of the first.
+        cluster.stop_nodes(["gateway-0"])
+        node = cluster.start_node("gateway-0")
+        require_value(wait_until(lambda: "node started" in node.errors), "gateway-0 did not start")
+        status = query_status(cluster, revoked_file)
+        assert status.wait_for_exit() == 1, status.output
+    cluster.start_nodes(["gateway-1", "gateway-2"])
+    assert wait_until(lambda: cluster.is_ready("gateway-0"))
+    assert query_status(cluster, revoked_file).wait_for_exit() == 1
 
 
-@register_expected_failure
+@register_case
+def test_new_cluster_serves_without_a_minority_of_its_nodes(cluster: Cluster) -> None:
+    cluster.create_files(gateway_count=2)
+    cluster.start_nodes(["admission-0", "gateway-0"])
+    assert cluster.start_client("alice").exchange_bytes(b"order")
+
+
+@register_case
+def test_drain_keeps_its_marks_while_another_node_delays_their_save(cluster: Cluster) -> None:
+    cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
+    cluster.start_etcd()
+    cluster.start_cluster(gateway_count=4)
+    cluster.nodes["gateway-1"].send_signal(signal.SIGSTOP)
+    cluster.start_hst("ctl", "--reply-timeout", "25s", "drain", "gateway-0", "gateway-1")
+    node = cluster.nodes["gateway-0"]
+    require_value(wait_until(lambda: "drain started" in node.errors), "no drain")
+    assert not wait_until(lambda: "drain ended" in node.errors, 15)  # An unsaved change lasts 10 s.
+
+
+@register_case
 def test_peer_links_end_when_their_certificates_expire(cluster: Cluster) -> None:
     cluster.create_files()
     rotation = ["--rotate-certificates", "--certificate-validity", "30s"]
@@ -51,3 +127,23 @@ def test_peer_links_end_when_their_certificates_expire(cluster: Cluster) -> None
     require_value(wait_until(lambda: "has expired" in cluster.nodes["gateway-0"].errors), "no expiry")
     time.sleep(5)
     assert not client.exchange_bytes(b"2", 10), "expired peers committed an order"
+
+
+@register_case
+def test_connections_outlast_the_expiry_of_replaced_certificates(cluster: Cluster) -> None:
+    cluster.create_files()
+    rotation = ["hst", "init", "--directory", str(cluster.directory), "--rotate-certificates"]
+    cluster.check_command(*rotation, "--certificate-validity", "40s")
+    end_time = time.monotonic() + 45
+    cluster.start_nodes()
+    client = cluster.start_client("alice")
+    client.commit_bytes(b"1")
+    feed = cluster.start_hst("log", "--follow", "--raw")
+    require_value(feed.wait_for_output(1), "the feed has no order")
+    cluster.check_command(*rotation)
+    for node in cluster.nodes.values():
+        node.send_signal(signal.SIGHUP)
+    while time.monotonic() < end_time:
+        assert client.exchange_bytes(b"2"), client.errors
+        time.sleep(0.2)
+    assert feed.wait_for_output(client.input_size), feed.errors

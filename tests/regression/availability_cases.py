@@ -80,7 +80,7 @@ def test_refused_session_trades_after_its_account_moves(cluster: Cluster) -> Non
     assert_no_session_stalls(clients)
 
 
-@register_expected_failure
+@register_case
 def test_bulk_output_continues_after_move(cluster: Cluster) -> None:
     bulk_size = 60_000_000  # Exceeds the gateway's send buffer plus the client's receive buffer.
     cluster.node_command = ["case_gateway"]
@@ -94,7 +94,7 @@ def test_bulk_output_continues_after_move(cluster: Cluster) -> None:
     assert client.wait_for_output(bulk_size, 45), f"received {len(client.output)} of {bulk_size} bytes"
 
 
-@register_expected_failure
+@register_case
 def test_timed_out_session_does_not_resume(cluster: Cluster) -> None:
     cluster.node_command = ["case_gateway"]
     cluster.start_cluster()
@@ -115,7 +115,7 @@ def test_rolling_restart_changes_replica_count(cluster: Cluster) -> None:
     assert_rolling_restart_applies(cluster, replica_count=3)
 
 
-@register_expected_failure
+@register_case
 def test_rolling_restart_changes_key_exchange_group(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, admission_count=2)
     assert_rolling_restart_applies(cluster, key_exchange_group="P-256")

@@ -4,7 +4,7 @@ import time
 
 from .cluster import PORT, REPLY_SIZE, Cluster, encode_order
 from .process import require_value, wait_until
-from .registry import register_expected_failure
+from .registry import register_case, register_expected_failure
 
 
 @register_expected_failure
@@ -19,14 +19,14 @@ def test_stalled_large_order_delays_no_other_account(cluster: Cluster) -> None:
     assert client.wait_for_output(REPLY_SIZE, 15), f"no reply after 15 s {client.errors}"
 
 
-@register_expected_failure
+@register_case
 def test_audit_line_of_long_request_has_its_type(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=1, replica_count=1)
     argument = "x" * 600
     cluster.run_hst("ctl", "call", "gateway-0", argument)
     node = cluster.nodes["gateway-0"]
     lines = wait_until(lambda: [line for line in node.errors.splitlines() if argument[:50] in line])
-    assert "type" in require_value(lines, "no audit line")[0], lines[0]
+    assert "type=application" in require_value(lines, "no audit line")[0], lines[0]
 
 
 @register_expected_failure

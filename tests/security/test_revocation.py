@@ -71,13 +71,6 @@ class RevocationTest(SecuredClusterTestCase):
         await self.run_ctl("move alice gateway-1")
         await self.check_echo(alice)
 
-    async def test_revoking_an_authority_reports_that_its_certificates_stay_valid(self) -> None:
-        options = f"-subj /CN=issuer {OPERATOR_OPTIONS} -addext basicConstraints=critical,CA:TRUE"
-        self.issue_certificate("issuer.pem", options)
-        self.start_cluster()
-        self.assertIn("is an authority", await self.run_ctl("revoke --certificate issuer.pem", 1))
-        await self.run_ctl("unrevoke --certificate issuer.pem")
-
     async def test_terminals_reject_a_certificate_that_their_authority_file_revokes(self) -> None:
         self.start_cluster()
         authority_file = self.credentials / "authority.pem"
