@@ -11,5 +11,3 @@
 **Cost.** None.
 
 **Test.** `FinishedSessionTakesNoFillAfterAMove`.
-
-**Still open.** A fill that was written to a connection which fails without a resume is lost. The gateway cannot know whether the trader has read it, so a fix needs sequence numbers from the trader in the example's protocol.

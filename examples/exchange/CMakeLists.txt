@@ -7,7 +7,7 @@ if(PROJECT_IS_TOP_LEVEL)
 endif()
 find_package(fmt REQUIRED)
 
-add_library(exchange_common STATIC fill_socket.cpp order.cpp)
+add_library(exchange_common STATIC fill_outbox.cpp fill_socket.cpp order.cpp)
 target_link_libraries(exchange_common PUBLIC fmt::fmt hst::server)
 add_library(exchange_matching STATIC journal.cpp order_book.cpp)
 target_link_libraries(exchange_matching PUBLIC exchange_common)

@@ -2,31 +2,39 @@
 #include <fmt/core.h>
 #include <hst/runtime.h>
 
+#include "fill_outbox.h"
 #include "fill_socket.h"
 
 namespace exchange {
 
 constexpr std::size_t kMaxLineSize = 256;
-constexpr std::size_t kMaxUnsentSize = 4096;  // The engine keeps the further fills of an offline trader.
+constexpr std::size_t kMaxOutboxSize = 16384;  // The engine keeps the further fills of an offline trader.
+constexpr hst::Duration kOutboxCheckInterval = std::chrono::milliseconds{100};
 
 // The three fields are saved together, so the next owner requests exactly the fills that it lacks.
 struct Portfolio final : hst::Account {
   explicit Portfolio(FillSocket& socket) : poller(socket) {}
-  hst::Bytes save_state() const override { return hst::encode_state(used_credit, fill_count, unsent_fills); }
+  hst::Bytes save_state() const override {
+    hst::Bytes state = hst::encode_state(used_credit, fill_count);
+    hst::StateWriter writer(state);
+    outbox.write_state(writer);
+    return state;
+  }
   void handle_activation() override { poll_fills(); }
   void poll_fills() {
-    poller.set_request(get_name(), fill_count, used_credit > 0 && unsent_fills.size() < kMaxUnsentSize);
+    poller.set_request(get_name(), fill_count, used_credit > 0 && outbox.get_size() < kMaxOutboxSize);
   }
 
   std::uint64_t used_credit = 0;  // The value of the open orders.
   std::uint64_t fill_count = 0;
-  std::string unsent_fills;
+  FillOutbox outbox;
   FillPoller poller;
 };
 
 class TraderSession final : public hst::Session {
  public:
-  explicit TraderSession(std::uint64_t credit_limit) : credit_limit_(credit_limit) {}
+  TraderSession(const hst::Endpoint& endpoint, std::uint64_t credit_limit)
+      : endpoint_(endpoint), credit_limit_(credit_limit) {}
   hst::Bytes save_state() const override { return {}; }
 
   // It sends nothing to the engine, which gets the order from the feed once the record is committed.
@@ -54,12 +62,30 @@ class TraderSession final : public hst::Session {
   void handle_activation(hst::ActivationCause) override { request_writable(); }
   void handle_writable() override {
     auto& portfolio = get_account_state<Portfolio>();
-    if (write(portfolio.unsent_fills) == hst::WriteStatus::kAccepted) portfolio.unsent_fills.clear();
+    FillOutbox& outbox = portfolio.outbox;
+    if (write(outbox.get_unsent_fills()) == hst::WriteStatus::kAccepted)
+      outbox.mark_sent(get_connection_id());
     portfolio.poll_fills();
-    if (is_input_finished_ && portfolio.used_credit == 0) finish();
+    if (is_input_finished_ && portfolio.used_credit == 0 && outbox.get_size() == 0) finish();
+    schedule_outbox_check(outbox);
+  }
+
+  void handle_timer(std::uint64_t) override {
+    is_check_scheduled_ = false;
+    FillOutbox& outbox = get_account_state<Portfolio>().outbox;
+    // Without send capacity, written bytes may wait outside the endpoint.
+    if (get_send_capacity() > 0) outbox.remove_acknowledged_fills(endpoint_.get_info(get_id()).value());
+    outbox.requeue_abandoned_fills(get_connection_id(), get_time());
+    schedule_outbox_check(outbox);
+    request_writable();
   }
 
  private:
+  void schedule_outbox_check(const FillOutbox& outbox) {
+    if (outbox.has_unacknowledged_fills() && !std::exchange(is_check_scheduled_, true))
+      set_timer(0, kOutboxCheckInterval);
+  }
+
   bool reserve_credit(const Order& order) {
     auto& portfolio = get_account_state<Portfolio>();
     const bool is_accepted =
@@ -71,7 +97,9 @@ class TraderSession final : public hst::Session {
     return is_accepted;
   }
 
+  const hst::Endpoint& endpoint_;
   const std::uint64_t credit_limit_;
+  bool is_check_scheduled_ = false;
   bool is_input_finished_ = false;  // Not saved: handle_end_of_input() runs again on each owner.
 };
 
@@ -84,18 +112,23 @@ class Gateway final : public hst::Application {
                 FillSocket::kGateway, [this](auto&, const FillMessage& message) { apply_fills(message); }) {}
 
   hst::ApplicationProtocol get_protocol() const override {
-    return {.name = "exchange", .state_version = 2, .has_accounts = true};
+    return {.name = "exchange", .state_version = 3, .has_accounts = true};
+  }
+  bool can_restore(std::uint32_t state_version) const override {
+    return state_version == 2 || state_version == 3;
   }
   std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return restore_session({}); }
   std::unique_ptr<hst::Session> restore_session(const hst::SavedSession&) override {
-    return std::make_unique<TraderSession>(credit_limit_);
+    return std::make_unique<TraderSession>(get_server().get_endpoint(), credit_limit_);
   }
   std::unique_ptr<hst::Account> create_account(const std::string&) override {
     return std::make_unique<Portfolio>(socket_);
   }
   std::unique_ptr<hst::Account> restore_account(const hst::SavedAccount& saved) override {
     auto portfolio = std::make_unique<Portfolio>(socket_);
-    hst::decode_state(saved.state, portfolio->used_credit, portfolio->fill_count, portfolio->unsent_fills);
+    hst::StateReader reader(saved.state);
+    reader.read_fields(portfolio->used_credit, portfolio->fill_count);
+    portfolio->outbox.read_state(reader);
     return portfolio;
   }
 
@@ -105,7 +138,7 @@ class Gateway final : public hst::Application {
     if (portfolio == nullptr || message.first_index != portfolio->fill_count) return;
     for (const Fill& fill : message.fills) {
       portfolio->used_credit -= std::uint64_t{fill.quantity} * fill.limit_price;
-      portfolio->unsent_fills += format_fill(fill);
+      portfolio->outbox.add_fill(format_fill(fill));
       ++portfolio->fill_count;
     }
     portfolio->poll_fills();

@@ -1,0 +1,44 @@
+// An account's fills, from their arrival until a trader has acknowledged them.
+#pragma once
+
+#include <hst/endpoint.h>
+#include <hst/state_codec.h>
+
+#include <map>
+
+namespace exchange {
+
+// A fill is a line of text. If a connection fails, the gateway cannot know whether its trader has read the
+// unacknowledged ones, so it sends them again with the word "resent".
+class FillOutbox {
+ public:
+  void write_state(hst::StateWriter& writer) const;
+  // Version 2 of the account's state ends after the unsent fills.
+  void read_state(hst::StateReader& reader);
+
+  std::size_t get_size() const;
+  void add_fill(std::string_view line) { unsent_fills_ += line; }
+  const std::string& get_unsent_fills() const { return unsent_fills_; }
+  bool has_unacknowledged_fills() const { return !deliveries_.empty(); }
+  void mark_sent(hst::ConnectionId connection);
+  // `info.written_offset` must include every fill that was sent to that connection.
+  void remove_acknowledged_fills(const hst::ConnectionInfo& info);
+  // Call it periodically, for each session. The fills of a connection without such calls become unsent.
+  void requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now);
+
+ private:
+  struct Delivery {
+    std::string fills;
+    // The other fields are not saved. The first `measured_size` bytes precede `measured_offset` in the
+    // stream.
+    std::size_t measured_size = 0;
+    hst::StreamOffset measured_offset;
+    hst::Duration absence_duration{};
+  };
+
+  std::string unsent_fills_;
+  std::map<hst::ConnectionId, Delivery> deliveries_;
+  hst::TimePoint check_time_;
+};
+
+}  // namespace exchange

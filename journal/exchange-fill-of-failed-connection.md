@@ -1,0 +1,14 @@
+# The exchange example lost a fill with its connection
+
+**Found by** a model reading the example's documented limits.
+
+**Symptom.** A trader crashed, its order was filled, and its next logon never got the fill.
+
+**Cause.** A fill left the account when it was written to a connection.
+
+**Fix.** The account keeps it until that connection has acknowledged it. If the connection is gone for 5 s, another session sends it again. No gateway can know whether a trader read a line just before it crashed, so the line ends with `resent`, and its IDs identify a duplicate.
+A sequence number from the trader would avoid the mark, but `hst connect` sends none.
+
+**Cost.** A logoff waits up to 100 ms and a round trip for the acknowledgement. The account's state has version 3. It reads version 2, but the earlier example cannot read it, so its gateways are upgraded together.
+
+**Tests.** `test_exchange_delivers_fill_of_failed_connection` and `FillOutboxTest`.

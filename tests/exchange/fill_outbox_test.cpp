@@ -1,0 +1,66 @@
+#include "examples/exchange/fill_outbox.h"
+
+#include <gtest/gtest.h>
+
+namespace exchange {
+namespace {
+
+class FillOutboxTest : public testing::Test {
+ protected:
+  static constexpr hst::ConnectionId kFirstConnection{1};
+  static constexpr hst::ConnectionId kSecondConnection{2};
+
+  void send_fill(std::string_view line) {
+    outbox_.add_fill(line);
+    outbox_.mark_sent(kFirstConnection);
+  }
+
+  void report_offsets(std::uint64_t saved_offset, std::uint64_t written_offset) {
+    outbox_.remove_acknowledged_fills({.id = kFirstConnection,
+                                       .saved_offset = hst::StreamOffset{saved_offset},
+                                       .written_offset = hst::StreamOffset{written_offset}});
+  }
+
+  void run_checks(std::initializer_list<hst::ConnectionId> callers) {
+    for (int index = 0; index < 60; ++index) {
+      now_ += std::chrono::milliseconds{100};
+      for (const hst::ConnectionId caller : callers) outbox_.requeue_abandoned_fills(caller, now_);
+    }
+  }
+
+  FillOutbox outbox_;
+  hst::TimePoint now_;
+};
+
+TEST_F(FillOutboxTest, NextOwnerResendsOnlyTheUnacknowledgedFills) {
+  send_fill("fill 1 1 1 1\n");
+  report_offsets(0, 13);
+  send_fill("fill 2 1 1 2\n");
+  report_offsets(13, 26);
+  hst::Bytes state;
+  hst::StateWriter writer(state);
+  outbox_.write_state(writer);
+  hst::StateReader reader(state);
+  (outbox_ = {}).read_state(reader);
+  run_checks({kSecondConnection});
+  EXPECT_EQ(outbox_.get_unsent_fills(), "fill 2 1 1 2 resent\n");
+}
+
+TEST_F(FillOutboxTest, RunningSessionKeepsItsFillsThroughAStall) {
+  send_fill("fill 1 1 1 1\n");
+  now_ += std::chrono::minutes{1};
+  run_checks({kSecondConnection, kFirstConnection});
+  EXPECT_EQ(outbox_.get_unsent_fills(), "");
+  report_offsets(13, 13);
+  EXPECT_EQ(outbox_.get_size(), 0U);
+}
+
+TEST_F(FillOutboxTest, ReadsStateVersionTwo) {
+  const hst::Bytes state = hst::encode_state(std::string{"cancelled 1 1\n"});
+  hst::StateReader reader(state);
+  outbox_.read_state(reader);
+  EXPECT_EQ(outbox_.get_unsent_fills(), "cancelled 1 1\n");
+}
+
+}  // namespace
+}  // namespace exchange
