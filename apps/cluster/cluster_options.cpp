@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+
 #include "support/errors.h"
 #include "support/units.h"
 
@@ -57,6 +59,23 @@ void check_agreement(const ClusterOptions& options, const ClusterConfig& cluster
   }
 }
 
+// Nodes with empty disks that list no earlier node cannot tell that their cluster has accounts.
+void check_earlier_nodes(const ClusterConfig& cluster) {
+  const std::filesystem::path directory = cluster.credentials_directory / "nodes";
+  if (!is_directory(directory)) return;
+  bool has_earlier_nodes = false;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (path.extension() != ".status-secret") continue;
+    if (std::ranges::count(cluster.nodes, path.stem().string(), &ClusterNode::name) > 0) return;
+    has_earlier_nodes = true;
+  }
+  if (!has_earlier_nodes) return;
+  throw_invalid_input(
+      "{} lists none of the nodes in {}, so its nodes would start with empty logs and accounts; list the "
+      "earlier nodes until they are drained, or delete that directory to create a new cluster",
+      cluster.path.string(), directory.string());
+}
+
 }  // namespace
 
 std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<CommandOption>& other_options) {
@@ -78,6 +97,7 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
   if (std::filesystem::exists(get_cluster_path())) {
     ClusterConfig cluster = load_cluster_file(get_cluster_path());
     check_agreement(*this, cluster);
+    check_earlier_nodes(cluster);
     return cluster;
   }
   std::vector<ClusterNode> nodes;

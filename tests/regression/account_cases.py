@@ -1,6 +1,7 @@
-"""Sessions' output in the members' memory."""
+"""Accounts across changed settings, and sessions' output in the members' memory."""
 
 import re
+import signal
 from pathlib import Path
 
 from .cluster import Cluster, encode_order
@@ -23,3 +24,29 @@ def test_members_release_output_of_completed_sessions(cluster: Cluster) -> None:
         order = encode_order(sequence, reply_size=1 << 20, reply_count=8)
         assert len(cluster.check_hst("connect", "--account", "alice", "--resume", data=order)) == 8 << 20
     assert wait_until(lambda: read_resident_size() - initial_size < 150 << 20), read_resident_size()
+
+
+@register_case
+def test_refused_start_with_one_copy_keeps_accounts(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2, application="counter")
+    require_value(cluster.check_hst("connect", "--account", "alice", data=b"a\n") == b"1\n", "no first count")
+    cluster.stop_nodes(cluster.names, signal.SIGINT)
+    cluster.settings["replica_count"] = 1
+    cluster.file.write_text(cluster.format_cluster_file())
+    for name in cluster.names:
+        assert cluster.start_node(name).wait_for_exit() == 2, cluster.nodes[name].errors
+    del cluster.settings["replica_count"]
+    cluster.write_files()
+    cluster.start_nodes()
+    assert cluster.check_hst("connect", "--account", "alice", data=b"b\n") == b"2\n"
+
+
+@register_case
+def test_init_refuses_a_cluster_file_with_only_new_nodes(cluster: Cluster) -> None:
+    cluster.create_files()
+    earlier_names, cluster.names = cluster.names, ["admission-7", "gateway-7", "gateway-8"]
+    cluster.file.write_text(cluster.format_cluster_file())
+    result = cluster.run_command("hst", "init", "--directory", cluster.directory)
+    assert result.wait_for_exit() == 2 and "empty logs and accounts" in result.errors, result.errors
+    cluster.names.append(earlier_names[-1])
+    cluster.write_files()
