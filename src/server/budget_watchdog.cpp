@@ -22,10 +22,14 @@ BudgetWatchdog::BudgetWatchdog(const Context& context)
 
 void BudgetWatchdog::check_sessions() {
   check_timer_.set_timeout(context_.endpoint_config.liveness_timeout / kTimeoutStepCount);
-  std::map<ConnectionHandle, int> previous_counts = std::exchange(blocked_step_counts_, {});
-  for (const ConnectionHandle handle : list_blocking_handles()) {
-    if (previous_counts[handle] >= kTimeoutStepCount) abort_session(handle);
-    blocked_step_counts_[handle] = previous_counts[handle] + 1;
+  std::map<ConnectionHandle, Stall> previous_stalls = std::exchange(stalls_, list_stalls());
+  for (auto& [handle, stall] : stalls_) {
+    const Stall& previous = previous_stalls[handle];
+    // Alternating between the two kinds of stall is no progress.
+    const bool has_read =
+        previous.saved_offset > StreamOffset{} && stall.saved_offset > previous.saved_offset;
+    stall.step_count = has_read ? 1 : previous.step_count + 1;
+    if (stall.step_count > kTimeoutStepCount) abort_session(handle);
   }
 }
 
@@ -37,7 +41,7 @@ void BudgetWatchdog::abort_session(ConnectionHandle handle) {
   context_.endpoint.abort(handle, {ReasonCode::kBufferLimit, kAbortReason});
 }
 
-std::vector<ConnectionHandle> BudgetWatchdog::list_blocking_handles() const {
+std::map<ConnectionHandle, BudgetWatchdog::Stall> BudgetWatchdog::list_stalls() const {
   using enum ReceiveBudgetState;
   const Endpoint& endpoint = context_.endpoint;
   // Avoids the scan in normal operation. A buffer can be blocked slightly below the limit.
@@ -58,15 +62,19 @@ std::vector<ConnectionHandle> BudgetWatchdog::list_blocking_handles() const {
     if (node_state == kBlocked && host.flags.needs_input) has_blocked_order = true;
     if (account_state == kBlocked && host.flags.needs_input) blocked_accounts.insert(host.account_key);
   }
-  std::vector<ConnectionHandle> handles;
+  std::map<ConnectionHandle, Stall> stalls;
   for (const SessionHost* host : exempt_hosts) {
-    if ((has_blocked_order && endpoint.get_receive_budget_state(host->handle) == kExempt) ||
-        (blocked_accounts.contains(host->account_key) &&
-         endpoint.get_receive_quota_state(host->handle) == kExempt)) {
-      handles.push_back(host->handle);
+    if (has_blocked_order && endpoint.get_receive_budget_state(host->handle) == kExempt) {
+      stalls.try_emplace(host->handle);
+    } else if (blocked_accounts.contains(host->account_key) &&
+               endpoint.get_receive_quota_state(host->handle) == kExempt) {
+      Stall& stall = stalls[host->handle];
+      // Its orders wait for its queued output.
+      if (!host->state.output.is_empty())
+        stall.saved_offset = endpoint.get_info(host->handle).value().saved_offset;
     }
   }
-  return handles;
+  return stalls;
 }
 
 }  // namespace hst::server

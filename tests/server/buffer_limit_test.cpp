@@ -69,6 +69,25 @@ TEST_F(BufferLimitTest, TerminalThatBlocksItsAccountsOrdersIsAborted) {
   EXPECT_EQ(stalled.closed->reason_code, ReasonCode::kBufferLimit);
 }
 
+TEST_F(BufferLimitTest, SlowReaderAtItsAccountsLimitIsNotAborted) {
+  settings_.max_account_buffered_bytes = 200'000;
+  terminal_config_.receive_buffer_size = 4096;
+  start_cluster(1);
+  TestTerminal& slow = log_on("alice");
+  TestTerminal& waiting = log_on("alice");
+  slow.is_reading = false;
+  slow.write_text("fill 1000000\n" + incomplete_order_ + "\nget\n");
+  run_for(1s);
+  waiting.write_text(incomplete_order_ + "\nget\n");
+  for (int index = 0; index < 60; ++index) {
+    slow.endpoint->consume(slow.handle, slow.endpoint->peek(slow.handle).size());
+    run_for(1s);
+  }
+  ASSERT_FALSE(slow.closed) << slow.closed->reason;
+  slow.is_reading = true;
+  expect_output(waiting, "\n");
+}
+
 class ResumeLimitTest : public ServerFixture {
  protected:
   ResumeLimitTest() {
