@@ -6,8 +6,10 @@
 
 **Cause.** Each repeated claim queued another grant.
 
-**Fix.** A grant of 64 KiB or more is not repeated for 30 s while its link has a large backlog.
+**Fix.** A grant of 64 KiB or more is not repeated for 30 s while its link has a large backlog, nor for the first claim after that, which may have crossed the grant's last bytes. The test found that second copy.
 
 **Cost.** A lost large grant on a saturated link is repeated later.
 
-**Check.** The same move now sends 33 MiB (one run). No automated test covers it, because the server fixture has no bandwidth limit.
+**Check.** The same move now sends 33 MiB (one run).
+
+**Test.** `AccountMoveTest.SlowLinkCarriesALargeStateOnce`.

@@ -8,6 +8,6 @@
 
 **Fix.** It records a final entry with the largest offset, which `list_sessions()` omits. Offset 0 would be wrong for a session that has left the list.
 
-**Cost.** A node of 2aa85e4 lists such an entry with that offset. An application that ends only listed sessions, and not the one that its terminal names, still misses a waiting logon.
+**Cost.** A node of 2aa85e4 lists such an entry with that offset. An application that ends only listed sessions, and not the one that its terminal names, needs [a second fix](unlisted-logon-order.md).
 
 **Test.** `LogonThatWasEndedBeforeItMetItsAccountPlacesNoOrder`.

@@ -120,6 +120,11 @@ void add_replication_status(Output& output, const OperationResult& result) {
   output.json["under_replicated_count"] = under_replicated_count;
   if (!output.json["log_groups"].empty())
     output.text += fmt::format("under-replicated logs: {}\n", under_replicated_count);
+  std::set<std::string> account_blockers;
+  for (const ReplicationStatus& status : statuses)
+    account_blockers.insert(status.account_blockers.begin(), status.account_blockers.end());
+  output.json["account_blockers"] = account_blockers;
+  for (const std::string& blocker : account_blockers) output.text += fmt::format("accounts: {}\n", blocker);
 }
 
 // A node that has lost contact with a consumer overestimates its lag.

@@ -1,6 +1,7 @@
 // State that all sessions of an account share, and that outlives them. See docs/accounts.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,11 +23,19 @@ struct SessionProgress {
   bool operator==(const SessionProgress&) const = default;
 };
 
+enum class ChangeOutcome : std::uint8_t {
+  kCommitted,  // Every later owner has the changes.
+  kVoid,       // No later owner has them, so they may be repeated there.
+  kUnknown,    // This node has stopped, or its log was sealed, before it could learn the outcome.
+};
+
 // One node owns the account, and only that node runs the handlers of its sessions. A turn's changes to the
 // account commit together with its input and output. Each owner has an object of its own, which the
 // Application creates or restores. The constructor must not call the non-virtual functions below.
 class Account {
  public:
+  using OutcomeCallback = std::function<void(ChangeOutcome)>;
+
   Account() = default;
   virtual ~Account() = default;
   Account(const Account&) = delete;
@@ -43,6 +52,10 @@ class Account {
   const std::string& get_name() const;
   // Needed only after a change through a pointer that no lookup has just returned.
   void mark_state_changed();
+  // Calls `callback` once, later, with the outcome of the changes since the lookup that has just returned
+  // this object. An isolated owner learns only afterwards that its changes are void, so code outside a
+  // session's handlers needs this before it confirms a change to another system.
+  void request_outcome(OutcomeCallback callback);
 
   // The connections on this node and the latest others, oldest first.
   std::vector<SessionProgress> list_sessions() const;

@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "hst/account.h"
 #include "hst/replicated_store.h"
 
 namespace hst {
@@ -69,6 +70,11 @@ class AccountStore {
   // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. Returns false if
   // the owner's release does not know that request.
   virtual bool request_release(const std::string& account, const std::string& owner) = 0;
+
+  // The position of the batch with the latest record, or empty if that ownership has been lost.
+  virtual std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const = 0;
+  // Of the ownership's records in the batch at `position`. Empty while it is undecided.
+  virtual std::optional<ChangeOutcome> find_outcome(Epoch account_epoch, std::uint64_t position) const = 0;
 
   // --- For an owned account. They do nothing if it has been lost. ---
 

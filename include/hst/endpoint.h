@@ -69,6 +69,8 @@ struct ConnectionInfo {
   bool is_resumable = false;
   bool is_handshake_deferred = false;  // Client: an overloaded server has told it to wait.
   double loss_rate = 0;                // Over the last few thousand packets, in both directions.
+  // The peer's endpoint has the first written byte, even if its application has not consumed it.
+  bool has_peer_received_data = false;
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.

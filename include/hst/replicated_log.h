@@ -100,6 +100,7 @@ struct ReplicationStatus {
   // Of the current `members`. At most 2 if the loss of one domain would leave them without a quorum.
   std::size_t failure_domain_count = 0;
   std::vector<CopyHolderStatus> copy_holders;
+  std::vector<std::string> account_blockers;  // Sentences for the operator.
 };
 
 // Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log

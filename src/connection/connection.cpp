@@ -157,6 +157,7 @@ ConnectionInfo Connection::get_info() const {
       .acknowledged_offset = stream_.get_receive_buffer().get_acknowledged_offset(),
       .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
       .loss_rate = stream_.get_loss_estimator().get_measured_rate(),
+      .has_peer_received_data = send_buffer.is_first_byte_received(),
   };
 }
 

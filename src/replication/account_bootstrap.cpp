@@ -87,11 +87,17 @@ void AccountBootstrap::send_queries() {
   context_.log_context.schedule.request_update_at(query_time_);
   if (now < report_time_) return;
   report_time_ = now + kBootstrapReportInterval;
-  context_.log_context.report_event(
-      context_.log_context.incarnation,
-      fmt::format(
-          "no account can be created until every node of the directory has answered once; waiting for {}",
-          fmt::join(awaited_names, ", ")));
+  awaited_names_.assign(awaited_names.begin(), awaited_names.end());
+  if (const std::optional<std::string> text = describe_blocker())
+    context_.log_context.report_event(context_.log_context.incarnation, *text);
+}
+
+std::optional<std::string> AccountBootstrap::describe_blocker() const {
+  if (awaited_names_.empty() || context_.log_context.has_seen_accounts || !is_first_node())
+    return std::nullopt;
+  return fmt::format(
+      "no account can be created until every node of the directory has answered once; waiting for {}",
+      fmt::join(awaited_names_, ", "));
 }
 
 }  // namespace hst::replication

@@ -19,6 +19,8 @@ class AccountBootstrap {
   void handle_node_change();
   // Returns true at most once, and the caller must then create the registry at once.
   bool poll_decision();
+  // A sentence for the operator, if this node has waited long for another's answer.
+  std::optional<std::string> describe_blocker() const;
 
  private:
   struct Answer {
@@ -39,6 +41,7 @@ class AccountBootstrap {
   TimePoint start_time_;
   TimePoint query_time_;
   TimePoint report_time_;
+  std::vector<std::string> awaited_names_;  // At the last report.
 };
 
 }  // namespace hst::replication

@@ -71,6 +71,15 @@ bool AccountClaimant::has_claim(const std::string& account, Epoch epoch) const {
   return entry != attempts_.end() && entry->second.epoch == epoch;
 }
 
+std::vector<std::string> AccountClaimant::list_searches(Duration min_age) const {
+  std::vector<std::string> accounts;
+  for (const auto& [account, attempt] : attempts_) {
+    if (attempt.search && context_.get_time() >= attempt.search->start_time + min_age)
+      accounts.push_back(account);
+  }
+  return accounts;
+}
+
 // A successor must name a log that exists, or nobody could fence it.
 void AccountClaimant::send_claim(Attempts::iterator entry, const std::string& node_name) {
   if (!context_.log_owner.can_commit()) return;

@@ -19,6 +19,8 @@ class AccountClaimant {
   // Sends one claim, with an epoch above `min_epoch`, to a node that holds a row of the account.
   void send_single_claim(const std::string& account, const std::string& holder_name, Epoch min_epoch);
   bool has_claim(const std::string& account, Epoch epoch) const;
+  // The accounts whose search has lasted for at least `min_age`.
+  std::vector<std::string> list_searches(Duration min_age) const;
 
   void handle_reply(const std::string& sender_name, const ClaimReply& reply);
   void handle_grant(Grant grant);

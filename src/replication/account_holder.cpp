@@ -121,19 +121,23 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   return make_claim_reply(claim, ClaimResult::kPending);
 }
 
-// A large grant is not repeated while the link may still be sending it.
+// A large grant is not repeated while the link may still be sending it, or for a claim that has crossed its
+// end.
 void AccountHolder::send_grant(const std::string& claimant_name, const OwnershipRow& row,
                                RowReference reference) {
   const OwnershipId successor{kAccountConnection, row.successor->epoch, row.successor->log};
   PeerTable& peers = context_.log_context.peers;
-  if (large_grant_times_.contains(successor) && peers.has_large_backlog(peers.get_peer(claimant_name)))
-    return;
+  if (const auto earlier = large_grants_.find(successor); earlier != large_grants_.end()) {
+    if (peers.has_large_backlog(peers.get_peer(claimant_name)) ||
+        !std::exchange(earlier->second.has_skipped_claim, true))
+      return;
+  }
   Grant grant{successor.epoch, successor.incarnation, decode_account_state(*row.state)};
   grant.state.predecessors.push_back(std::move(reference));
   context_.send_message(claimant_name, grant);
   std::size_t state_size = grant.state.checkpoint.size();
   for (const Bytes& change : grant.state.changes) state_size += change.size();
-  if (state_size >= kMinLargeStateSize) large_grant_times_[successor] = context_.get_time();
+  if (state_size >= kMinLargeStateSize) large_grants_[successor] = {context_.get_time()};
 }
 
 void AccountHolder::serve_recent_claims(const std::string& account) {
@@ -166,7 +170,7 @@ void AccountHolder::handle_commit(const OwnershipId& row) {
 bool AccountHolder::is_replaceable(const ActivationQuery& query) {
   const Successor& successor = query.successor;
   HeldLog* log = context_.registry.find_log(successor.log);
-  if (!log) return context_.registry.get_newest_generation(successor.log) == UINT64_MAX;
+  if (!log) return context_.registry.has_expired_without_loss(successor.log);
   if (log->get_table().has_account_state(successor.epoch)) return false;
   const bool is_own = successor.log == context_.log_context.incarnation;
   const AccountOwner::Ownership* ownership = owner_.find_ownership(query.account);
@@ -222,8 +226,9 @@ void AccountHolder::remove_expired_requests() {
     return context_.get_time() >= entry.second.receive_time + kClaimLifetime;
   };
   std::erase_if(retirements_, has_expired);
-  std::erase_if(large_grant_times_,
-                [&](const auto& entry) { return context_.get_time() >= entry.second + kClaimLifetime; });
+  std::erase_if(large_grants_, [&](const auto& entry) {
+    return context_.get_time() >= entry.second.send_time + kClaimLifetime;
+  });
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     std::erase_if(entry->second.by_claimant, has_expired);
     entry = entry->second.by_claimant.empty() ? requests_.erase(entry) : std::next(entry);

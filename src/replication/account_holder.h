@@ -35,6 +35,10 @@ class AccountHolder {
     Successor examined_successor;  // With the newest group that is known for it.
     bool is_replaceable = false;
   };
+  struct LargeGrant {
+    TimePoint send_time;
+    bool has_skipped_claim = false;  // Since its link's backlog has been small.
+  };
   struct PendingRetirement {
     std::string requester_name;
     RetireRequest request;
@@ -56,7 +60,7 @@ class AccountHolder {
   AccountOwner& owner_;
   AccountClaimant& claimant_;
   std::map<std::string, Requests> requests_;
-  std::map<OwnershipId, TimePoint> large_grant_times_;  // By successor.
+  std::map<OwnershipId, LargeGrant> large_grants_;  // By successor.
   std::map<OwnershipId, PendingRetirement> retirements_;
 };
 

@@ -21,6 +21,20 @@ AccountOwner::Ownership* AccountOwner::find_mutable_ownership(std::string_view a
   return const_cast<Ownership*>(find_ownership(account));
 }
 
+std::optional<std::uint64_t> AccountOwner::find_end_position(Epoch epoch) const {
+  if (!ownerships_.contains(epoch)) return std::nullopt;
+  return context_.log_owner.get_end_position();
+}
+
+// A batch has the ownership's records unless a fence precedes it.
+std::optional<ChangeOutcome> AccountOwner::find_outcome(Epoch epoch, std::uint64_t position) const {
+  const HeldLog* log = context_.log_owner.find_log();
+  const OwnershipRow* row = log ? log->get_table().find_row(make_account_key(epoch)) : nullptr;
+  if (row && row->is_fenced && row->end_position < position) return ChangeOutcome::kVoid;
+  if (context_.log_owner.get_committed_position() < position) return std::nullopt;
+  return row ? ChangeOutcome::kCommitted : ChangeOutcome::kUnknown;
+}
+
 AccountOwner::Ownership& AccountOwner::add_ownership(Epoch epoch, const AccountState& state) {
   // A later epoch has been granted, so the earlier one is fenced, although this node has not applied that
   // yet.

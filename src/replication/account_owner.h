@@ -34,6 +34,9 @@ class AccountOwner {
 
   const Ownership* find_ownership(std::string_view account) const;
   std::size_t get_count() const { return ownerships_.size(); }
+  // As in AccountStore.
+  std::optional<std::uint64_t> find_end_position(Epoch epoch) const;
+  std::optional<ChangeOutcome> find_outcome(Epoch epoch, std::uint64_t position) const;
 
   // A fence may have voided turns whose connections are not fenced yet. Their sessions would see an account
   // that lacks those turns.

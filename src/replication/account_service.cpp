@@ -1,5 +1,7 @@
 #include "replication/account_service.h"
 
+#include <fmt/format.h>
+
 #include "hst/events.h"
 
 namespace hst::replication {
@@ -9,6 +11,18 @@ namespace {
 constexpr Duration kAdoptionInterval = 1s;
 // The claims of one tick then cost a few milliseconds.
 constexpr std::size_t kMaxAdoptionsPerTick = 1024;
+// Beyond any move or failover.
+constexpr std::chrono::seconds kBlockedSearchAge{10};
+constexpr std::size_t kMaxDescribedAccountCount = 8;
+
+std::string describe_accounts(const std::vector<std::string>& accounts) {
+  std::string text;
+  for (std::size_t index = 0; index < std::min(accounts.size(), kMaxDescribedAccountCount); ++index)
+    text += fmt::format("{}{:?}", index == 0 ? "" : ", ", accounts[index]);
+  if (accounts.size() > kMaxDescribedAccountCount)
+    text += fmt::format(" and {} more", accounts.size() - kMaxDescribedAccountCount);
+  return text;
+}
 
 }  // namespace
 
@@ -134,6 +148,32 @@ void AccountService::adopt_orphaned_rows() {
     }
   }
   orphaned_logs_ = std::move(orphaned_logs);
+}
+
+std::vector<std::string> AccountService::describe_blockers() const {
+  std::vector<std::string> blockers;
+  if (std::optional<std::string> text = bootstrap_.describe_blocker()) blockers.push_back(*std::move(text));
+  for (const auto& [id, log] : context_.registry.get_logs()) {
+    if (!log.may_lack_entries()) continue;
+    std::vector<std::string> accounts;
+    for (const auto& [account, epoch] : log.get_table().get_account_rows()) {
+      if (!log.get_table().find_row(make_account_key(epoch))->successor) accounts.push_back(account);
+    }
+    const std::size_t partition_count = std::erase_if(accounts, is_partition_name);
+    const std::string prefix = fmt::format("log {:016x} of {} may lack entries, which blocks", id.get_value(),
+                                           log.get_generation().get_owner_name());
+    if (!accounts.empty()) blockers.push_back(fmt::format("{} {}", prefix, describe_accounts(accounts)));
+    if (partition_count > 0) {
+      blockers.push_back(fmt::format("{} new accounts in {} of {} partitions", prefix, partition_count,
+                                     AccountOwner::kPartitionCount));
+    }
+  }
+  if (const std::vector<std::string> accounts = claimant_.list_searches(kBlockedSearchAge);
+      !accounts.empty()) {
+    blockers.push_back(fmt::format("sessions on {} have waited over {} s for {}", context_.get_node_name(),
+                                   kBlockedSearchAge.count(), describe_accounts(accounts)));
+  }
+  return blockers;
 }
 
 std::size_t AccountService::count_dependent_rows() const {

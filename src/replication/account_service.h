@@ -18,6 +18,8 @@ class AccountService final : public AccountStore {
   void run_update(bool is_tick);
   // The account rows that other nodes must take before this one can be removed.
   std::size_t count_dependent_rows() const;
+  // For ReplicationStatus::account_blockers.
+  std::vector<std::string> describe_blockers() const;
 
   void start_bootstrap() override { bootstrap_.start_rounds(); }
   bool has_events() const override { return !context_.events.empty(); }
@@ -28,6 +30,12 @@ class AccountService final : public AccountStore {
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
   bool request_release(const std::string& account, const std::string& owner) override;
+  std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const override {
+    return owner_.find_end_position(account_epoch);
+  }
+  std::optional<ChangeOutcome> find_outcome(Epoch account_epoch, std::uint64_t position) const override {
+    return owner_.find_outcome(account_epoch, position);
+  }
   void offer_account(const std::string& account, const std::string& target) override;
   bool release_account(const std::string& account, const std::string& claimant) override {
     return holder_.release_account(account, claimant);

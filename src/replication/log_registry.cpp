@@ -90,6 +90,13 @@ std::uint64_t LogRegistry::get_newest_generation(Incarnation log) const {
   return tombstone->is_sealed() ? UINT64_MAX : tombstone->redirect.generation.number;
 }
 
+bool LogRegistry::has_expired_without_loss(Incarnation log) const {
+  const Tombstone* tombstone = tombstones_.find_tombstone(log);
+  if (!tombstone || !tombstone->is_sealed()) return false;
+  const Generation& generation = tombstone->redirect.generation;
+  return generation.history.end_generation > generation.number;
+}
+
 const LogGroup* LogRegistry::find_group(Incarnation log) const {
   if (const HeldLog* held_log = find_log(log)) return &held_log->get_group().get_log_group();
   const Tombstone* tombstone = tombstones_.find_tombstone(log);
@@ -192,7 +199,9 @@ void LogRegistry::run_update(bool is_tick) {
     HeldLog& log = entry++->second;
     log.run_update(is_tick);
     if (log.has_expired()) {
-      retire_log(log, {log.get_replica().make_ended_generation(), log.get_table().get_sealed_end_index()});
+      const bool is_complete = !log.get_table().may_lack_entries();
+      retire_log(log, {is_complete ? log.get_replica().make_ended_generation() : log.get_generation(),
+                       log.get_table().get_sealed_end_index()});
     } else if (const std::optional<std::uint64_t> end_index = log.find_lost_seal_end_index()) {
       // This copy does not show which of the generation's entries are committed, so the history omits it.
       retire_log(log, {log.get_generation(), end_index});

@@ -24,6 +24,8 @@ class LogRegistry {
 
   // As in ReplicatedLog.
   std::uint64_t get_newest_generation(Incarnation log) const;
+  // Whether a tombstone proves that the log was complete, and had no account row left.
+  bool has_expired_without_loss(Incarnation log) const;
   // As in ReplicatedStore.
   const LogGroup* find_group(Incarnation log) const;
   const Secret* find_log_secret(Incarnation log) const;

@@ -220,8 +220,8 @@ struct Proposal {
 struct Redirect {
   static constexpr std::uint8_t kType = 15;
   Generation generation;
-  // Set if the log is sealed and its answers have expired or are lost. After an expiry, the history includes
-  // `generation` itself.
+  // Set if the log is sealed and its answers have expired or are lost. After the expiry of a log that lacks
+  // no entry, the history includes `generation` itself.
   std::optional<std::uint64_t> sealed_end_index;
   HST_WIRE_FIELDS(generation, sealed_end_index)
 };

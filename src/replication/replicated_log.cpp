@@ -349,6 +349,7 @@ ReplicationStatus ReplicatedLog::get_status() const {
   status.members = self.owner.list_members();
   status.can_commit = can_commit();
   status.disk_failure = self.context.storage.get_failure();
+  status.account_blockers = self.accounts.describe_blockers();
   status.election_count = self.context.election_count;
   status.member_change_count = self.context.member_change_count;
 

@@ -32,6 +32,16 @@ void write_session_item(Bytes& output, const SessionProgress& progress) {
                                    progress.is_final);
 }
 
+// Marks a session that cannot return. The session's own item must follow, because an earlier release refuses
+// an unknown item type, and keeps the last item of each connection.
+void write_departure_item(Bytes& output, ConnectionId connection) {
+  write_session_item(output, {connection, kUnknownInputOffset});
+}
+
+bool is_departure_item(const SessionProgress& progress) {
+  return progress.input_offset == kUnknownInputOffset && !progress.is_final;
+}
+
 // The views refer to the AccountAcquired.
 struct DecodedAccount {
   std::optional<ByteView> application_state;
@@ -82,14 +92,32 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
   }
   std::unique_ptr<Account> account =
       make_account(context_.application, name_, decoded, acquired.state_version);
-  if (!account) throw_invalid_input("create_account() or restore_account() returned null");
-  for (const SessionProgress& progress : decoded.sessions)
-    sessions_[progress.connection] = {progress, ++sequence_number_, compute_return_deadline()};
+  bool has_departed = false;
+  for (const SessionProgress& progress : decoded.sessions) {
+    sessions_[progress.connection] = {progress, ++sequence_number_,
+                                      has_departed ? TimePoint::min() : compute_return_deadline()};
+    has_departed = is_departure_item(progress);
+  }
   checkpoint_size_ = acquired.checkpoint.size();
-  is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
   // A change in another version than its checkpoint's could not be applied.
   state_version_ = context_.application.get_protocol().state_version;
   needs_checkpoint_ = !decoded.application_state || acquired.state_version != state_version_;
+  activate_account(std::move(account));
+}
+
+void AccountHost::replace_account() {
+  const Bytes state = account_->save_state();
+  // The changes of handle_deactivation() are discarded.
+  std::map<ConnectionId, SessionEntry> sessions = sessions_;
+  destroy_account();
+  sessions_ = std::move(sessions);
+  change_.clear();
+  activate_account(make_account(context_.application, name_, {.application_state = state}, state_version_));
+}
+
+void AccountHost::activate_account(std::unique_ptr<Account> account) {
+  if (!account) throw_invalid_input("create_account() or restore_account() returned null");
+  is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
   account_ = std::move(account);
   account_->host_ = this;
   mark_changed();
@@ -104,11 +132,20 @@ void AccountHost::destroy_account() {
     log_warning("account handler failed", {{"account", name_}, {"reason", describe_current_exception()}});
   }
   account_.reset();
+  for (Account::OutcomeCallback& callback : std::exchange(outcome_callbacks_, {}))
+    context_.accounts.get_change_watcher().report_void_changes(std::move(callback));
 }
 
 bool AccountHost::add_session(const SessionHost& session) {
   const auto entry = sessions_.find(session.connection_id);
-  if (entry != sessions_.end()) return !entry->second.progress.is_final;
+  if (entry != sessions_.end()) {
+    const SessionProgress progress = entry->second.progress;
+    if (progress.is_final) return false;
+    // A later item cancels a departure item.
+    if (!may_return(session.connection_id)) update_session(progress);
+    entry->second.return_deadline = kNever;
+    return true;
+  }
   // Only a count from the logon on is exact.
   if (session.state.logon) {
     update_session({session.connection_id});
@@ -121,10 +158,25 @@ bool AccountHost::add_session(const SessionHost& session) {
 
 void AccountHost::handle_session_end(ConnectionId connection, CloseCause cause) {
   const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end()) return;
+  if (entry == sessions_.end() || !may_return(connection)) return;
   const bool is_closed = cause == CloseCause::kCompleted || cause == CloseCause::kClosedLocally ||
                          cause == CloseCause::kClosedByPeer;
-  entry->second.return_deadline = is_closed ? TimePoint{} : compute_return_deadline();
+  if (is_closed) {
+    write_departure_item(change_, connection);
+    update_session(SessionProgress{entry->second.progress});
+    context_.accounts.queue_record(name_);
+    entry->second.return_deadline = TimePoint::min();
+    return;
+  }
+  const bool has_returned = std::ranges::any_of(
+      context_.sessions.find_hosts(name_),
+      [&](const SessionHost* host) { return host->connection_id == connection && host->is_owned(); });
+  if (!has_returned) entry->second.return_deadline = compute_return_deadline();
+}
+
+bool AccountHost::may_return(ConnectionId connection) const {
+  const SessionEntry& entry = sessions_.at(connection);
+  return !entry.progress.is_final && context_.get_time() < entry.return_deadline;
 }
 
 TimePoint AccountHost::compute_return_deadline() const {
@@ -151,7 +203,12 @@ void AccountHost::record_turn(const SessionHost& session, std::size_t input_size
 }
 
 void AccountHost::record_changes() {
-  if (!account_ || (!is_changed_ && change_.empty())) return;
+  if (account_ && (is_changed_ || !change_.empty())) write_changes();
+  for (Account::OutcomeCallback& callback : std::exchange(outcome_callbacks_, {}))
+    context_.accounts.get_change_watcher().watch_changes(epoch_, std::move(callback));
+}
+
+void AccountHost::write_changes() {
   const bool is_checkpoint =
       needs_checkpoint_ || changes_size_ > std::max(checkpoint_size_, kMinAccountChangesSize);
   if (is_checkpoint) {
@@ -171,7 +228,11 @@ void AccountHost::record_changes() {
 Bytes AccountHost::encode_checkpoint() {
   Bytes checkpoint = encode_state(AccountItem::kApplicationState, account_->save_state());
   remove_old_sessions();
-  for (const SessionProgress& progress : list_entries()) write_session_item(checkpoint, progress);
+  for (const SessionProgress& progress : list_entries()) {
+    if (!progress.is_final && !may_return(progress.connection))
+      write_departure_item(checkpoint, progress.connection);
+    write_session_item(checkpoint, progress);
+  }
   return checkpoint;
 }
 
@@ -185,17 +246,25 @@ void AccountHost::remove_old_sessions() {
   const std::vector<SessionProgress> sessions = list_entries();
   for (const SessionProgress& progress : std::views::reverse(sessions)) {
     if (present_connections.contains(progress.connection)) continue;
-    const bool may_return =
-        !progress.is_final && context_.get_time() < sessions_.at(progress.connection).return_deadline;
     const std::size_t kind_index =
         progress.input_offset == kUnknownInputOffset ? 2 : (progress.is_final ? 1 : 0);
-    if (++counts[kind_index] > (may_return ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
+    if (++counts[kind_index] >
+        (may_return(progress.connection) ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
       sessions_.erase(progress.connection);
   }
 }
 
 void AccountHost::mark_changed() {
-  if (!std::exchange(is_changed_, true) && running_session_ == nullptr) context_.accounts.queue_record(name_);
+  const bool was_changed = std::exchange(is_changed_, true);
+  if (running_session_ != nullptr) return;
+  if (!was_changed) context_.accounts.queue_record(name_);
+  std::ranges::move(context_.accounts.get_change_watcher().join_groups(),
+                    std::back_inserter(outcome_callbacks_));
+}
+
+void AccountHost::request_outcome(Account::OutcomeCallback callback) {
+  outcome_callbacks_.push_back(std::move(callback));
+  mark_changed();
 }
 
 void AccountHost::add_change(ByteView change) {
@@ -238,6 +307,8 @@ std::optional<StreamOffset> AccountHost::end_session(ConnectionId connection) {
 const std::string& Account::get_name() const { return get_host().get_name(); }
 
 void Account::mark_state_changed() { get_host().mark_changed(); }
+
+void Account::request_outcome(OutcomeCallback callback) { get_host().request_outcome(std::move(callback)); }
 
 std::vector<SessionProgress> Account::list_sessions() const { return get_host().list_sessions(); }
 

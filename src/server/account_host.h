@@ -21,6 +21,9 @@ class AccountHost {
   // Creates or restores the Account, and activates it. Throws if the application does, or cannot read the
   // state.
   void restore_account(const AccountAcquired& acquired);
+  // Deactivates the Account, and activates a new object with its state. Call record_changes() first. Throws
+  // as restore_account() does.
+  void replace_account();
   void destroy_account();
   // Returns false if the session has been ended, or may have been removed from the list.
   bool add_session(const SessionHost& session);
@@ -34,6 +37,7 @@ class AccountHost {
   // For Account.
   void mark_changed();
   void add_change(ByteView change);
+  void request_outcome(Account::OutcomeCallback callback);
   std::vector<SessionProgress> list_sessions() const;
   std::optional<StreamOffset> end_session(ConnectionId connection);
 
@@ -41,12 +45,16 @@ class AccountHost {
   struct SessionEntry {
     SessionProgress progress;
     std::uint64_t sequence_number = 0;  // Of its last update.
-    TimePoint return_deadline;          // Until then it may still arrive by a handoff or a resume.
+    // Until then it may still arrive by a handoff or a resume. kNever while it is on this node.
+    TimePoint return_deadline = kNever;
   };
 
+  void activate_account(std::unique_ptr<Account> account);
+  void write_changes();
   std::vector<SessionProgress> list_entries() const;
   void update_session(const SessionProgress& progress);
   TimePoint compute_return_deadline() const;
+  bool may_return(ConnectionId connection) const;
   void remove_old_sessions();
   Bytes encode_checkpoint();
 
@@ -59,6 +67,7 @@ class AccountHost {
   std::uint32_t state_version_ = 0;
   std::uint64_t sequence_number_ = 0;
   Bytes change_;
+  std::vector<Account::OutcomeCallback> outcome_callbacks_;  // For the changes that are not recorded yet.
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;  // Since the checkpoint.
   bool is_incremental_ = false;

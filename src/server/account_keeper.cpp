@@ -26,7 +26,7 @@ constexpr Duration kReleaseRequestDelay = std::chrono::seconds{2};
 constexpr Duration kMinOwnershipDuration = std::chrono::milliseconds{500};
 
 bool has_unhandled_input(const SessionHost& session, Endpoint& endpoint) {
-  return !session.is_activated() || !endpoint.peek(session.handle).empty() ||
+  return !session.is_activated() || endpoint.peek(session.handle).size() > session.incomplete_input_size ||
          (endpoint.is_peer_finished(session.handle) && !session.flags.is_input_ended);
 }
 
@@ -66,11 +66,19 @@ AccountHost* AccountKeeper::find_host(std::string_view account) const {
                                                                                    : entry->second.host.get();
 }
 
-// The application may have dropped a message, which it requests again only at an activation.
-void AccountKeeper::reload_hidden_accounts() {
+// The application may have dropped a message, which it requests again only at an activation. The
+// ownership continues, so the sessions keep their account.
+void AccountKeeper::replace_hidden_accounts() {
   for (const std::string& account : std::exchange(hidden_accounts_, {})) {
     const auto entry = accounts_.find(account);
-    if (entry != accounts_.end() && try_record_changes(entry)) reload_account(account);
+    if (entry == accounts_.end() || !try_record_changes(entry)) continue;
+    try {
+      if (entry->second.host->find_account() != nullptr) entry->second.host->replace_account();
+    } catch (...) {
+      log_error("cannot restore the account",
+                {{"account", account}, {"reason", describe_current_exception()}});
+      reload_account(account);
+    }
   }
 }
 
@@ -85,7 +93,8 @@ bool AccountKeeper::can_move_accounts() const {
 }
 
 bool AccountKeeper::has_due_work() const {
-  return store_ != nullptr && (store_->has_events() || !changed_accounts_.empty());
+  return store_ != nullptr &&
+         (store_->has_events() || !changed_accounts_.empty() || change_watcher_.has_due_work());
 }
 
 bool AccountKeeper::keeps_sessions() const {
@@ -103,10 +112,11 @@ bool AccountKeeper::has_sessions(const std::string& account) const {
 void AccountKeeper::run_due_work() {
   if (store_ == nullptr) return;
   apply_store_events();
-  if (!hidden_accounts_.empty() && context_.can_commit()) reload_hidden_accounts();
+  if (!hidden_accounts_.empty() && context_.can_commit()) replace_hidden_accounts();
   for (const std::string& account : std::exchange(changed_accounts_, {})) {
     if (const auto entry = accounts_.find(account); entry != accounts_.end()) try_record_changes(entry);
   }
+  change_watcher_.run_due_work();
   if (std::exchange(was_keeping_sessions_, keeps_sessions()) != keeps_sessions()) handle_directory_change();
 }
 
@@ -125,6 +135,7 @@ void AccountKeeper::destroy_accounts() {
     detach_sessions(account);
     entry.host->destroy_account();
   }
+  change_watcher_.abandon_changes();
 }
 
 // --- The sessions ---

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/account_host.h"
+#include "server/change_watcher.h"
 
 namespace hst::server {
 
@@ -33,6 +34,7 @@ class AccountKeeper {
   // Whether this node has an account, and another gateway may take it.
   bool can_move_accounts() const;
   bool has_due_work() const;
+  ChangeWatcher& get_change_watcher() { return change_watcher_; }
 
   // The Server calls it before each event, so that no turn runs on an account that it could know to be lost.
   void apply_events() {
@@ -84,7 +86,7 @@ class AccountKeeper {
   void attach_session(SessionHost& session, AccountHost& host);
   void mark_unmovable(const SessionHost& session);
   void detach_sessions(const std::string& account);
-  void reload_hidden_accounts();
+  void replace_hidden_accounts();
   bool try_record_changes(Accounts::iterator entry);
   void release_account(Accounts::iterator entry, const std::string& claimant);
   void remove_account(Accounts::iterator entry);
@@ -102,6 +104,7 @@ class AccountKeeper {
   AccountStore* const store_;  // Null without a replicated log.
   // Otherwise this node only keeps the accounts that it adopts from a failed owner, until they can move on.
   const bool has_accounts_;
+  ChangeWatcher change_watcher_{store_};
   Accounts accounts_;
   std::vector<std::string> changed_accounts_;
   std::set<std::string> claimed_accounts_;

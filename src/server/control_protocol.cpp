@@ -62,7 +62,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyHolderStatus, name, incarnat
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generation, members, can_commit,
                                                 disk_failure, membership_count, orphaned_logs,
                                                 under_replicated_logs, election_count, member_change_count,
-                                                failure_domain_count, copy_holders)
+                                                failure_domain_count, copy_holders, account_blockers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FeedConsumerStatus, name, is_connected, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
                                                 busiest_accounts, replication, queried_generation,

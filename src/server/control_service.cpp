@@ -6,6 +6,7 @@
 #include <map>
 
 #include "server/account_keeper.h"
+#include "server/application_command.h"
 #include "support/exceptions.h"
 #include "support/logging.h"
 #include "support/units.h"
@@ -392,12 +393,12 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
 
 ControlReply::Body ControlService::handle_request(const Requester& requester,
                                                   const ApplicationRequest& request) try {
-  context_.application.handle_command(request.text,
-                                      [send_last_reply = make_reply_sender(requester)](CommandResult result) {
-                                        if (result.is_success)
-                                          return send_last_reply(ApplicationReply{std::move(result.text)});
-                                        send_last_reply(RequestFailed{std::move(result.text)});
-                                      });
+  run_application_command(context_, request.text,
+                          [send_last_reply = make_reply_sender(requester)](CommandResult result) {
+                            if (result.is_success)
+                              return send_last_reply(ApplicationReply{std::move(result.text)});
+                            send_last_reply(RequestFailed{std::move(result.text)});
+                          });
   return MoveProgress{};
 } catch (...) {
   return RequestFailed{describe_current_exception()};

@@ -1,6 +1,7 @@
 #include "server/input_dispatcher.h"
 
 #include "hst/log_payload.h"
+#include "server/session_runner.h"
 #include "support/errors.h"
 
 namespace hst::server {
@@ -8,6 +9,8 @@ namespace {
 
 // A turn of kTurnSize takes about this long if its handlers only copy.
 constexpr Duration kMaxTurnDuration = std::chrono::milliseconds{1};
+// No event reports that a peer has received bytes.
+constexpr Duration kReceiptPollInterval = std::chrono::milliseconds{5};
 
 bool is_input_stopped(const SessionHost& host) {
   return host.flags.is_input_paused || host.state.close_reason != nullptr;
@@ -17,6 +20,11 @@ bool is_input_stopped(const SessionHost& host) {
 
 InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::uint64_t max_order_count) {
   ByteView input = context_.endpoint.peek(host.handle);
+  host.incomplete_input_size = 0;
+  if (!input.empty() && awaits_logon_receipt(host)) {
+    if (polled_handles_.insert(host.handle).second) poll_logon_receipt(host.handle);
+    return End::kStopped;
+  }
   const std::size_t output_limit = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
   payload_.clear();
   append_log_payload(payload_, {.account = host.state.account});
@@ -31,8 +39,26 @@ InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::
     input = input.subspan(size);
   }
   if (is_input_stopped(host)) return End::kStopped;
+  host.incomplete_input_size = input.size();
   handle_exhausted_input(host, input);
   return End::kNeedsInput;
+}
+
+// The logon reply commits together with the session's entry in Account::list_sessions(). A terminal that has
+// received it was alive after that, so its successor finds the entry before it sends the same orders again.
+bool InputDispatcher::awaits_logon_receipt(const SessionHost& host) const {
+  return host.account != nullptr &&
+         !context_.endpoint.get_info(host.handle).value_or(ConnectionInfo{}).has_peer_received_data;
+}
+
+void InputDispatcher::poll_logon_receipt(ConnectionHandle handle) {
+  context_.timers.add_timer(context_.get_time() + kReceiptPollInterval, [this, handle] {
+    SessionHost* host = context_.sessions.find_host(handle);
+    const bool is_running = host != nullptr && host->is_owned() && host->is_activated();
+    if (is_running && awaits_logon_receipt(*host)) return poll_logon_receipt(handle);
+    polled_handles_.erase(handle);
+    if (is_running) host->runner->queue_runnable(*host);
+  });
 }
 
 std::uint64_t InputDispatcher::consume_messages(const SessionHost& host) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "server/context.h"
 
 namespace hst::server {
@@ -15,7 +17,7 @@ class InputDispatcher {
  public:
   enum class End : std::uint8_t {
     kNeedsInput,
-    kStopped,  // The session has paused its input or is closing.
+    kStopped,  // The session has paused its input, is closing, or awaits the receipt of its logon reply.
     kOrderLimit,
     kTurnLimit,  // Of the turn's input, output or duration.
   };
@@ -33,12 +35,15 @@ class InputDispatcher {
   void release_buffer() { payload_ = Bytes{}; }
 
  private:
+  bool awaits_logon_receipt(const SessionHost& host) const;
+  void poll_logon_receipt(ConnectionHandle handle);
   // Returns the size of the message, or 0.
   std::size_t dispatch_message(SessionHost& host, ByteView input);
   void handle_exhausted_input(SessionHost& host, ByteView unread_input) const;
 
   const Context& context_;
   const HandlerClock& clock_;
+  std::set<ConnectionHandle> polled_handles_;  // Each has a timer for poll_logon_receipt().
   std::size_t consumed_size_ = 0;
   std::uint64_t order_count_ = 0;
   Bytes payload_;

@@ -66,6 +66,7 @@ class SessionHost {
   // The size of `state.output` at the freeze, or when the last handler of this turn returned. The later bytes
   // are discarded if the session leaves, or if the running handler throws.
   std::uint32_t complete_output_size = 0;
+  std::uint32_t incomplete_input_size = 0;  // handle_input() has seen these unread bytes, and needs more.
   AccountKey account_key;
   absl::InlinedVector<MoveOperation*, 2> scheduled_operations;  // Those that have yet to request its move.
   TimePoint activation_time;

@@ -54,6 +54,9 @@ class SendBuffer {
   }
   // The offsets that were sent and are not known to have arrived.
   const OffsetRangeSet& get_unreceived_ranges() const { return ranges_.unreceived; }
+  bool is_first_byte_received() const {
+    return sent_offset_ > StreamOffset{} && !ranges_.unreceived.contains(StreamOffset{});
+  }
   // The unreceived offsets that await retransmission.
   const OffsetRangeSet& get_lost_ranges() const { return ranges_.lost; }
   SentRanges& get_sent_ranges() { return ranges_; }

@@ -5,10 +5,10 @@ import time
 
 from .cluster import PORT, Cluster, drop_packets
 from .process import require_value, wait_until
-from .registry import register_expected_failure
+from .registry import register_case
 
 
-@register_expected_failure
+@register_case
 def test_ending_listed_sessions_ends_waiting_logon(cluster: Cluster) -> None:
     cluster.node_command = ["case_gateway"]
     cluster.start_cluster(convergence_delay="300s")
@@ -37,7 +37,7 @@ def test_ending_listed_sessions_ends_waiting_logon(cluster: Cluster) -> None:
     assert (order_count := count_orders()) == 1, f"{order_count=}"
 
 
-@register_expected_failure
+@register_case
 def test_change_accepted_by_isolated_owner_is_kept(cluster: Cluster) -> None:
     cluster.node_command = ["case_gateway"]
     cluster.start_cluster()
@@ -51,7 +51,7 @@ def test_change_accepted_by_isolated_owner_is_kept(cluster: Cluster) -> None:
     assert credit >= expected_credit, f"{credit=} {expected_credit=}"
 
 
-@register_expected_failure
+@register_case
 def test_exchange_delivers_fill_of_failed_connection(cluster: Cluster) -> None:
     cluster.node_command = ["exchange_gateway"]
     cluster.extra_tables = '[application]\nengine_address = "127.0.0.1:7300"\ncredit_limit = 1000000\n'

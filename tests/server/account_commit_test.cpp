@@ -56,6 +56,25 @@ TEST_F(AccountCommitTest, AccountReturnsAfterItsOwnerCouldNotCommit) {
   place_order(terminal, 2);
 }
 
+TEST_F(AccountCommitTest, SessionThatClosesWithoutAQuorumKeepsItsAccount) {
+  connect_options_ = {};
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  const Server& server = *get_gateway(0).server;
+  static_cast<CreditAccount*>(server.find_account(account_))->is_new_object = false;
+  get_source_session().deactivation_callback = [](CreditAccount& account) { account.spent += 1000; };
+  for (TestNode& node : nodes_) node.is_paused = &node != &get_gateway(0);
+  run_until([&] { return !server.can_commit(); });
+  ASSERT_EQ(server.find_account(account_), nullptr);
+  get_source_session().close();
+  run_for(500ms);
+  for (TestNode& node : nodes_) node.is_paused = false;
+  run_until([&] { return terminal.closed.has_value(); });
+  run_for(5s);
+  EXPECT_TRUE(static_cast<CreditAccount*>(server.find_account(account_))->is_new_object);
+  expect_next_total(1002);
+}
+
 TEST_F(AccountCommitTest, LogonRepeatsAFailedRestore) {
   TestTerminal& failing = log_on(account_);
   place_order(failing, 1);

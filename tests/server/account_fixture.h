@@ -9,6 +9,7 @@ struct CreditAccount final : Account {
   Bytes save_state() const override { return encode_state(spent); }
 
   std::uint64_t spent = 0;
+  bool is_new_object = true;  // Not saved.
 };
 
 class CreditSession final : public Session {
@@ -59,6 +60,12 @@ class CreditApplication final : public Application {
     auto account = std::make_unique<CreditAccount>();
     decode_state(saved.state, account->spent);
     return account;
+  }
+  // The request names an account, which spends one unit.
+  void handle_command(std::string_view request, const CommandCallback& callback) override {
+    auto* account = static_cast<CreditAccount*>(get_server().find_account(request));
+    if (account != nullptr) ++account->spent;
+    callback({.is_success = account != nullptr});
   }
 
  private:

@@ -26,6 +26,23 @@ TEST_F(AccountSeparationTest, SessionWithAnOversizedStateTradesAtTheSource) {
   check_unmovable_session(std::size_t{3} << 20);
 }
 
+TEST_F(AccountSeparationTest, TerminalThatIsPausedInsideAnOrderDoesNotUndoAMove) {
+  TestTerminal& paused = log_on(account_);
+  log_on(account_);
+  paused.write_text("ord");
+  run_for(100ms);
+  paused.is_cut_off = true;
+  get_gateway(0).server->start_drain({.targets = {"gateway-1"}});
+  run_for(1s);
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_THAT(list_owners(), ElementsAre("gateway-1")) << "index=" << index;
+    run_for(100ms);
+  }
+  paused.is_cut_off = false;
+  paused.write_text("er\n");
+  expect_output(paused, "1\n");
+}
+
 TEST_F(AccountSeparationTest, SessionsTradeOnTwoNodesThatRefuseHandoffs) {
   TestTerminal& first = log_on(account_);
   TestTerminal& second = log_on(account_);

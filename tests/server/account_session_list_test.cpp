@@ -60,6 +60,42 @@ TEST_F(AccountSessionListTest, SessionThatArrivesAfterItsAccountStaysListed) {
   EXPECT_EQ(get_gateway(1).server->find_account(account_)->end_session(connection), StreamOffset{6});
 }
 
+TEST_F(AccountSessionListTest, MovesKeepNoCompletedSessions) {
+  TestTerminal& terminal = log_on(account_);
+  run_short_sessions(/*should_end_sessions=*/false);
+  for (const std::size_t index : {0, 1}) {
+    run_move(get_gateway(index), {.targets = {get_gateway(index + 1).member.name}});
+    place_many_orders(terminal);
+    place_many_orders(terminal);
+    EXPECT_THAT(get_gateway(index + 1).server->find_account(account_)->list_sessions(), testing::SizeIs(257));
+  }
+}
+
+TEST_F(AccountSessionListTest, PipelinedOrderOfACrashedTerminalIsNotPlacedAfterItsSuccessorsList) {
+  connect_options_ = {};
+  TestTerminal& successor = log_on(account_);
+  run_move(get_gateway(0), {.targets = {"gateway-1"}});
+  TestTerminal& crashed = start_logon({account_, kDefaultLogonParameters});
+  crashed.write_text("order\n");
+  run_until([&] { return get_gateway(0).server->get_connection_count() == 1; });
+  crashed.is_cut_off = true;
+  run_for(100ms);
+  ASSERT_THAT(get_gateway(1).server->find_account(account_)->list_sessions(), testing::SizeIs(1));
+  place_order(successor, 1);
+  log_off(successor);
+  run_for(40s);
+  expect_next_total(2);
+}
+
+TEST_F(AccountSessionListTest, PipelinedOrderDoesNotWaitForADeferredAcknowledgement) {
+  terminal_config_.defer_acknowledgement = true;
+  TestTerminal& terminal = start_logon({account_, kDefaultLogonParameters});
+  const TimePoint start_time = now_;
+  terminal.write_text("order\n");
+  run_until([&] { return terminal.output == "1\n"; });
+  EXPECT_LT((now_ - start_time) / 1ms, 100);
+}
+
 TEST_F(AccountSessionListTest, EndsOfUnlistedConnectionsDisplaceNoFinalOffset) {
   expect_next_total(1);
   TestTerminal& terminal = log_on(account_);

@@ -1,0 +1,126 @@
+// An account's move between two logs, without a Server.
+#include "group_fixture.h"
+#include "hst/account_store.h"
+
+namespace hst::replication_test {
+namespace {
+
+// Node 0 owns the account at first. Each owner releases it to any claimant.
+class AccountMoveFixture {
+ public:
+  static constexpr const char* kAccount = "alice";
+
+  explicit AccountMoveFixture(const ClusterOptions& options) : group(options) {
+    cluster.commit_callback = [this](Process& process) { serve_process(process); };
+    get_store(0).start_bootstrap();
+    cluster.run_for(1s);
+    EXPECT_TRUE(claim_account(0, 10s));
+  }
+
+  AccountStore& get_store(std::size_t node_index) { return cluster.get_log(node_index).get_account_store(); }
+
+  bool claim_account(std::size_t node_index, Duration timeout) {
+    acquired.reset();
+    get_store(node_index).claim_account(kAccount, {.hints = {"0"}, .failover_timeout = 3s});
+    return cluster.run_until([&] { return acquired.has_value(); }, timeout);
+  }
+
+  void record_state(std::size_t node_index, ByteView state) {
+    get_store(node_index).record_state(acquired.value().epoch, {/*is_checkpoint=*/true, 1, state});
+    cluster.poll_process(cluster.get_process(node_index));
+  }
+
+  // Its log group has no node of node 0's.
+  std::size_t find_distant_node() {
+    for (std::size_t index = 1;; ++index) {
+      if (std::ranges::find_first_of(group.members, cluster.list_members(index)) == group.members.end())
+        return index;
+    }
+  }
+
+  GroupFixture group;
+  TestCluster& cluster = group.cluster;
+  std::optional<AccountAcquired> acquired;
+  std::set<std::string> acquired_states;
+
+ private:
+  void serve_process(Process& process) {
+    AccountStore& store = process.log->get_account_store();
+    while (const std::optional<AccountEvent> event = store.poll_event()) {
+      if (event->account != kAccount) continue;
+      if (const auto* details = std::get_if<AccountAcquired>(&event->details)) {
+        acquired = *details;
+        acquired_states.emplace(to_text(details->checkpoint));
+      }
+      if (const auto* request = std::get_if<AccountRequested>(&event->details))
+        store.release_account(kAccount, request->claimant);
+    }
+    if (process.log->take_own_record_size() > 0) process.log->submit_batch();
+  }
+};
+
+TEST(AccountMoveTest, SlowLinkCarriesALargeStateOnce) {
+  constexpr std::size_t kStateSize = std::size_t{1} << 20;
+  AccountMoveFixture fixture({.node_count = 6, .byte_duration = 1us});
+  TestCluster& cluster = fixture.cluster;
+  fixture.record_state(0, Bytes(kStateSize));
+  cluster.run_for(10s);
+  const std::size_t initial_size = cluster.get_process(0).sent_size;
+  ASSERT_TRUE(fixture.claim_account(fixture.find_distant_node(), 10s));
+  EXPECT_EQ(fixture.acquired->checkpoint.size(), kStateSize);
+  EXPECT_LT(cluster.get_process(0).sent_size - initial_size, 2 * kStateSize);
+}
+
+TEST(AccountMoveTest, OldDiskBringsBackNoOlderStateAndIsRepaired) {
+  for (const char* domains : {"aabb", "abcd"}) {
+    SCOPED_TRACE(domains);
+    AccountMoveFixture fixture({.node_count = 4, .answer_retention = 1s, .failure_domains = domains});
+    TestCluster& cluster = fixture.cluster;
+    fixture.record_state(0, to_bytes("older"));
+    cluster.run_for(1s);
+    std::map<std::size_t, sim::MemoryDisk::Snapshot> snapshots;
+    for (std::size_t index = 0; domains[index] == 'a'; ++index)
+      snapshots.emplace(index, cluster.get_disk(index).take_snapshot());
+    fixture.record_state(0, to_bytes("newer"));
+    for (int count = 0; count < 20; ++count) {
+      cluster.run_for(3s);
+      for (std::size_t index = 0; index < 4; ++index) cluster.restart_node(index);
+    }
+    cluster.run_for(5s);
+    for (const auto& [index, snapshot] : snapshots) {
+      cluster.kill_node(index);
+      cluster.get_disk(index).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
+      cluster.restart_node(index);
+    }
+    fixture.acquired_states.clear();
+    cluster.run_for(5s);
+    fixture.claim_account(3, 5s);
+    fixture.claim_account(2, 5s);
+    EXPECT_EQ(fixture.acquired_states, std::set<std::string>{"newer"});
+    EXPECT_TRUE(fixture.group.wait_for_full_replication(30s)) << cluster.describe_statuses();
+  }
+}
+
+TEST(AccountMoveTest, TwoLostDisksJustAfterAMoveBringBackNoOlderState) {
+  AccountMoveFixture fixture({.node_count = 6, .answer_retention = 10s});
+  TestCluster& cluster = fixture.cluster;
+  fixture.record_state(0, to_bytes("older"));
+  const std::size_t target_index = fixture.find_distant_node();
+  const std::vector<std::size_t> members = cluster.list_members(target_index);
+  // The surviving member misses the activation, and the source's log misses the retirement.
+  cluster.set_node_isolated(members[2], true);
+  ASSERT_TRUE(fixture.claim_account(target_index, 1s));
+  for (const std::size_t index : fixture.group.members) cluster.set_link_cut(index, target_index, true);
+  fixture.record_state(target_index, to_bytes("newer"));
+  cluster.run_for(100ms);
+  for (const std::size_t index : {members[0], members[1]}) {
+    cluster.fail_links(index);
+    fixture.group.restart_with_empty_disk(index);
+  }
+  for (const std::size_t index : members) cluster.set_node_isolated(index, false);
+  EXPECT_FALSE(fixture.claim_account(0, 60s)) << to_text(fixture.acquired->checkpoint);
+  EXPECT_FALSE(cluster.get_log(0).get_status().account_blockers.empty());
+}
+
+}  // namespace
+}  // namespace hst::replication_test
