@@ -80,7 +80,9 @@ struct RecoverRequest {
 };
 
 // Answered with RevocationList. It is the only request that a member's or a consumer's certificate may issue.
-struct RevocationsRequest {};
+struct RevocationsRequest {
+  bool lists_directory = false;
+};
 
 struct ControlRequest {
   using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
@@ -161,7 +163,8 @@ struct RecoveredLogs {
 
 struct RevocationList {
   std::vector<std::string> entries;
-  bool is_complete = false;  // The node has kept it on its disk, or has copied it from other nodes.
+  bool is_complete = false;   // The node has kept it on its disk, or has copied it from other nodes.
+  DirectoryChange directory;  // As in NodeStatus.
 };
 
 struct ControlReply {

@@ -40,6 +40,7 @@ class ControlClient {
   void disconnect_node(const std::string& name);
   // The result of the last handshake with that node; empty if there was none.
   Connected get_handshake_result(const std::string& name) const;
+  void clear_handshake_results() { handshake_results_.clear(); }
   bool has_pending_requests() const { return !requests_.empty(); }
   std::size_t count_pending_requests() const { return requests_.size(); }
 

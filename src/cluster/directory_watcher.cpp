@@ -141,7 +141,8 @@ void DirectoryWatcher::schedule_expiry(TimePoint earliest_time) {
 
 void DirectoryWatcher::check_expired_changes() {
   expiry_worker_.post_task([this, start_time = read_clock()] {
-    post_to_loop([this, start_time, state = try_load_state(*expiry_store_)] {
+    post_to_loop([this, start_time, state = try_load_state(*expiry_store_)]() mutable {
+      if (state) state->members = stored_state_.members;  // Each store has its own default.
       if (state == stored_state_) {
         pending_changes_.remove_expired_changes(start_time);
         merge_etcd_state();
@@ -158,6 +159,8 @@ void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
   if (!state) return;
   // A node that was removed may have been published again since.
   if (std::ranges::count(state->members, node.name, &ClusterNode::name) == 0) state->members.push_back(node);
+  // A Server keeps its first role, and the saved one precedes any change during the node's absence.
+  std::ranges::find(state->members, node.name, &ClusterNode::name)->role = node.role;
   set_stored_state(*std::move(state));
 } catch (const std::exception& error) {
   has_damaged_file_ = true;
@@ -209,6 +212,7 @@ void DirectoryWatcher::merge_directory_file(std::optional<DirectoryState> state)
   if (state) {
     state->members = std::move(stored_state_.members);
     set_stored_state(*std::move(state));
+    local_changes_.reapply_lifts(stored_state_);
     local_changes_.add_revocations(stored_state_);
     local_changes_.remove_superseded(stored_state_);
   }

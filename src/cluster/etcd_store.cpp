@@ -17,11 +17,12 @@ Duration choose_retry_delay() { return std::chrono::milliseconds{500 + std::rand
 
 }  // namespace
 
-DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) const {
+DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) {
   DirectoryState state{.members = default_members_, .revision = snapshot.revision};
   for (const auto& [key, value] : snapshot.values) {
     if (key == kMembersKey) {
-      state.members = read_cluster_nodes(TomlValue::parse_text(value, "etcd key members"), {});
+      state.members = default_members_ =
+          read_cluster_nodes(TomlValue::parse_text(value, "etcd key members"), {});
     } else if (key.starts_with(kDrainMarkPrefix)) {
       state.drain_marks.insert(key.substr(kDrainMarkPrefix.size()));
     } else if (key.starts_with(kRevocationPrefix)) {

@@ -8,7 +8,7 @@ namespace hst {
 // The keys are "members", "drained/NODE", "overrides/ACCOUNT" and "revoked/ENTRY".
 class EtcdStore final : public DirectoryStore {
  public:
-  // `default_members` apply while etcd has no membership.
+  // While etcd has no membership, the last one that it had applies, or else `default_members`.
   EtcdStore(EtcdConfig config, std::vector<ClusterNode> default_members)
       : client_(std::move(config)), default_members_(std::move(default_members)) {}
 
@@ -19,7 +19,7 @@ class EtcdStore final : public DirectoryStore {
   void save_members(const std::vector<ClusterNode>& members);
 
  private:
-  DirectoryState decode_state(const EtcdSnapshot& snapshot) const;
+  DirectoryState decode_state(const EtcdSnapshot& snapshot);
 
   EtcdClient client_;
   std::vector<ClusterNode> default_members_;

@@ -92,6 +92,8 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   read_override_table(root, "replaced_overrides", changes.replaced_overrides_);
   changes.mark_revisions_ = read_revision_table(root, "mark_revisions");
   changes.override_revisions_ = read_revision_table(root, "override_revisions");
+  for (const auto& [name, saved] : read_revision_table(root, "lift_revisions"))
+    changes.lift_revisions_[name] = saved.revision;
   return changes;
 }
 
@@ -107,7 +109,9 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
     text += "]\n";
   }
   text += format_revision_table("mark_revisions", mark_revisions_) +
-          format_revision_table("override_revisions", override_revisions_);
+          format_revision_table("override_revisions", override_revisions_) + "\n[lift_revisions]\n";
+  for (const auto& [name, revision] : lift_revisions_)
+    text += fmt::format("{} = {}\n", quote_toml(name), revision);
   write_file_atomically(path, text + format_override_table("overrides", change_.overrides) +
                                   format_override_table("replaced_overrides", replaced_overrides_));
 }
@@ -120,6 +124,12 @@ bool LocalChanges::is_redundant() const {
 }
 
 void LocalChanges::add_change(const DirectoryChange& change) {
+  for (const auto* entries : {&change.drain_marks, &change.revocations}) {
+    for (const auto& [name, is_set] : *entries) {
+      lift_revisions_.erase(name);
+      if (!is_set && change.revision > 0) lift_revisions_[name] = change.revision;
+    }
+  }
   for (const auto& [name, is_marked] : change.drain_marks) {
     change_.drain_marks[name] = is_marked;
     set_revision(mark_revisions_, name, is_marked ? change.revision : 0);
@@ -129,6 +139,16 @@ void LocalChanges::add_change(const DirectoryChange& change) {
     change_.overrides[account] = gateway;
     set_revision(override_revisions_, account, gateway.empty() ? 0 : change.revision);
     replaced_overrides_.erase(account);
+  }
+}
+
+void LocalChanges::reapply_lifts(const DirectoryState& stored) {
+  // A file without a revision may be handwritten, and ignoring its entries would be the unsafe error.
+  if (stored.revision == 0) return;
+  for (const auto& [name, revision] : lift_revisions_) {
+    if (stored.revision >= revision) continue;
+    if (stored.drain_marks.contains(name)) change_.drain_marks[name] = false;
+    if (stored.revocations.contains(name)) change_.revocations[name] = false;
   }
 }
 

@@ -16,6 +16,7 @@ struct SavedRevision {
 // `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
 // mark or override, so rewriting the store, or changing something else in it, never undoes a command.
 // A mark or override that the file has is kept too, in case a copy with a lower revision replaces the file.
+// Such a copy does not restore a mark or revocation that a command has lifted either.
 // It also keeps every revocation that it has seen until a command lifts it, because a store that lacks one
 // may have been lost or restored from an old copy.
 class LocalChanges {
@@ -33,6 +34,8 @@ class LocalChanges {
   void add_change(const DirectoryChange& change);
   // `stored` must have been read after the last add_change().
   void remove_superseded(const DirectoryState& stored);
+  // Overrules the entries of `stored` that a command has lifted at a later revision.
+  void reapply_lifts(const DirectoryState& stored);
   void add_revocations(const DirectoryState& stored);
 
   bool operator==(const LocalChanges&) const = default;
@@ -43,6 +46,7 @@ class LocalChanges {
   // By drain mark and by account.
   std::map<std::string, SavedRevision> mark_revisions_;
   std::map<std::string, SavedRevision> override_revisions_;
+  std::map<std::string, std::int64_t> lift_revisions_;  // By drain mark or revocation.
 };
 
 }  // namespace hst

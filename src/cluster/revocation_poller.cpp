@@ -8,6 +8,9 @@ namespace hst {
 namespace {
 
 constexpr std::size_t kMaxRequestCount = 8;  // Bounds the handshakes of a round in a large cluster.
+// A sample of empty disks may consist of added nodes. So in a large cluster, only the first members, which
+// ask all others, can find that it is new. The others wait until they get the list from such a member.
+constexpr std::size_t kBootstrapMemberCount = 3;
 constexpr Duration kListReplyTimeout = std::chrono::seconds{5};
 // How long the first result waits for silent nodes. It is below the reply timeout of `hst ctl`, whose
 // requests wait for that result.
@@ -37,7 +40,8 @@ RevocationPoller::RevocationPoller(EventLoop& loop, const ClusterConfig& cluster
       client_(loop, select_peer_addresses(cluster), kListReplyTimeout, credentials),
       timer_(loop.add_timer(read_clock(), [this] { start_round(); })),
       retry_interval_(kMinRoundInterval),
-      is_complete_(directory.has_saved_revocations()) {}
+      is_complete_(directory.has_saved_revocations()),
+      copies_placement_(!is_complete_ && !node_name_.empty() && !cluster.etcd) {}
 
 void RevocationPoller::handle_change(const DirectoryChange& change) {
   for (const auto& [entry, is_revoked] : change.revocations) {
@@ -45,44 +49,101 @@ void RevocationPoller::handle_change(const DirectoryChange& change) {
   }
 }
 
-void RevocationPoller::start_round() {
+std::vector<const ClusterNode*> RevocationPoller::select_peers() const {
+  const bool needs_list = !is_complete_ && !is_ready_ && !node_name_.empty();
+  bool is_bootstrap_member = false;
   std::vector<const ClusterNode*> peers;
   for (const ClusterNode& node : directory_.get_directory().get_state().members) {
-    if (node.name != node_name_) peers.push_back(&node);
+    if (node.name != node_name_) {
+      peers.push_back(&node);
+    } else {
+      is_bootstrap_member = peers.size() < kBootstrapMemberCount;
+    }
   }
-  std::ranges::shuffle(peers, std::mt19937{std::random_device{}()});
-  peers.resize(std::min(peers.size(), kMaxRequestCount));
+  if (peers.size() <= kMaxRequestCount || (needs_list && is_bootstrap_member)) return peers;
+  std::mt19937 generator{std::random_device{}()};
+  std::shuffle(peers.begin(), peers.begin() + kBootstrapMemberCount, generator);
+  std::shuffle(peers.begin() + (needs_list ? 1 : 0), peers.end(), generator);
+  peers.resize(kMaxRequestCount);
+  return peers;
+}
+
+void RevocationPoller::start_round() {
+  const std::vector<const ClusterNode*> peers = select_peers();
+  asks_all_members_ = peers.size() + 1 >= directory_.get_directory().get_state().members.size();
   start_time_ = read_clock();
-  request_count_ = peers.size();
-  reply_count_ = earlier_release_count_ = 0;
+  peer_names_.clear();
+  reply_count_ = 0;
   votes_ = {};
+  reports_ = {};
+  client_.clear_handshake_results();
   if (peers.empty()) return finish_round();
   if (!is_ready_) timer_ = loop_.add_timer(start_time_ + kMaxStartDelay, [this] { apply_votes(); });
   client_.set_credentials(credentials_);
   for (const ClusterNode* peer : peers) {
-    client_.send_request({.name = peer->name, .control_address = peer->peer_address}, RevocationsRequest{},
+    peer_names_.push_back(peer->name);
+    client_.send_request({.name = peer->name, .control_address = peer->peer_address},
+                         RevocationsRequest{.lists_directory = copies_placement_ && !is_ready_},
                          std::bind_front(&RevocationPoller::handle_reply, this, peer->name));
   }
 }
 
 void RevocationPoller::handle_reply(const std::string& name, const ControlReply::Body& reply) {
   const auto* list = std::get_if<RevocationList>(&reply);
-  const Connected handshake = client_.get_handshake_result(name);
-  const bool is_trusted = !handshake.peer.key_fingerprint.empty() &&
-                          !directory_.get_directory().is_certificate_revoked(handshake.peer);
-  if (is_trusted && list != nullptr) votes_.add_list(*list);
-  if (is_trusted && is_earlier_release(handshake)) ++earlier_release_count_;
+  if (list != nullptr &&
+      !directory_.get_directory().is_certificate_revoked(client_.get_handshake_result(name).peer)) {
+    votes_.add_list(*list);
+    if (list->is_complete)
+      reports_.add_report(name, {.directory = list->directory, .supports_directory_listing = true});
+  }
   client_.disconnect_node(name);
-  if (++reply_count_ == request_count_) return finish_round();
+  if (++reply_count_ == peer_names_.size()) return finish_round();
   const bool is_overdue = read_clock() >= start_time_ + kMaxStartDelay;
   if (!is_ready_ && (is_overdue || (list != nullptr && has_majority(list->entries)))) apply_votes();
+}
+
+bool RevocationPoller::is_conclusive() const {
+  return votes_.count_complete_lists() > 0 ||
+         (asks_all_members_ && votes_.count_lists() == peer_names_.size());
+}
+
+std::size_t RevocationPoller::count_running_peers(bool is_earlier) const {
+  return std::ranges::count_if(peer_names_, [&](const std::string& name) {
+    const Connected handshake = client_.get_handshake_result(name);
+    return !handshake.peer.key_fingerprint.empty() && is_earlier_release(handshake) == is_earlier &&
+           !directory_.get_directory().is_certificate_revoked(handshake.peer);
+  });
+}
+
+bool RevocationPoller::is_new_cluster() const {
+  // The handshakes with all members of a large cluster can take longer than kMaxStartDelay.
+  if (peer_names_.size() > kMaxRequestCount && reply_count_ < peer_names_.size()) return false;
+  // A node that runs without answering may have a list, and not know this member yet.
+  if (directory_.has_damaged_file() || count_running_peers(/*is_earlier=*/false) > votes_.count_lists())
+    return false;
+  // Earlier releases never answer, so waiting for them would block an upgrade.
+  const std::size_t running_count =
+      count_running_peers(/*is_earlier=*/true) + (asks_all_members_ ? votes_.count_lists() : 0);
+  return 2 * (running_count + 1) > peer_names_.size() + 1;
+}
+
+void RevocationPoller::add_missing_placement(DirectoryChange& change) const {
+  const DirectoryState& own_state = directory_.get_directory().get_state();
+  const DirectoryState state = reports_.select_state({});
+  for (const std::string& name : state.drain_marks) {
+    if (!own_state.drain_marks.contains(name)) change.drain_marks[name] = true;
+  }
+  for (const auto& [account, gateway] : state.overrides) {
+    const auto entry = own_state.overrides.find(account);
+    if (entry == own_state.overrides.end() || entry->second != gateway) change.overrides[account] = gateway;
+  }
 }
 
 bool RevocationPoller::has_majority(const std::vector<std::string>& entries) const {
   const bool has_own_vote =
       has_own_list() && std::ranges::equal(entries, directory_.get_directory().get_state().revocations);
   return 2 * (votes_.count_equal_lists(entries) + (has_own_vote ? 1 : 0)) >
-         request_count_ + (has_own_list() ? 1 : 0);
+         peer_names_.size() + (has_own_list() ? 1 : 0);
 }
 
 void RevocationPoller::apply_votes() {
@@ -95,16 +156,16 @@ void RevocationPoller::apply_votes() {
         !unrevoke_times_.contains(entry))
       change.revocations[entry] = true;
   }
-  if (!change.revocations.empty()) {
+  if (!change.revocations.empty())
     log_info("revocations copied from other nodes", {{"entry_count", change.revocations.size()}});
-    directory_.apply_change(change);
-  }
-  // A node without a list cannot tell a lost disk from a new cluster, unless most nodes run and have none.
-  const std::size_t running_count = 1 + votes_.count_lists() + earlier_release_count_;
-  const bool is_new_cluster = !directory_.has_damaged_file() && 2 * running_count > 1 + request_count_;
-  is_complete_ |= is_conclusive() && (request_count_ > 0 || !directory_.has_damaged_file());
+  if (copies_placement_ && !is_ready_) add_missing_placement(change);
+  if (change != DirectoryChange{}) directory_.apply_change(change);
+  is_complete_ |= is_conclusive() && (!peer_names_.empty() || !directory_.has_damaged_file());
   if (is_ready_) return;
-  is_ready_ = is_complete_ || is_new_cluster || node_name_.empty();
+  is_ready_ = is_complete_ || is_new_cluster() || node_name_.empty();
+  // The other members of a new, large cluster wait for this list.
+  is_complete_ |=
+      is_ready_ && peer_names_.size() > kMaxRequestCount && count_running_peers(/*is_earlier=*/true) == 0;
   if (is_ready_) loop_.cancel_timer(timer_);
   start_callback_(is_ready_);
 }

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "cluster/control_client.h"
+#include "cluster/directory_reports.h"
 #include "cluster/directory_watcher.h"
 #include "cluster/revocation_votes.h"
 
 namespace hst {
 
 // Copies the revocations that a node has lost or missed from other nodes, at its start and then periodically.
-// It never lifts one. A consumer, whose `node_name` is empty, copies only those of keys.
+// It never lifts one. A consumer, whose `node_name` is empty, copies only those of keys. A node that has lost
+// its saved view and has no etcd also copies the drain marks and overrides, once.
 class RevocationPoller {
  public:
   // `directory` and `credentials`, which are the current ones, must outlive this object. `start_callback`
@@ -23,14 +25,17 @@ class RevocationPoller {
   void handle_change(const DirectoryChange& change);
 
  private:
+  std::vector<const ClusterNode*> select_peers() const;
   void start_round();
   void handle_reply(const std::string& name, const ControlReply::Body& reply);
   bool has_own_list() const { return is_complete_ && !node_name_.empty(); }
   // Whether most voters have `entries`, so that the missing replies cannot change the result.
   bool has_majority(const std::vector<std::string>& entries) const;
-  bool is_conclusive() const {
-    return votes_.count_complete_lists() > 0 || votes_.count_lists() == request_count_;
-  }
+  bool is_conclusive() const;
+  // Whether most nodes run, and none of them has or withholds a list.
+  bool is_new_cluster() const;
+  std::size_t count_running_peers(bool is_earlier) const;
+  void add_missing_placement(DirectoryChange& change) const;
   void apply_votes();
   void finish_round();
 
@@ -44,12 +49,14 @@ class RevocationPoller {
   Duration retry_interval_;
   bool is_complete_;
   bool is_ready_ = false;
+  const bool copies_placement_;
   std::map<std::string, TimePoint> unrevoke_times_;
   // Of the current round.
   TimePoint start_time_;
-  std::size_t request_count_ = 0;
-  std::size_t reply_count_ = 0;            // Failures included.
-  std::size_t earlier_release_count_ = 0;  // The running nodes that cannot list their revocations.
+  std::vector<std::string> peer_names_;
+  bool asks_all_members_ = false;
+  std::size_t reply_count_ = 0;  // Failures included.
+  DirectoryReports reports_;
   RevocationVotes votes_;
 };
 

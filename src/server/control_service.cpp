@@ -327,10 +327,12 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Discon
   return Disconnected{disconnector_.disconnect_account(request.account)};
 }
 
-ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest&) {
+ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest& request) {
   const auto& entries = context_.directory.get_state().revocations;
-  return RevocationList{{entries.begin(), entries.end()},
-                        !config_.has_complete_revocations || config_.has_complete_revocations()};
+  return RevocationList{
+      {entries.begin(), entries.end()},
+      !config_.has_complete_revocations || config_.has_complete_revocations(),
+      request.lists_directory ? describe_directory(context_.directory.get_state()) : DirectoryChange{}};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {

@@ -126,6 +126,25 @@ TEST_F(EtcdStoreTest, ViewRecoversAfterOutageAndAfterDataLoss) {
   EXPECT_THAT(view.get_directory().get_state().drain_marks, testing::ElementsAre("c"));
 }
 
+TEST_F(EtcdStoreTest, PublishedMembersOutlastDataLoss) {
+  store.save_members(make_gateways(5));
+  const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};
+  ASSERT_TRUE(run_until(loop, [&] { return view.has_revocation_list(); }));
+  etcd.reset();
+  start_etcd("empty");
+  store.save_change({.drain_marks = {{"a", true}}});
+  ASSERT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark("a"); }));
+  EXPECT_EQ(view.get_directory().get_state().members.size(), 5);
+}
+
+TEST_F(EtcdStoreTest, NodeStartsInTheRoleOfItsClusterFile) {
+  save_etcd_cache(directory.get_path(), {.members = cluster.nodes});
+  ClusterNode& node = cluster.nodes.front();
+  node.role = NodeRole::kAdmission;
+  const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}, &node};
+  EXPECT_EQ(view.get_directory().find_node(node.name)->role, NodeRole::kAdmission);
+}
+
 TEST_F(EtcdStoreTest, RevocationOutlastsDataLoss) {
   store.save_change({.revocations = {{make_account_revocation("mallory"), true}}});
   const DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}};

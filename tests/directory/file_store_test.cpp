@@ -213,6 +213,28 @@ TEST_F(FileStoreTest, CommandsOutlastAnOlderCopyOfASharedFileButNotAnEdit) {
   }
 }
 
+TEST_F(FileStoreTest, OlderCopyOfTheFileUndoesNoUndrainOrUnrevoke) {
+  const auto count_entries_after = [&](DirectoryChange change) {
+    if (change != DirectoryChange{}) change.revision = store->save_change(change);
+    bool is_saved = false;
+    view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+    EXPECT_TRUE(run_until(loop, [&] { return is_saved; }));
+    const DirectoryState& state = view.get_directory().get_state();
+    return state.drain_marks.size() + state.revocations.size();
+  };
+  const auto make_change = [](bool is_set) {
+    return DirectoryChange{.drain_marks = {{"gateway-1", is_set}},
+                           .revocations = {{"account:alice", is_set}}};
+  };
+  ASSERT_EQ(count_entries_after(make_change(true)), 2);
+  const std::string older_text = read_file(cluster.directory_file);
+  ASSERT_EQ(count_entries_after(make_change(false)), 0);
+  directory.write_file("directory.toml", older_text);
+  EXPECT_FALSE(has_mark_after_restart("gateway-1"));
+  EXPECT_EQ(count_entries_after({}), 0);
+  EXPECT_EQ(count_entries_after(make_change(true)), 2);
+}
+
 TEST_F(FileStoreTest, FingerprintsIgnoreCaseAndRangesKeepLeadingZeros) {
   directory.write_file("directory.toml",
                        "drained = ['g-[09-10]', 'g-[0]']\nrevoked = ['key:AB', 'account:AB']");

@@ -105,6 +105,50 @@ def test_new_cluster_serves_without_a_minority_of_its_nodes(cluster: Cluster) ->
 
 
 @register_case
+def test_added_nodes_do_not_take_each_other_for_a_new_cluster(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2, replica_count=1)
+    old_names = list(cluster.names)
+    cluster.check_command(
+        "hst", "ctl", "--cluster", copy_operator_files(cluster, "other"), "revoke", "mallory"
+    )
+    cluster.stop_nodes(old_names)
+    added_names = [f"admission-{index}" for index in range(1, 10)]
+    cluster.names += added_names
+    cluster.write_files()
+    for name in added_names:
+        cluster.start_node(name)
+    assert not wait_until(lambda: any(map(cluster.is_ready, added_names)), 8, 0.5)
+    cluster.start_nodes(old_names)
+    for name in added_names:
+        assert wait_until(lambda: cluster.is_ready(name)), f"{name} is not ready"
+        view = cluster.get_log_directory(name) / "directory-view.toml"
+        assert wait_until(
+            lambda: view.exists() and "mallory" in view.read_text()
+        ), f"{name} has no revocation"
+
+
+@register_case
+def test_new_large_cluster_serves_without_its_first_node(cluster: Cluster) -> None:
+    cluster.create_files(gateway_count=9, admission_count=2, replica_count=1)
+    cluster.start_nodes(cluster.names[1:])
+
+
+@register_case
+def test_replaced_disk_gets_the_marks_and_overrides(cluster: Cluster) -> None:
+    cluster.start_cluster()
+    ctl = ["hst", "ctl", "--cluster", copy_operator_files(cluster, "other"), "--reply-timeout", "20s"]
+    cluster.check_command(*ctl, "move", "alice", "gateway-1")
+    cluster.check_command(*ctl, "drain", "gateway-2")
+    cluster.stop_nodes(["gateway-1"])
+    cluster.erase_disk("gateway-1")
+    cluster.start_nodes(["gateway-1"])
+    cluster.stop_nodes(["admission-0", "gateway-0", "gateway-2"])  # The answer is then that node's view.
+    assert cluster.query_json("--reply-timeout", "5s", "locate", "alice")["override"] == "gateway-1"
+    view = cluster.get_log_directory("gateway-1") / "directory-view.toml"
+    assert wait_until(lambda: '"gateway-2"' in view.read_text().replace("'", '"'))
+
+
+@register_case
 def test_drain_keeps_its_marks_while_another_node_delays_their_save(cluster: Cluster) -> None:
     cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
     cluster.start_etcd()
