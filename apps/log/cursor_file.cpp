@@ -37,12 +37,18 @@ CursorFile::CursorFile(const std::filesystem::path& path) {
 }
 
 // The output is durable before the cursor that follows it. The sync fails harmlessly on a pipe.
-void CursorFile::save_cursor(const FeedCursor& cursor) {
-  if (path_.empty() || cursor == cursor_) return;
+void CursorFile::save_cursor(const FeedCursor& cursor, OutputBuffer& output) try {
+  if (path_.empty() || cursor == cursor_ || has_failed_) return;
   if (::fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL && errno != EROFS)
     throw_from_errno("cannot sync stdout");
   write_file_atomically(path_, format_feed_cursor(cursor) + '\n');
   cursor_ = cursor;
+  output.confirm_output();
+} catch (const Error&) {
+  has_failed_ = true;
+  // The failure may have followed the replacement of the file.
+  if (load_cursor(path_) != cursor) output.remove_unconfirmed_output();
+  throw;
 }
 
 }  // namespace hst

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apps/log/output_buffer.h"
 #include "hst/feed_types.h"
 #include "support/files.h"
 
@@ -12,13 +13,15 @@ class CursorFile {
   explicit CursorFile(const std::filesystem::path& path);
 
   const FeedCursor& get_cursor() const { return cursor_; }
-  // Syncs stdout first.
-  void save_cursor(const FeedCursor& cursor);
+  // Syncs `output` first. A failure throws Error, and removes the records after the saved cursor from a
+  // regular file. Later calls then do nothing, because a repeated sync succeeds although its data is lost.
+  void save_cursor(const FeedCursor& cursor, OutputBuffer& output);
 
  private:
   std::filesystem::path path_;
   OwnedDescriptor lock_;
   FeedCursor cursor_;
+  bool has_failed_ = false;
 };
 
 }  // namespace hst

@@ -38,10 +38,10 @@ class FeedPrinter {
       run_feed();
       flush_output();
     } catch (const Error&) {
-      cursor_file_.save_cursor(written_cursor_);
+      cursor_file_.save_cursor(written_cursor_, printer_.get_output());
       throw;
     }
-    cursor_file_.save_cursor(written_cursor_);
+    cursor_file_.save_cursor(written_cursor_, printer_.get_output());
     return report_result();
   }
 
@@ -70,7 +70,7 @@ class FeedPrinter {
       loop_.run_once(save_time);
       if (loop_.get_time() < save_time) continue;
       flush_output();
-      cursor_file_.save_cursor(written_cursor_);
+      cursor_file_.save_cursor(written_cursor_, printer_.get_output());
       signal_loop_.run_once(read_clock());
       const TimePoint now = read_clock();
       save_time = now + kCursorSaveInterval;

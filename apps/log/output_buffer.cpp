@@ -58,6 +58,18 @@ void OutputBuffer::write_buffer(const WaitCallback& wait_callback) {
       throw_from_errno("cannot write to stdout");
     }
   }
+  if (!is_regular_file_ || text.empty()) return;
+  if (unconfirmed_size_ == 0) unconfirmed_offset_ = ::lseek(STDOUT_FILENO, 0, SEEK_CUR) - std::ssize(text);
+  unconfirmed_size_ += std::ssize(text);
+}
+
+void OutputBuffer::remove_unconfirmed_output() const {
+  struct stat status{};
+  if (unconfirmed_size_ > 0 && ::fstat(STDOUT_FILENO, &status) == 0 &&
+      status.st_size == unconfirmed_offset_ + unconfirmed_size_ &&
+      (::ftruncate(STDOUT_FILENO, unconfirmed_offset_) != 0 ||
+       ::lseek(STDOUT_FILENO, unconfirmed_offset_, SEEK_SET) < 0))
+    throw_from_errno("cannot remove the records after the saved cursor from stdout");
 }
 
 }  // namespace hst

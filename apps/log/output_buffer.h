@@ -21,10 +21,16 @@ class OutputBuffer {
   bool is_full() const;
   // Empties the buffer. A failed write throws Error, and leaves no part of the buffer in a regular file.
   void write_buffer(const WaitCallback& wait_callback = {});
+  // A saved cursor covers all that has been written.
+  void confirm_output() { unconfirmed_size_ = 0; }
+  // Removes the later bytes from a regular file, unless another writer has changed its size.
+  void remove_unconfirmed_output() const;
 
  private:
   bool is_regular_file_ = false;
   std::string text_;
+  std::int64_t unconfirmed_offset_ = 0;  // In a regular file.
+  std::int64_t unconfirmed_size_ = 0;
 };
 
 }  // namespace hst

@@ -1,5 +1,6 @@
 add_executable(case_gateway case_gateway.cpp)
 target_link_libraries(case_gateway PRIVATE hst::server)
+add_library(failing_sync MODULE failing_sync.cpp)
 add_executable(crashing_terminal crashing_terminal.cpp)
 target_link_libraries(crashing_terminal PRIVATE hst::hst)
 

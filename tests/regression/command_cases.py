@@ -1,6 +1,7 @@
 """The commands' signals and standard streams."""
 
 import os
+import shutil
 import signal
 import socket
 
@@ -32,3 +33,40 @@ def test_closed_stdout_keeps_feed_cursor(cluster: Cluster) -> None:
     options = ["--raw", "--cursor-file", "cursor"]
     assert cluster.start_hst("log", *options, preexec_fn=lambda: os.close(1)).wait_for_exit() == 1
     assert cluster.check_hst("log", *options) == b"order\n"
+
+
+def run_archiver(cluster: Cluster, *options: str, **environment: str) -> int | None:
+    """Appends to archive/orders, and returns the exit status."""
+    with open(cluster.directory / "archive" / "orders", "ab") as output:
+        arguments = ["--raw", "--cursor-file", "archive/cursor", *options]
+        return cluster.start_hst(
+            "log", *arguments, stdout=output, env=os.environ | environment
+        ).wait_for_exit()
+
+
+def prepare_archive(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=1, replica_count=1)
+    cluster.start_client("alice").commit_bytes(b"order\n")
+    (cluster.directory / "archive").mkdir()
+
+
+def assert_next_run_completes_archive(cluster: Cluster) -> None:
+    require_value(run_archiver(cluster) == 0, "the second run failed")
+    assert (archive := (cluster.directory / "archive" / "orders").read_bytes()) == b"order\n", archive
+
+
+@register_case
+def test_archive_has_no_gap_after_failed_sync(cluster: Cluster) -> None:
+    prepare_archive(cluster)
+    library = require_value(shutil.which("libfailing_sync.so"), "libfailing_sync.so is not on PATH")
+    require_value(run_archiver(cluster, "--follow", LD_PRELOAD=library) == 1, "the sync did not fail")
+    assert_next_run_completes_archive(cluster)
+
+
+@register_case
+def test_archive_repeats_nothing_after_full_disk(cluster: Cluster) -> None:
+    prepare_archive(cluster)
+    cluster.check_command("mount", "-t", "tmpfs", "-o", "nr_blocks=1", "archive", "archive")
+    require_value(run_archiver(cluster) == 1, "the cursor fitted beside the output")
+    cluster.check_command("mount", "-o", "remount,size=1m", "archive")
+    assert_next_run_completes_archive(cluster)
