@@ -45,13 +45,13 @@ const std::string& get_quantity(const Message& order) {
 
 hst::Bytes Session::encode_state() const {
   return hst::encode_state(client_comp_id_, phase_, heartbeat_interval_seconds_, next_incoming_number_,
-                           next_outgoing_number_, gap_end_number_);
+                           next_outgoing_number_, requested_number_);
 }
 
 Session Session::decode_state(hst::ByteView state) {
   Session session;
   hst::decode_state(state, session.client_comp_id_, session.phase_, session.heartbeat_interval_seconds_,
-                    session.next_incoming_number_, session.next_outgoing_number_, session.gap_end_number_);
+                    session.next_incoming_number_, session.next_outgoing_number_, session.requested_number_);
   if (session.phase_ > Phase::kLoggedOut)
     throw ProtocolError(fmt::format("the state has the undefined phase {}", fmt::underlying(session.phase_)));
   return session;
@@ -88,22 +88,22 @@ Response Session::handle_message(const Message& message, const ReportContext& co
   if (number == next_incoming_number_) return handle_next_message(message, context);
   // A gap before the Logon is fatal: the client would resend orders that an earlier session has placed.
   if (phase_ == Phase::kLoggedOn) {
-    if (number > next_incoming_number_) return {.reply = handle_gap(message, number)};
+    if (number > next_incoming_number_) return {.reply = handle_gap(message)};
     if (message.has_flag(Tag::kPossDupFlag)) return {};
   }
   throw ProtocolError(fmt::format("expected MsgSeqNum={}, found {}", next_incoming_number_, number));
 }
 
 // Messages beyond a gap are not queued, because the ResendRequest has no upper limit and covers them too.
-std::string Session::handle_gap(const Message& message, std::uint32_t number) {
+std::string Session::handle_gap(const Message& message) {
   const std::string& type = message.get_text(Tag::kMsgType);
   // The client would replace these two with a gap fill.
   if (type == kLogout)
     return create_logout(
         fmt::format("messages from MsgSeqNum={} on were not processed", next_incoming_number_));
   std::string reply = type == kResendRequest ? handle_resend_request(message) : "";
-  if (next_incoming_number_ <= gap_end_number_) return reply;
-  gap_end_number_ = number;
+  if (next_incoming_number_ == requested_number_) return reply;
+  requested_number_ = next_incoming_number_;
   return reply + create_reply(kResendRequest, {{Tag::kBeginSeqNo, std::to_string(next_incoming_number_)},
                                                {Tag::kEndSeqNo, "0"}});
 }

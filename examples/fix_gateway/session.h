@@ -47,7 +47,7 @@ class Session {
 
   Response handle_message(const Message& message, const ReportContext& context);
   Response handle_next_message(const Message& message, const ReportContext& context);
-  std::string handle_gap(const Message& message, std::uint32_t number);
+  std::string handle_gap(const Message& message);
   std::string handle_resend_request(const Message& request);
   std::string handle_sequence_reset(const Message& reset);
   std::string handle_logon(const Message& logon);
@@ -64,8 +64,8 @@ class Session {
   std::uint32_t heartbeat_interval_seconds_ = 0;
   std::uint32_t next_incoming_number_ = 1;
   std::uint32_t next_outgoing_number_ = 1;
-  // The message that caused the last ResendRequest. No other is sent until the client has repeated it.
-  std::uint32_t gap_end_number_ = 0;
+  // The BeginSeqNo of the last ResendRequest. No other is sent until the client has repeated that message.
+  std::uint32_t requested_number_ = 0;
 };
 
 }  // namespace fix

@@ -152,6 +152,17 @@ TEST(SessionTest, RecoveryFromAGapAcceptsEachOrderOnceAcrossHandoffs) {
   }
 }
 
+TEST(SessionTest, GapInsideAResendIsRequestedOnce) {
+  Session session = create_logged_on_session();
+  const auto send_order = [&](int number) {
+    return session.handle_input(make_order(number), kContext).value().reply;
+  };
+  EXPECT_THAT(send_order(4), ContainsRegex("35=2.*7=2.16=0"));
+  EXPECT_THAT(send_order(2), ContainsRegex("35=8"));
+  EXPECT_THAT(send_order(4), ContainsRegex("35=2.*7=3.16=0"));
+  EXPECT_EQ(send_order(5), "");
+}
+
 TEST(SessionTest, LogonCannotContinueAnEarlierSession) {
   EXPECT_THAT(Session{}.handle_input(make_request("A", 7, "98=0|108=30|"), kContext).value().reply,
               ContainsRegex("35=5.*expected MsgSeqNum=1, found 7"));
