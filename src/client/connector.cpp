@@ -78,7 +78,12 @@ Status Connector::close(const Reason& reason) {
   if (phase_ == Phase::kLoggingOn) return abort(reason);
   close_reason_ = std::make_unique<Reason>(reason);
   // A close during the handshake of a resume would end it before a server has the session.
-  return awaits_stream() || phase_ == Phase::kResuming ? Status::kOk : get_endpoint().close(handle_, reason);
+  if (awaits_stream() || phase_ == Phase::kResuming) return Status::kOk;
+  if (!logon_) return get_endpoint().close(handle_, reason);
+  // A close would leave the rejection of a pipelined logon unread, and both sides would wait for each other.
+  constexpr Duration kLogonReplyTimeout = std::chrono::seconds{1};
+  client_.set_timer(*this, client_.now_ + kLogonReplyTimeout);
+  return Status::kOk;
 }
 
 Status Connector::abort(const Reason& reason) {
@@ -119,7 +124,10 @@ void Connector::handle_event(Event& event) {
   };
   const auto handle_readable = [&](Readable& readable) {
     if (event.handle != handle_) return;
-    if (logon_) consume_logon_reply();
+    if (logon_) {
+      consume_logon_reply();
+      if (!logon_ && close_reason_) get_endpoint().close(handle_, *close_reason_);
+    }
     if (retained_input_) {
       consume_duplicates();
       if (retained_input_->is_covered_by(get_endpoint().peek(handle_))) retained_input_.reset();
@@ -140,6 +148,10 @@ void Connector::handle_event(Event& event) {
 void Connector::handle_timer() {
   if (phase_ == Phase::kDelayingResume) return start_resume();
   if (phase_ == Phase::kEnded) return outage_->resume_state.reset();
+  if (close_reason_) {
+    get_endpoint().close(handle_, *close_reason_);
+    return;
+  }
   logon_->attempts.start_due_attempt(client_.now_);
   client_.set_timer(*this, logon_->attempts.get_deadline());
 }

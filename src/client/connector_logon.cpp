@@ -68,7 +68,7 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
 }
 
 void Connector::add_server(ServerAddress server) {
-  if (!logon_) return;
+  if (!logon_ || close_reason_) return;
   logon_->attempts.add_server(std::move(server), client_.now_);
   client_.set_timer(*this, logon_->attempts.get_deadline());
 }

@@ -216,6 +216,34 @@ TEST_F(ConnectorTest, PipelinedBytesAreNeverSentToASecondServer) {
   EXPECT_THAT(list_request_counts(), ElementsAre(1, 0));
 }
 
+TEST_F(ConnectorTest, CloseOfAPipelinedLogonEndsPromptlyAfterEitherReply) {
+  add_servers(1);
+  servers[0].rejections = {{ReasonCode::kUnauthorized, ""}};
+  options.is_pipelined = true;
+  for (const CloseCause expected_cause : {CloseCause::kClosedByPeer, CloseCause::kClosedLocally}) {
+    start_logon();
+    wait_for_event<LogonSent>();
+    if (!servers[0].rejections.empty()) {
+      EXPECT_EQ(connector->write(to_bytes("order")).size, 5);
+    }
+    const TimePoint close_time = now;
+    EXPECT_EQ(connector->close(), Status::kOk);
+    EXPECT_EQ(wait_for_event<Closed>().cause, expected_cause);
+    EXPECT_LT(now - close_time, 1s);
+    EXPECT_EQ(to_text(connector->peek()), "");
+  }
+}
+
+TEST_F(ConnectorTest, CloseOfAPipelinedLogonDoesNotNeedAReply) {
+  add_servers(1);
+  servers[0].reply_override = " ";  // An incomplete reply.
+  options.is_pipelined = true;
+  start_logon();
+  wait_for_event<LogonSent>();
+  EXPECT_EQ(connector->close("done"), Status::kOk);
+  EXPECT_EQ(wait_for_event<Closed>().reason, "done");
+}
+
 TEST_F(ConnectorTest, UnreadBytesOutliveAFailureAndOffsetsExcludeTheLogon) {
   add_servers(1);
   options.initial_offset = StreamOffset{100};
