@@ -6,6 +6,6 @@
 
 **Cause.** Unlike recovery, it did not read the expiry mark.
 
-**Fix.** It reads the mark after listing the segments, and reports entries beyond it as missing. A directory with one copy has no mark, so it still cannot tell.
+**Fix.** It reads the mark after listing the segments, and reports entries beyond it as missing.
 
 **Test.** `LostEntriesTest.ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`.

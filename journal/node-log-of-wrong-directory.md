@@ -8,6 +8,6 @@
 
 **Fix.** The command fails if the directory has no log of its own, or a record of another node.
 
-**Cost.** It also fails for a new node that has not joined a group. An erased disk is still not detected between that moment and its first repair, and logs with one copy name no node.
+**Cost.** It also fails for a new node that has not joined a group. From then on, [its partners' answers](feed-history-exchange.md) reveal an erased disk. Logs with one copy name no node.
 
 **Test.** `LogTest.NodeLogFailsOnAnErasedDirectoryAndOnAnotherNodes`.

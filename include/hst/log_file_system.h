@@ -96,6 +96,7 @@ class LogFileSystem {
   // name.
   virtual void archive_file(const std::string& /*name*/) {}
   virtual std::vector<std::string> list_archived_files() const { return {}; }
+  virtual bool has_archive() const { return false; }
   // Makes every earlier creation, rename and removal durable.
   virtual void sync_directory() = 0;
   // The inode that the directory's path and `name` lead to now, also if the directory was replaced.

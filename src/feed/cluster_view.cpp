@@ -91,36 +91,33 @@ void ClusterView::handle_inventory(const std::string& name, const Inventory& inv
   if (node.answered_round > 0) unanswered_names_.erase(name);
   writer_names_[inventory.live_log] = name;
   const std::optional<Inventory::Extension>& extension = inventory.extension;
-  node.history_start_time = extension ? std::optional(extension->history_start_time) : std::nullopt;
+  node.has_extension = extension.has_value();
   node.draining_peers = extension ? extension->draining_peers : std::vector<std::string>{};
-  if (extension && extension->extension) handle_node_report(node, *extension->extension);
-  for (std::size_t index = 0; index < inventory.changed_logs.size(); ++index) {
-    storage::LogDescription& log = logs_[inventory.changed_logs[index].log].holders[name];
-    log = inventory.changed_logs[index];
-    if (extension && index < extension->end_times.size()) log.end_time = extension->end_times[index];
+  for (const storage::LogDescription& log : inventory.changed_logs) {
+    logs_[log.log].holders[name] = log;
     node.logs.insert(log.log);
     has_expired_entries_ = has_expired_entries_ || log.expired_index > 0;
+  }
+  if (extension && extension->extension) {
+    handle_node_report(node, *extension->extension);
+    for (const auto& [log, position] : extension->extension->end_positions) {
+      if (node.logs.contains(log)) logs_.at(log).holders.at(name).end_position = position;
+    }
   }
   for (const Incarnation log : inventory.removed_logs) {
     if (node.logs.erase(log) > 0) forget_log(name, log);
   }
 }
 
-// The node wrote the report between the start of its round and now.
 void ClusterView::handle_node_report(Node& node, const NodeReport& report) {
-  node.history_logs = report.history_logs;
+  if (const auto& names = report.confirmed_names) node.confirmed_names = {names->begin(), names->end()};
   if (!report.member_names.empty()) {
     if (!last_member_names_ || *last_member_names_ != report.member_names)
       last_member_names_ = std::make_shared<const std::vector<std::string>>(report.member_names);
     node.member_names = last_member_names_;
     update_unknown_members(node);
   }
-  const auto round = round_start_times_.find(node.answered_round);
-  const TimePoint start_time = round == round_start_times_.end() ? TimePoint{} : round->second;
-  const Duration time = report.time.time_since_epoch();
-  node.clock_offset =
-      last_clock_offset_ = {time - now_.time_since_epoch(), time - start_time.time_since_epoch()};
-  for (const auto& [name, age] : report.contacts) node.contact_times[name] = start_time - age;
+  node.clock_offset = report.time.time_since_epoch() - now_.time_since_epoch();
 }
 
 void ClusterView::update_unknown_members(Node& node) const {
@@ -138,6 +135,13 @@ void ClusterView::advance_clock(TimePoint now) {
 // A round begins at most one interval after the one before.
 void ClusterView::record_reply(const std::string& name, TimePoint now) {
   advance_clock(now);
+  // The silence of all nodes shows only that the consumer was cut off, so each gets its timeout again.
+  if (is_cut_off()) {
+    for (auto& [other_name, other] : nodes_) {
+      other.detector.record_activity(running_time_);
+      unanswered_names_.insert(other_name);
+    }
+  }
   Node& node = nodes_.at(name);
   node.reply_time = now;
   const auto missed_count = static_cast<Duration::rep>(round_ - std::min(round_, node.answered_round + 1));
@@ -157,7 +161,7 @@ void ClusterView::start_round(std::uint64_t round) {
   for (const auto& [name, node] : nodes_) {
     InventoryRequest request{round_};
     if (progress_ && node.clock_offset) {
-      const SystemTime read_time{progress_->read_time.time_since_epoch() + node.clock_offset->min};
+      const SystemTime read_time{progress_->read_time.time_since_epoch() + *node.clock_offset};
       request.extension = InventoryRequest::Extension{std::min(progress_->unread_time, read_time)};
     } else if (progress_ && node.answered_round > 0 && now_ - progress_->read_time <= 2 * kRoundInterval) {
       // An older node does not report its clock, and takes an empty time as the present.
@@ -196,9 +200,10 @@ bool ClusterView::has_initial_inventories() const {
                              [&](const std::string& name) { return is_unreachable(nodes_.at(name)); });
 }
 
-bool ClusterView::has_current_inventories() const {
-  return has_initial_inventories() &&
-         !std::ranges::all_of(nodes_, [&](const auto& entry) { return is_unreachable(entry.second); });
+bool ClusterView::has_current_inventories() const { return has_initial_inventories() && !is_cut_off(); }
+
+bool ClusterView::is_cut_off() const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) { return is_unreachable(entry.second); });
 }
 
 const LogView& ClusterView::get_log(Incarnation log) const {
@@ -230,7 +235,7 @@ std::vector<std::string> ClusterView::list_unreachable_nodes() const {
 std::vector<std::string> ClusterView::list_older_nodes() const {
   std::vector<std::string> names;
   for (const auto& [name, node] : nodes_) {
-    if (node.answered_round > 0 && !node.history_start_time) names.push_back(name);
+    if (node.answered_round > 0 && !node.has_extension) names.push_back(name);
   }
   return names;
 }
@@ -242,6 +247,7 @@ bool ClusterView::is_unreachable(const Node& node) const {
 void ClusterView::forget_inventory(const std::string& name) {
   Node& node = nodes_.at(name);
   node.answered_round = 0;
+  node.confirmed_names.clear();
   node.member_names.reset();
   node.unknown_members.clear();
   unanswered_names_.insert(name);

@@ -26,6 +26,11 @@ struct LogView {
   std::uint64_t get_generation() const {
     return find_maximum([](const auto& log) { return log.member.generation; });
   }
+  // Whether the log has a seal without a loss at `position`.
+  bool ends_at_position(std::uint64_t position) const {
+    return std::ranges::any_of(holders,
+                               [&](const auto& holder) { return holder.second.end_position == position; });
+  }
   // Empty if the log is not replicated.
   std::string_view get_owner_name() const;
   // The entries before it are known to be committed, whether or not they are held.
@@ -101,11 +106,6 @@ class ClusterView {
   bool knows_all_logs() const { return list_unknown_members().empty() && list_required_nodes().empty(); }
 
  private:
-  // Bounds of a node's wall clock minus the consumer's monotonic clock.
-  struct ClockOffset {
-    Duration min{};
-    Duration max{};
-  };
   struct Node {
     FrameChannel channel;
     std::uint64_t answered_round = 0;
@@ -113,10 +113,10 @@ class ClusterView {
     std::set<Incarnation> logs;
     bool has_drain_mark = false;  // Of a drain that copies its logs.
     std::vector<std::string> draining_peers;
-    std::optional<SystemTime> history_start_time;  // An older node reports none.
-    std::vector<Incarnation> history_logs;
-    std::map<std::string, TimePoint> contact_times;  // By peer: it was running then, or later.
-    std::optional<ClockOffset> clock_offset;         // An older node reports none.
+    bool has_extension = false;             // Its inventories have one, unlike those of older nodes.
+    std::set<std::string> confirmed_names;  // As in storage::PeerHistory.
+    // A lower bound of its wall clock minus the consumer's monotonic clock. An older node reports none.
+    std::optional<Duration> clock_offset;
     std::set<std::string> unknown_members;
     std::shared_ptr<const std::vector<std::string>> member_names;
     TimePoint reply_time;
@@ -124,17 +124,9 @@ class ClusterView {
 
   void advance_clock(TimePoint now);
   bool is_unreachable(const Node& node) const;
+  bool is_cut_off() const;
   void handle_node_report(Node& node, const NodeReport& report);
   void update_unknown_members(Node& node) const;
-  ClockOffset get_clock_offset(const Node& node) const {
-    return node.clock_offset.value_or(last_clock_offset_);
-  }
-  // By owner: until when its logs show that it has been running.
-  std::map<std::string_view, TimePoint> find_last_seen_times() const;
-  // Until when a reachable process has heard that node.
-  TimePoint find_last_contact_time(const std::string& name) const;
-  // The reachable nodes that own a log from before their disk's history.
-  std::set<std::string_view> list_replaced_disks() const;
   std::set<std::string> list_drained_nodes() const;
   void forget_inventory(const std::string& name);
   void forget_log(const std::string& name, Incarnation log);
@@ -143,7 +135,7 @@ class ClusterView {
   const std::size_t replica_count_;
   GroupTopology topology_;
   std::map<std::string, Node> nodes_;
-  std::set<std::string> unanswered_names_;  // Of the nodes whose `answered_round` is zero.
+  std::set<std::string> unanswered_names_;  // Since their connection began, or the consumer's outage ended.
   std::set<std::string> used_channels_;
   std::map<Incarnation, LogView> logs_;
   std::map<Incarnation, std::string> writer_names_;
@@ -153,8 +145,7 @@ class ClusterView {
   TimePoint now_;
   TimePoint running_time_;  // It omits the time for which the consumer was blocked.
   TimePoint round_start_;
-  std::map<std::uint64_t, TimePoint> round_start_times_;  // Of the recent rounds.
-  ClockOffset last_clock_offset_;                         // It stands in for that of an older node.
+  std::map<std::uint64_t, TimePoint> round_start_times_;               // Of the recent rounds.
   std::shared_ptr<const std::vector<std::string>> last_member_names_;  // Nodes with equal lists share one.
 };
 

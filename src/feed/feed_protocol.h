@@ -56,15 +56,22 @@ struct ReadRequest {
 
 using Request = std::variant<Subscription, InventoryRequest, ReadRequest>;
 
-// In the answer to each round, and in the last inventory of a process.
+// The records of `log` up to `position` come first.
+struct Dependency {
+  Incarnation log;
+  std::uint64_t position = 0;
+  HST_WIRE_FIELDS(log, position)
+};
+
+// In the answer to each round, in the last inventory of a process, and with `end_positions`.
 struct NodeReport {
   SystemTime time;
   bool has_last_record = false;           // The process will append no further record to its log.
   std::vector<std::string> member_names;  // Of the node's directory. Empty if they have not changed.
-  // The logs of the processes that have run since `history_start_time`. Empty if some are unknown.
-  std::vector<Incarnation> history_logs;
-  std::vector<storage::PeerContact> contacts;
-  HST_WIRE_FIELDS(time, has_last_record, member_names, history_logs, contacts)
+  // As in storage::PeerHistory. Absent if they have not changed.
+  std::optional<std::vector<std::string>> confirmed_names;
+  std::vector<Dependency> end_positions;  // Of those `changed_logs` that have expired entries.
+  HST_WIRE_FIELDS(time, has_last_record, member_names, confirmed_names, end_positions)
 };
 
 // The changes since the previous one. It answers an InventoryRequest, and is also sent unasked.
@@ -75,7 +82,7 @@ struct Inventory {
   std::vector<storage::LogDescription> changed_logs;
   std::vector<Incarnation> removed_logs;
   struct Extension {
-    SystemTime history_start_time;
+    SystemTime history_start_time;  // Only consumers of the previous release use it, and `end_times`.
     std::vector<std::string> draining_peers;
     std::vector<SystemTime> end_times;  // Of `changed_logs`.
     std::optional<NodeReport> extension;
@@ -83,13 +90,6 @@ struct Inventory {
   };
   std::optional<Extension> extension;
   HST_WIRE_FIELDS(round, live_log, changed_logs, removed_logs)
-};
-
-// The records of `log` up to `position` come first.
-struct Dependency {
-  Incarnation log;
-  std::uint64_t position = 0;
-  HST_WIRE_FIELDS(log, position)
 };
 
 struct SelectedRecord {

@@ -85,6 +85,7 @@ class FeedReader {
   void add_skipped_range(Incarnation id, ActiveLog& log, storage::IndexRange range);
   void apply_skipped_ranges(Incarnation id, ActiveLog& log);
   void skip_empty_range(Incarnation id, ActiveLog& log, const SelectedEntry& next_entry);
+  void skip_empty_suffix(Incarnation id, ActiveLog& log);
   bool try_skip_dependency(const Dependency& dependency, std::uint64_t round);
   void skip_lost_entries();
   void update_abandonment(Incarnation id, ActiveLog& log);
@@ -109,6 +110,16 @@ class FeedReader {
   // Whether the first entry of `log` has no undelivered predecessor. It requests a scan if that is unknown.
   bool check_stream_order(Incarnation id, const ActiveLog& log);
   bool has_scanned_links() const { return link_round_ > 0 && scanned_round_ >= link_round_; }
+  bool are_logs_replicated() const;
+
+  // feed_reader_overtakes.cpp: the order of records whose node returns after a skip.
+  void start_rereading();
+  void advance_rereading(TimePoint now);
+  void handle_reread_reply(const std::string& node_name, const ReadReply& reply, TimePoint now);
+  void add_overtaking_range(Incarnation id, storage::IndexRange range);
+  // Whether the consumer may pass records that exist only on unreachable nodes.
+  bool may_miss_predecessors() const;
+  void update_overtaking_ranges();
 
   // feed_reader_status.cpp: completeness, lag and blockers.
   void update_read_time(Incarnation id, ActiveLog& log) const;
@@ -139,6 +150,11 @@ class FeedReader {
   std::uint64_t link_round_ = 0;        // It starts after the commit of every skipped link. Zero if unset.
   // Until the start is fixed, by the target of each scanned link: the log and the index of one such link.
   std::map<Incarnation, std::pair<Incarnation, std::uint64_t>> linked_logs_;
+  // For the initial cursor's overtaking ranges. No other entry is requested until they are read.
+  std::map<Incarnation, LogFetcher> rereaders_;
+  bool is_scan_partial_ = false;    // may_miss_predecessors() has held since the start of the last scan.
+  std::uint64_t return_round_ = 1;  // It starts after that has ended.
+  std::optional<std::map<Incarnation, std::uint64_t>> return_indexes_;  // The logs' ends after that round.
   std::optional<TimePoint> view_time_;  // The inventories list all logs that had a commit before it.
   FeedStatus status_;                   // Without its lists.
 };

@@ -39,7 +39,12 @@ void FeedReader::add_scanned_reply(const std::string& node_name, const ReadReply
     ++status_.backlog_progress_count;
 }
 
+bool FeedReader::are_logs_replicated() const {
+  return std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; });
+}
+
 void FeedReader::advance_scan() {
+  update_overtaking_ranges();
   if (cursor_.has_skipped_links && link_round_ == 0 && cluster_.has_current_inventories()) {
     requested_round_ = link_round_ = cluster_.get_next_round();
     for (auto& [id, log] : logs_) log.link_source_index = cluster_.get_log(id).get_committed_index();
@@ -71,10 +76,8 @@ void FeedReader::advance_scan() {
 void FeedReader::try_start_scan() {
   cluster_.start_round(requested_round_);
   // Any one node can have the only copy of a log without replication.
-  const bool is_replicated =
-      std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; });
   if (!cluster_.has_current_inventories() ||
-      !cluster_.is_round_complete(requested_round_, is_replicated || skips_missing_records_))
+      !cluster_.is_round_complete(requested_round_, are_logs_replicated() || skips_missing_records_))
     return;
   const auto has_known_end = [&](const auto& entry) {
     return is_log_missing(entry.first) ? may_skip(entry.first) : cluster_.covers_log(entry.first);
@@ -87,6 +90,7 @@ void FeedReader::try_start_scan() {
     due_logs_[id] = &log;
   }
   resolution_round_ = requested_round_;
+  is_scan_partial_ = may_miss_predecessors();
 }
 
 void FeedReader::request_scan(Incarnation id, ActiveLog& log, TimePoint now) {
@@ -115,16 +119,20 @@ std::uint64_t FeedReader::get_scanned_index(Incarnation id, const ActiveLog& log
 }
 
 bool FeedReader::check_stream_order(Incarnation id, const ActiveLog& log) {
-  if (log.is_replicated && !cursor_.has_skipped_links) return true;
+  const bool has_links = log.is_replicated && !cursor_.has_skipped_links;
+  if (has_links && cursor_.overtaking_ranges.empty()) return true;
   const FetchedEntry& entry = *log.fetcher.get_first_entry();
   const Continuity continuity = streams_->get_continuity(id, entry);
-  if (continuity == Continuity::kPredecessorBuffered) return false;
-  if (log.is_replicated) return has_scanned_links();
+  if (!has_links && continuity == Continuity::kPredecessorBuffered) return false;
+  if (!has_links && log.is_replicated && !has_scanned_links()) return false;
   if (continuity == Continuity::kContiguous) return true;
-  requested_round_ = std::max(requested_round_, entry.next_round);
-  if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
-    return false;
-  status_.has_skipped_records |= continuity == Continuity::kGap;
+  if (!log.is_replicated) {
+    requested_round_ = std::max(requested_round_, entry.next_round);
+    if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
+      return false;
+    status_.has_skipped_records |= continuity == Continuity::kGap;
+  }
+  if (is_scan_partial_) add_overtaking_range(id, {entry.index, entry.index + 1});
   return true;
 }
 

@@ -90,6 +90,17 @@ void FeedReader::skip_empty_range(Incarnation id, ActiveLog& log, const Selected
     log.fetcher.skip_to(next_entry.index);
 }
 
+// Likewise for the position of the seal. Requires that no entry of `log` is buffered.
+void FeedReader::skip_empty_suffix(Incarnation id, ActiveLog& log) {
+  FeedCursor::Position& position = cursor_.positions.at(id);
+  const LogView& view = cluster_.get_log(id);
+  if (position.entry_index >= view.get_end_index() || !view.ends_at_position(position.committed_position))
+    return;
+  position.entry_index = view.get_end_index();
+  log.fetcher.skip_to(position.entry_index);
+  log.is_seal_lossy = false;
+}
+
 bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t round) {
   if (!may_skip(dependency.log)) return false;
   cluster_.start_round(round);
@@ -99,6 +110,11 @@ bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t
   if (log.fetcher.get_first_entry() || !may_skip_remainder(dependency.log, position.entry_index))
     return false;
   position.skipped_position = dependency.position;
+  // That log's own links are unknown. The empty range makes the cursor record the later entries.
+  if (!cluster_.list_unreachable_nodes().empty()) {
+    add_overtaking_range(dependency.log, {});
+    is_scan_partial_ = true;
+  }
   mark_skipped_links();
   status_.has_skipped_records = true;
   ++status_.entry_count;

@@ -65,12 +65,14 @@ void FeedSession::handle_request(const ReadRequest& request, TimePoint) {
 void FeedSession::send_inventory() {
   Inventory inventory{round_, source_.get_incarnation()};
   inventory.extension = {source_.get_history_start_time(), source_.list_draining_peers()};
+  std::vector<Dependency> end_positions;
   auto previous_logs = std::exchange(reported_logs_, {});
   for (storage::LogDescription& log : source_.list_logs()) {
     const auto previous = previous_logs.extract(log.log);
     if (!previous || previous.mapped() != log) {
       inventory.changed_logs.push_back(log);
       inventory.extension->end_times.push_back(log.end_time);
+      if (log.end_position && log.expired_index > 0) end_positions.push_back({log.log, *log.end_position});
     }
     reported_logs_.emplace(log.log, std::move(log));
   }
@@ -79,16 +81,19 @@ void FeedSession::send_inventory() {
     reads_.erase(log);
   }
   const bool is_answer = std::exchange(answered_round_, round_) != round_;
-  if (is_answer || has_last_record_) inventory.extension->extension = make_node_report();
+  if (is_answer || has_last_record_ || !end_positions.empty()) {
+    inventory.extension->extension = make_node_report();
+    inventory.extension->extension->end_positions = std::move(end_positions);
+  }
   if (inventory.extension->extension || !inventory.changed_logs.empty() || !inventory.removed_logs.empty())
     channel_.write_message(inventory);
 }
 
 NodeReport FeedSession::make_node_report() {
-  NodeReport report{.time = source_.get_time(),
-                    .has_last_record = has_last_record_,
-                    .history_logs = source_.get_recent_processes(),
-                    .contacts = source_.list_peer_contacts()};
+  NodeReport report{.time = source_.get_time(), .has_last_record = has_last_record_};
+  if (std::vector<std::string> names = source_.get_peer_history().confirmed_names;
+      names != reported_confirmed_names_)
+    report.confirmed_names = reported_confirmed_names_ = std::move(names);
   if (!list_members_) return report;
   if (std::vector<std::string> names = list_members_(); names != reported_members_)
     report.member_names = reported_members_ = std::move(names);

@@ -46,6 +46,7 @@ class FeedSession {
   LogSource& source_;
   ConsumerTable& consumers_;
   const FeedService::MemberLister list_members_;
+  std::vector<std::string> reported_confirmed_names_;
   std::vector<std::string> reported_members_;
   bool has_last_record_ = false;
   std::optional<ConsumerTable::ConnectionKey> connection_key_;  // Set while the table counts this connection.

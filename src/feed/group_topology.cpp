@@ -11,34 +11,40 @@ GroupTopology::GroupTopology(const std::vector<FeedNode>& nodes, std::size_t rep
   for (const FeedNode& node : nodes) {
     nodes_.push_back(
         {.name = node.name, .failure_domain = node.failure_domain, .is_draining = node.has_drain_mark});
+    names_.push_back(node.name);
     has_unknown_domain_ |= node.failure_domain.empty();
   }
   domains_ = storage::FailureDomains(nodes_, replica_count);
 }
 
-bool GroupTopology::can_commit(const std::set<std::string>& names, const std::set<std::string>& drained_names,
+bool GroupTopology::can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,
                                const std::string& member_name, bool requires_two_domains) const {
-  if (names.size() < quorum_size_) return false;
-  return std::ranges::any_of(nodes_, [&](const LogNode& owner) {
-    if (!names.contains(owner.name) || drained_names.contains(owner.name)) return false;
-    if (has_unknown_domain_) return true;
+  const auto can_group_commit = [&](const std::string& owner_name, const std::vector<std::string>& names) {
+    if (drained_names.contains(owner_name) || !predicate(owner_name, owner_name)) return false;
     std::vector<std::string> members;
-    for (const LogNode& node : list_possible_members(owner)) {
-      if (names.contains(node.name)) members.push_back(node.name);
-    }
-    if (members.size() < quorum_size_ || std::ranges::count(members, member_name) == 0) return false;
-    return !requires_two_domains || domains_.count_domains(members) > 1 ||
+    std::ranges::copy_if(names, std::back_inserter(members),
+                         [&](const std::string& name) { return predicate(owner_name, name); });
+    if (members.size() < quorum_size_) return false;
+    return has_unknown_domain_ || !requires_two_domains || domains_.count_domains(members) > 1 ||
            !domains_.find_surplus_voter(members);
-  });
+  };
+  if (has_unknown_domain_)
+    return std::ranges::any_of(names_,
+                               [&](const std::string& name) { return can_group_commit(name, names_); });
+  return std::ranges::any_of(list_possible_groups(member_name),
+                             [&](const auto& group) { return can_group_commit(group.first, group.second); });
 }
 
-const std::vector<LogNode>& GroupTopology::list_possible_members(const LogNode& owner) const {
-  std::vector<LogNode>& members = possible_members_[owner.name];
-  if (members.empty()) {
-    members = replication::rank_candidates(nodes_, owner.name);
-    members.push_back(owner);
+const GroupTopology::Groups& GroupTopology::list_possible_groups(const std::string& member_name) const {
+  Groups& groups = possible_groups_[member_name];
+  if (!groups.empty()) return groups;
+  std::vector<std::string> owner_names = replication::list_possible_owners(nodes_, member_name);
+  owner_names.push_back(member_name);
+  for (const std::string& owner_name : owner_names) {
+    std::vector<std::string>& names = groups[owner_name] = {owner_name};
+    for (const LogNode& node : replication::rank_candidates(nodes_, owner_name)) names.push_back(node.name);
   }
-  return members;
+  return groups;
 }
 
 }  // namespace hst::feed

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -14,21 +15,25 @@ class GroupTopology {
   GroupTopology() = default;
   GroupTopology(const std::vector<FeedNode>& nodes, std::size_t replica_count);
 
-  // Whether `names`, without any other node, can commit to a log that `member_name` holds. `drained_names`
-  // can be members of it, but not its owner.
+  using HolderPredicate = std::function<bool(const std::string& owner_name, const std::string& holder_name)>;
+
+  // Whether the nodes that satisfy `predicate`, without any other, can commit to a log that `member_name`
+  // holds. `drained_names` can be members of it, but not its owner.
   // `requires_two_domains` is false for older nodes, which also commit within one failure domain.
-  bool can_commit(const std::set<std::string>& names, const std::set<std::string>& drained_names,
+  bool can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,
                   const std::string& member_name, bool requires_two_domains) const;
 
  private:
-  // The owner, and the nodes among which it selects its members.
-  const std::vector<LogNode>& list_possible_members(const LogNode& owner) const;
+  // By the name of each owner that can select `member_name`: that owner and its candidates.
+  using Groups = std::map<std::string, std::vector<std::string>>;
+  const Groups& list_possible_groups(const std::string& member_name) const;
 
   std::vector<LogNode> nodes_;
+  std::vector<std::string> names_;
   std::size_t quorum_size_ = 1;
   storage::FailureDomains domains_;
   bool has_unknown_domain_ = false;
-  mutable std::map<std::string, std::vector<LogNode>> possible_members_;  // A cache, by owner.
+  mutable std::map<std::string, Groups> possible_groups_;  // A cache, by member.
 };
 
 }  // namespace hst::feed

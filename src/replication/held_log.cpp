@@ -415,6 +415,8 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   seal_entry_ = get_replica().get_entry(index);
   next_members_.reset();
   context_.storage.mark_sealed(id_, index + 1);
+  if (!command.may_lack_entries)
+    context_.storage.save_end_position(id_, get_replica().get_entry(index).position);
   context_.schedule.request_tick();
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   if (seal_monitor_) return;

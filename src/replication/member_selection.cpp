@@ -51,29 +51,75 @@ std::vector<const LogNode*> build_ring(const std::vector<LogNode>& nodes) {
   return ring;
 }
 
+class CandidateRing {
+ public:
+  explicit CandidateRing(const std::vector<LogNode>& nodes) : ring_(build_ring(nodes)) {
+    std::map<std::string_view, std::size_t> indexes;
+    for (const LogNode* node : ring_)
+      domain_indexes_.push_back(indexes.try_emplace(node->failure_domain, indexes.size()).first->second);
+    domain_count_ = indexes.size();
+  }
+
+  const std::vector<const LogNode*>& get_nodes() const { return ring_; }
+
+  // `owner_index` is an index of get_nodes(), or its size for an owner that is not among them.
+  std::vector<const LogNode*> rank_candidates(std::size_t owner_index) const {
+    std::vector<std::uint8_t> counts(domain_count_);
+    std::vector<bool> is_taken(ring_.size());
+    std::size_t used_domain_count = 0;
+    const auto take_node = [&](std::size_t index) {
+      is_taken[index] = true;
+      if (counts[domain_indexes_[index]]++ == 0) ++used_domain_count;
+    };
+    const bool has_owner = owner_index < ring_.size();
+    if (has_owner) take_node(owner_index);
+    // The list includes a second domain even if all its nodes are draining.
+    const auto make_key = [&](bool is_draining, std::uint8_t count) {
+      return std::tuple(used_domain_count == 1 && count > 0, is_draining, count);
+    };
+    std::vector<const LogNode*> candidates;
+    while (candidates.size() < std::min(kMaxCandidateCount, ring_.size() - (has_owner ? 1 : 0))) {
+      const auto min_key = make_key(false, used_domain_count < domain_count_ ? 0 : std::ranges::min(counts));
+      auto best_key = std::tuple(true, true, std::uint8_t{UINT8_MAX});
+      std::size_t best_index = 0;
+      for (std::size_t step = 0; step < ring_.size() && best_key > min_key; ++step) {
+        const std::size_t index = (owner_index + step) % ring_.size();
+        const auto key = make_key(ring_[index]->is_draining, counts[domain_indexes_[index]]);
+        if (is_taken[index] || key >= best_key) continue;
+        best_key = key;
+        best_index = index;
+      }
+      take_node(best_index);
+      candidates.push_back(ring_[best_index]);
+    }
+    return candidates;
+  }
+
+ private:
+  std::vector<const LogNode*> ring_;
+  std::vector<std::size_t> domain_indexes_;  // For each of `ring_`.
+  std::size_t domain_count_ = 0;
+};
+
 }  // namespace
 
 std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const std::string& owner_name) {
-  std::vector<const LogNode*> ring = build_ring(nodes);
-  std::map<std::string_view, std::size_t> domain_counts;
-  if (const auto owner = std::ranges::find(ring, owner_name, &LogNode::name); owner != ring.end()) {
-    ++domain_counts[(*owner)->failure_domain];
-    std::rotate(ring.begin(), owner + 1, ring.end());
-    ring.pop_back();
-  }
+  const CandidateRing ring(nodes);
+  const auto owner = std::ranges::find(ring.get_nodes(), owner_name, &LogNode::name);
   std::vector<LogNode> candidates;
-  while (!ring.empty() && candidates.size() < kMaxCandidateCount) {
-    const auto best = std::ranges::min_element(ring, {}, [&](const LogNode* node) {
-      const auto entry = domain_counts.find(node->failure_domain);
-      const std::size_t count = entry == domain_counts.end() ? 0 : entry->second;
-      // The list includes a second domain even if all its nodes are draining.
-      return std::tuple(domain_counts.size() == 1 && count > 0, node->is_draining, count);
-    });
-    ++domain_counts[(*best)->failure_domain];
-    candidates.push_back(**best);
-    ring.erase(best);
-  }
+  for (const LogNode* node : ring.rank_candidates(static_cast<std::size_t>(owner - ring.get_nodes().begin())))
+    candidates.push_back(*node);
   return candidates;
+}
+
+std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes, const std::string& name) {
+  const CandidateRing ring(nodes);
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (std::ranges::count(ring.rank_candidates(index), name, &LogNode::name) > 0)
+      names.push_back(ring.get_nodes()[index]->name);
+  }
+  return names;
 }
 
 void MemberSelector::handle_node_change() {
@@ -81,6 +127,10 @@ void MemberSelector::handle_node_change() {
   const auto local_node = std::ranges::find(config.nodes, config.node_name, &LogNode::name);
   if (local_node != config.nodes.end()) local_node_ = *local_node;
   candidates_ = rank_candidates(config.nodes, config.node_name);
+  partner_names_ = list_possible_owners(config.nodes, config.node_name);
+  for (const LogNode& node : candidates_) partner_names_.push_back(node.name);
+  std::ranges::sort(partner_names_);
+  partner_names_.erase(std::ranges::unique(partner_names_).begin(), partner_names_.end());
 }
 
 // A node that has not been asked yet counts as serving, so that it gets asked.

@@ -11,6 +11,8 @@ namespace hst::replication {
 // The other nodes in the order in which `owner_name` prefers them, at most 16. With equally large failure
 // domains, every node has each rank for exactly one owner.
 std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const std::string& owner_name);
+// The nodes that have `name` among their candidates.
+std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes, const std::string& name);
 
 class MemberSelector {
  public:
@@ -20,6 +22,8 @@ class MemberSelector {
   void handle_node_change();
   const LogNode& get_local_node() const { return local_node_; }
   const std::vector<LogNode>& get_candidates() const { return candidates_; }
+  // The candidates and the possible owners, in ascending order.
+  const std::vector<std::string>& get_partner_names() const { return partner_names_; }
   // The best members for the next generation. Empty while one of them has neither answered nor timed out, or
   // if they would have no quorum that spans failure domains. Call it in every tick: it monitors the nodes on
   // which the result depends.
@@ -36,6 +40,7 @@ class MemberSelector {
   Context& context_;
   LogNode local_node_;
   std::vector<LogNode> candidates_;
+  std::vector<std::string> partner_names_;
 };
 
 }  // namespace hst::replication

@@ -15,6 +15,7 @@ class RepairAdapter final : public storage::RepairHost {
   Incarnation get_process(const std::string& node_name) const override;
   const storage::FailureDomains& get_failure_domains() const override { return context_.domains; }
   std::vector<std::string> list_serving_nodes() const override;
+  std::vector<std::string> list_partners() const override { return selector_.get_partner_names(); }
 
  private:
   const LogNode* find_node(const std::string& name) const;

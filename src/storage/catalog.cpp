@@ -58,12 +58,11 @@ void Catalog::add_log_facts(const LogItem& item) {
   apply_item(item, {});
 }
 
-void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers,
-                                      std::uint64_t max_expired_number) {
+void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers) {
   const std::lock_guard lock(mutex_);
   if (segment_numbers.empty()) return;
   remove_segments(
-      [&](std::uint64_t number) { return number < segment_numbers.front() && number <= max_expired_number; },
+      [&](std::uint64_t number) { return number < segment_numbers.front() && number <= max_expired_number_; },
       /*is_expiry=*/true);
   remove_segments([&](std::uint64_t number) { return !std::ranges::binary_search(segment_numbers, number); },
                   /*is_expiry=*/false);
@@ -81,7 +80,10 @@ void Catalog::end_unreplicated_logs() {
 void Catalog::encode_checkpoint(BatchBuffer& batch) const {
   const std::lock_guard lock(mutex_);
   for (const Log* log : sort_logs()) {
-    if (!log->facts.holder_names.empty()) batch.append_item(log->facts);
+    if (log->facts.holder_names.empty()) continue;
+    batch.append_item(log->facts);
+    if (log->end_position)
+      batch.append_item(StateItem{{log->facts.log, kEndPositionGeneration}, view_value(*log->end_position)});
   }
   CheckpointItem checkpoint;
   for (const auto& [log, extents] : recently_closed_extents_) {
@@ -93,6 +95,8 @@ void Catalog::encode_checkpoint(BatchBuffer& batch) const {
       checkpoint.closed_extents.push_back(log.closed_extents.get_last_extent());
   }
   batch.append_item(checkpoint);
+  const Bytes peer_history = peer_history_.encode_state();
+  batch.append_item(StateItem{PeerHistory::kGeneration, peer_history});
   for (const auto& [id, generation] : generations_) {
     batch.append_item(OpenItem{id, generation.begin_index});
     batch.append_item(StateItem{id, generation.state});
@@ -170,13 +174,14 @@ void Catalog::set_consent_index(Incarnation log, std::uint64_t index) {
   if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.consent_index = index;
 }
 
-std::uint64_t Catalog::find_first_index_after(Incarnation log, std::uint64_t number) const {
+std::uint64_t Catalog::find_first_index_after(Incarnation log, std::uint64_t number,
+                                              bool includes_copies) const {
   const std::lock_guard lock(mutex_);
   const auto state = logs_.find(log);
   if (state == logs_.end() || number == UINT64_MAX) return UINT64_MAX;
-  std::uint64_t index = state->second.closed_extents.find_first_original_index(number + 1);
+  std::uint64_t index = state->second.closed_extents.find_first_index(number + 1, includes_copies);
   for (auto [entry, end] = find_generations(log); entry != end; ++entry)
-    index = std::min(index, entry->second.extents.find_first_original_index(number + 1));
+    index = std::min(index, entry->second.extents.find_first_index(number + 1, includes_copies));
   return index;
 }
 
@@ -236,6 +241,21 @@ std::vector<Extent> Catalog::list_last_entries(std::uint64_t number) const {
 SystemTime Catalog::get_history_start_time() const {
   const std::lock_guard lock(mutex_);
   return history_start_time_;
+}
+
+PeerHistory Catalog::get_peer_history() const {
+  const std::lock_guard lock(mutex_);
+  return peer_history_;
+}
+
+void Catalog::reset_peer_history() {
+  const std::lock_guard lock(mutex_);
+  peer_history_ = {.is_new_disk = true};
+}
+
+bool Catalog::has_log(Incarnation log) const {
+  const std::lock_guard lock(mutex_);
+  return logs_.contains(log);
 }
 
 std::vector<LogDescription> Catalog::list_logs() const {
@@ -326,8 +346,15 @@ void Catalog::apply_item(const OpenItem& item, Location) {
 }
 
 void Catalog::apply_item(const StateItem& item, Location) {
-  if (Generation* generation = find_generation(item.generation))
+  if (Generation* generation = find_generation(item.generation)) {
     generation->state.assign(item.state.begin(), item.state.end());
+  } else if (item.generation == PeerHistory::kGeneration) {
+    ByteView state = item.state;
+    const auto history = core::decode_tagged_message<std::variant<PeerHistory>>(state);
+    peer_history_ = history ? std::get<PeerHistory>(*history) : PeerHistory{};
+  } else if (item.generation.number == kEndPositionGeneration && item.state.size() == sizeof(std::uint64_t)) {
+    get_log(item.generation.log).end_position = load_value<std::uint64_t>(item.state);
+  }
 }
 
 void Catalog::apply_item(const ReleaseItem& item, Location) {
@@ -355,6 +382,7 @@ void Catalog::apply_item(const LogItem& item, Location) {
 void Catalog::apply_item(const CheckpointItem& item, Location location) {
   checkpoint_segment_number_ = location.segment_number;
   generations_.clear();
+  peer_history_ = {};
   recently_closed_extents_.clear();
   for (Extent extent : item.closed_extents) {
     if (extent.location.segment_number <= expired_segment_number_) continue;
@@ -376,12 +404,14 @@ void Catalog::add_unreplicated_batches(const SegmentHeader& segment, const Batch
   const bool is_start_of_directory = logs_.empty() && first_batch.offset == segment.get_first_batch_offset();
   Log& log = get_log(segment.incarnation);
   log.facts.is_own = true;
-  if (is_start_of_directory) log.facts.expired_index = first_batch.header.position;
+  const bool has_prefix_expired = segment.number - 1 <= max_expired_number_;
+  if (is_start_of_directory && has_prefix_expired) log.facts.expired_index = first_batch.header.position;
   // The predecessor's end also tells a consumer that it is complete after retention has removed it.
   if (first_batch.header.kind == BatchKind::kIncarnationStart && is_start_of_directory) {
-    const auto predecessor = load_value<Predecessor>(first_batch.body);
-    if (const std::uint64_t end = predecessor.end_position; end > 0)
-      apply_item(LogItem{.log = predecessor.incarnation, .expired_index = end, .end_index = end}, {});
+    const auto [predecessor, end] = load_value<Predecessor>(first_batch.body);
+    if (predecessor != Incarnation{} && (end > 0 || !has_prefix_expired))
+      apply_item(LogItem{.log = predecessor, .expired_index = has_prefix_expired ? end : 0, .end_index = end},
+                 {});
   }
   log.closed_extents.append_extent({.generation = {segment.incarnation},
                                     .range = {first_batch.header.position, end_position},
@@ -452,7 +482,8 @@ LogDescription Catalog::describe_log(const Log& log) const {
           .is_own = facts.is_own,
           .end_time = log.end_time,
           .has_unreplicated_origin = log.closed_extents.get_end_index() > 0 &&
-                                     log.closed_extents.get_last_extent().generation.number == 0};
+                                     log.closed_extents.get_last_extent().generation.number == 0,
+          .end_position = log.end_position};
 }
 
 }  // namespace hst::storage

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "storage/extent_map.h"
+#include "storage/peer_history.h"
 
 namespace hst::storage {
 
@@ -35,6 +36,7 @@ struct LogDescription {
   SystemTime end_time;  // When this node first stored `end_index`, or zero. It is not encoded.
   // Not sent. The entries were written without replication, whether or not repair has copied them since.
   bool has_unreplicated_origin = false;
+  std::optional<std::uint64_t> end_position;  // Not encoded. Of a seal without a loss.
 
   std::uint64_t get_committed_index() const { return ranges.empty() ? 0 : ranges.back().end; }
   bool is_replicated() const { return !holder_names.empty(); }
@@ -43,19 +45,22 @@ struct LogDescription {
                   member)
 };
 
+// Like PeerHistory, the position of a seal without a loss is the state of a generation that is never open.
+inline constexpr std::uint64_t kEndPositionGeneration = UINT64_MAX - 1;
+
 // Thread-safe. An incarnation without replication is a log whose entries are its batches.
 class Catalog {
  public:
+  // Call it before the first batch. A missing segment beyond `number` was lost, and has not expired.
+  void set_max_expired_number(std::uint64_t number) { max_expired_number_ = number; }
   // Batches are applied in the order of the log. Some may be missing.
   void apply_batch(const SegmentHeader& segment, const Batch& batch);
   // In place of the unreplicated batches from `first_batch` to `end_position`.
   void add_unread_batches(const SegmentHeader& segment, const Batch& first_batch, std::uint64_t end_position);
   // Ahead of the batch that contains `item`.
   void add_log_facts(const LogItem& item);
-  // Checkpoints also refer to segments that no longer exist. `segment_numbers` are those that do. The
-  // missing ones before them have expired if their number is at most `max_expired_number`.
-  void remove_missing_segments(std::span<const std::uint64_t> segment_numbers,
-                               std::uint64_t max_expired_number = UINT64_MAX);
+  // Checkpoints also refer to segments that no longer exist. `segment_numbers` are those that do.
+  void remove_missing_segments(std::span<const std::uint64_t> segment_numbers);
   // Records that the logs without replication end with their last batch so far.
   void end_unreplicated_logs();
   // Appends the items from which a reader of only each segment's first batch builds this catalog.
@@ -79,9 +84,8 @@ class Catalog {
   Expiry expire_segment(std::uint64_t number, bool requires_consent);
   // By the other holders' clocks, the entries of `log` before `index` may expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index);
-  // The first entry of `log` that its group, and not repair, has stored in a segment after `number`, or
-  // UINT64_MAX.
-  std::uint64_t find_first_index_after(Incarnation log, std::uint64_t number) const;
+  // The first entry of `log` that is stored in a segment after `number`, or UINT64_MAX.
+  std::uint64_t find_first_index_after(Incarnation log, std::uint64_t number, bool includes_copies) const;
   // Forgets the first run of a log, whose segment remains. The result must be durable before compaction
   // removes those entries.
   LogItem expire_prefix(const ExtentRun& run);
@@ -96,6 +100,10 @@ class Catalog {
   std::uint64_t get_closing_count() const { return closing_count_; }
   // When a process last started on an empty, damaged or restored directory. Zero if that batch has expired.
   SystemTime get_history_start_time() const;
+  PeerHistory get_peer_history() const;
+  // For a directory that is empty, damaged or restored. The next checkpoint records it.
+  void reset_peer_history();
+  bool has_log(Incarnation log) const;
   // In the order of their first appearance.
   std::vector<LogDescription> list_logs() const;
   // The committed entries from `index` on that share its extent.
@@ -145,6 +153,7 @@ class Catalog {
     std::uint64_t removed_index =
         0;  // Of expire_prefix(). A checkpoint in progress may have earlier entries.
     std::uint64_t consent_index = 0;
+    std::optional<std::uint64_t> end_position;
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 
@@ -172,12 +181,14 @@ class Catalog {
   std::map<Incarnation, Log> logs_;
   std::uint64_t log_count_ = 0;
   SystemTime history_start_time_;
+  PeerHistory peer_history_;
   std::atomic<std::uint64_t> closing_count_ = 0;
   std::atomic<std::uint64_t> discard_count_ = 0;
   std::map<GenerationId, Generation> generations_;            // The open ones.
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
   std::set<std::uint64_t> damaged_segment_numbers_;           // This process has discarded entries of them.
   std::set<std::uint64_t> partly_expired_segment_numbers_;
+  std::uint64_t max_expired_number_ = UINT64_MAX;
   std::uint64_t checkpoint_segment_number_ = 0;
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.

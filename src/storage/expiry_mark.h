@@ -1,4 +1,4 @@
-// What the retention of a replicated node has removed: docs/delivery-log.md, "Expiry".
+// What retention has removed: docs/delivery-log.md, "Expiry".
 #pragma once
 
 #include "storage/catalog.h"

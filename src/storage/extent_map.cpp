@@ -92,9 +92,10 @@ ExtentRun ExtentMap::find_first_run(std::uint64_t min_segment_number) const {
   return run;
 }
 
-std::uint64_t ExtentMap::find_first_original_index(std::uint64_t min_segment_number) const {
+std::uint64_t ExtentMap::find_first_index(std::uint64_t min_segment_number, bool includes_copies) const {
   for (const auto& [begin_index, extent] : extents_) {
-    if (!extent.is_copy && extent.location.segment_number >= min_segment_number) return begin_index;
+    if ((includes_copies || !extent.is_copy) && extent.location.segment_number >= min_segment_number)
+      return begin_index;
   }
   return UINT64_MAX;
 }

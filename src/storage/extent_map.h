@@ -31,8 +31,8 @@ class ExtentMap {
   std::vector<Extent> list_extents() const;
   // The longest run from the first extent in a segment of at least `min_segment_number`. It may be empty.
   ExtentRun find_first_run(std::uint64_t min_segment_number) const;
-  // Of the entries in such a segment that are not copies. UINT64_MAX if there is none.
-  std::uint64_t find_first_original_index(std::uint64_t min_segment_number) const;
+  // Of the entries in such a segment. UINT64_MAX if there is none.
+  std::uint64_t find_first_index(std::uint64_t min_segment_number, bool includes_copies) const;
   // Appends those in the segments `first_number` to `last_number` to `output`.
   void copy_extents(std::uint64_t first_number, std::uint64_t last_number, std::vector<Extent>& output) const;
   // Requires that there is one.

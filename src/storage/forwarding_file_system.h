@@ -42,6 +42,7 @@ class ForwardingFileSystem : public LogFileSystem {
   void expire_file(const std::string& name) override { base_->expire_file(name); }
   void archive_file(const std::string& name) override { base_->archive_file(name); }
   std::vector<std::string> list_archived_files() const override { return base_->list_archived_files(); }
+  bool has_archive() const override { return base_->has_archive(); }
   void sync_directory() override { base_->sync_directory(); }
   std::optional<std::uint64_t> find_inode(const std::string& name) const override {
     return base_->find_inode(name);

@@ -71,6 +71,10 @@ void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
   add_log_facts(log, {}, end_index);
 }
 
+void GroupStorage::save_end_position(Incarnation log, std::uint64_t position) {
+  append_lazy_item(StateItem{{log, kEndPositionGeneration}, view_value(position)});
+}
+
 void GroupStorage::release_generation(GenerationId id) {
   member_names_.erase(id);
   log_.set_snapshot_size(id, 0);
@@ -81,6 +85,11 @@ void GroupStorage::release_generation(GenerationId id) {
 void GroupStorage::add_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
                                  std::uint64_t end_index, std::uint64_t expired_index) {
   append_lazy_item(publish_log_facts(log, holder_names, end_index, expired_index));
+}
+
+void GroupStorage::save_peer_history(const PeerHistory& history) {
+  const Bytes state = history.encode_state();
+  append_lazy_item(StateItem{PeerHistory::kGeneration, state});
 }
 
 void GroupStorage::append_copy(GenerationId id, std::uint64_t index, const EntryView& entry) {

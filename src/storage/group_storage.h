@@ -40,17 +40,21 @@ class GroupStorage {
   // Starts to sync the changes so far, and returns the durable position from which on they are durable.
   std::uint64_t submit_changes();
 
-  // The next three need no submit_changes(). They share the next sync, or get their own after a short delay.
+  // The next four need no submit_changes(). They share the next sync, or get their own after a short delay.
   // The entries of `id` before `end_index` are committed, and the generation is known to be part of its log.
   void mark_committed(GenerationId id, std::uint64_t end_index);
   // The log's last entry, before `end_index`, is committed.
   void mark_sealed(Incarnation log, std::uint64_t end_index);
+  // That entry has `position`, and records no loss.
+  void save_end_position(Incarnation log, std::uint64_t position);
   // Recovery no longer returns `id`. Its committed entries stay, for the feed and for repair.
   void release_generation(GenerationId id);
 
   // For repair. What another holder knows of a log; like mark_committed(), it needs no submit_changes().
   void add_log_facts(Incarnation log, const std::vector<std::string>& holder_names, std::uint64_t end_index,
                      std::uint64_t expired_index = 0);
+  // Like mark_committed(), it needs no submit_changes(). The catalog has it once it is durable.
+  void save_peer_history(const PeerHistory& history);
   // For repair. A committed entry, after add_log_facts() for its log.
   void append_copy(GenerationId id, std::uint64_t index, const EntryView& entry);
   // For repair. Whether a log was sealed or got other members since the previous call.
@@ -62,9 +66,9 @@ class GroupStorage {
     return !log_.has_failed() && get_durable_position() < release_position_;
   }
   const Catalog& get_catalog() { return log_.get_catalog(); }
-  // For repair. The first entry of `log` that its group has stored here within retention_age, or UINT64_MAX.
-  std::uint64_t find_recent_index(Incarnation log) {
-    return get_catalog().find_first_index_after(log, log_.get_last_aged_number());
+  // For repair. The first entry of `log` that was stored here within retention_age, or UINT64_MAX.
+  std::uint64_t find_recent_index(Incarnation log, bool includes_copies) {
+    return get_catalog().find_first_index_after(log, log_.get_last_aged_number(), includes_copies);
   }
   // For repair. Lets the entries of `log` before `index` expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index) {

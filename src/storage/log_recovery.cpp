@@ -19,6 +19,15 @@ std::uint64_t get_next_number(const std::vector<std::uint64_t>& numbers) {
   return numbers.empty() ? 1 : numbers.back() + 1;
 }
 
+// A replaced or restored disk cannot see the segments that an operator has moved out of the archive, and must
+// not repeat their names. No log sustains 100 segments per second, and the number has 12 digits until 2286.
+std::uint64_t find_unarchived_number(const LogFileSystem& file_system) {
+  const Duration time = file_system.has_archive() ? file_system.get_time().time_since_epoch() : Duration{};
+  const auto tick_count = time / std::chrono::milliseconds{10};
+  return std::max(get_next_number(parse_segment_numbers(file_system.list_archived_files())),
+                  static_cast<std::uint64_t>(std::max<Duration::rep>(tick_count, 1)));
+}
+
 SegmentSummary summarize_unread_segment(LogFileSystem& file_system, std::uint64_t number) {
   const auto file = file_system.open_file(get_segment_name(number));
   if (!file) return {.number = number};
@@ -177,6 +186,8 @@ void read_open_generations(LogFileSystem& file_system, Catalog& catalog, Recover
 
 RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& config, Catalog& catalog) {
   const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+  if (const std::optional<ExpiryMark> mark = find_expiry_mark(file_system))
+    catalog.set_max_expired_number(mark->segment_number);
   const std::size_t old_count = numbers.size() - count_recent_segments(file_system, config, numbers);
   RecoveredLog recovered{
       .segments = catalog_old_segments(file_system, SegmentNumbers(numbers).first(old_count), catalog),
@@ -194,20 +205,19 @@ RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& co
   }
   std::ranges::copy(log.segments, std::back_inserter(recovered.segments));
   recovered.unused_segment_numbers = std::move(log.unused_segment_numbers);
-  recovered.next_segment_number = std::max(
-      get_next_number(numbers), get_next_number(parse_segment_numbers(file_system.list_archived_files())));
+  recovered.next_segment_number = std::max(get_next_number(numbers), find_unarchived_number(file_system));
   if (!log.incarnations.empty()) {
     const IncarnationSummary& newest = log.incarnations.back();
     recovered.predecessor = {newest.incarnation, newest.is_complete ? newest.end_position : 0};
   }
+  if (recovered.predecessor.end_position == 0) catalog.reset_peer_history();
   recovered.processes = {file_system, recovered.segments};
   recovered.history = std::move(log.history);
   recovered.warnings = std::move(log.damage);
   for (auto& [incarnation, warning] : log.staleness_warnings)
     recovered.warnings.push_back(std::move(warning));
 
-  const std::optional<ExpiryMark> expiry_mark = find_expiry_mark(file_system);
-  catalog.remove_missing_segments(numbers, expiry_mark ? expiry_mark->segment_number : UINT64_MAX);
+  catalog.remove_missing_segments(numbers);
   remove_compacted_expired_entries(file_system, catalog);
   catalog.end_unreplicated_logs();
   read_open_generations(file_system, catalog, recovered);

@@ -29,7 +29,6 @@ class EntryCache {
   virtual MemberStatus get_member_status(Incarnation /*log*/) const { return {}; }
   // The nodes that have a drain mark, and have told this process since then that they drain or stop.
   virtual std::vector<std::string> list_draining_peers() const { return {}; }
-  // One for each node that this process has heard.
   virtual std::vector<PeerContact> list_peer_contacts() const { return {}; }
 
  protected:
@@ -56,15 +55,12 @@ class LogSource {
   // The log that this process writes.
   Incarnation get_incarnation() const { return incarnation_; }
   SystemTime get_history_start_time() const { return catalog_.get_history_start_time(); }
-  const std::vector<Incarnation>& get_recent_processes() const { return processes_.get_recent_processes(); }
+  storage::PeerHistory get_peer_history() const { return catalog_.get_peer_history(); }
   LogFileSystem& get_file_system() { return file_system_; }
   SystemTime get_time() const { return file_system_.get_time(); }
   SystemTime get_removed_commit_time() const { return retention_.get_removed_commit_time(); }
   std::vector<std::string> list_draining_peers() const {
     return cache_ ? cache_->list_draining_peers() : std::vector<std::string>{};
-  }
-  std::vector<storage::PeerContact> list_peer_contacts() const {
-    return cache_ ? cache_->list_peer_contacts() : std::vector<storage::PeerContact>{};
   }
   std::vector<storage::LogDescription> list_logs() const;
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.

@@ -68,7 +68,8 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       directory_lock_(file_system.lock_directory()),
       incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
       recovered_(recover_compatible_log(file_system, config, catalog_, /*is_replicated=*/cache != nullptr)),
-      retention_(file_system, catalog_, config, /*is_replicated=*/cache != nullptr),
+      retention_(file_system, catalog_, config, /*is_replicated=*/cache != nullptr,
+                 recovered_.next_segment_number),
       preparer_(file_system, incarnation_, recovered_.next_segment_number, max_segment_size_),
       queue_(data_kind_, cache ? kLazyDelay : Duration::zero()),
       writer_(file_system, preparer_, catalog_, config.retention_age),
@@ -95,12 +96,10 @@ std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*st
   });
 }
 
-// Retention runs before the first segment is written, so lowering its settings lets a node start on a full
-// disk.
 void PhysicalLog::start_incarnation() {
   file_system_.remove_file(SegmentCompaction::kFileName);  // Retention can start the next compaction.
   recovered_.history.add_process(incarnation_);
-  recovered_.processes.add_process(incarnation_, recovered_.predecessor);
+  recovered_.processes.add_predecessor(recovered_.predecessor);
   for (const SegmentSummary& segment : std::exchange(recovered_.segments, {}))
     retention_.add_finished_segment(segment);
   for (const RecoveredGeneration& generation : recovered_.generations) {
@@ -108,6 +107,7 @@ void PhysicalLog::start_incarnation() {
       set_snapshot_size(generation.id, generation.entries.front().data.size());
   }
   retention_.set_active_size(preparer_.get_first_segment_size());
+  free_space_for_start();
   BatchBuffer buffer;
   buffer.append_bytes(view_value(recovered_.predecessor));
   submit_batch(data_kind_ == BatchKind::kItems ? BatchKind::kReplicatedStart : BatchKind::kIncarnationStart,
@@ -123,6 +123,15 @@ void PhysicalLog::start_incarnation() {
   workers_.maintenance->wait_until_idle();
   throw_if_failed();
   if (compactor_.may_have_work() || recovered_.last_unread_number > 0) workers_.compaction->wake();
+}
+
+// Lowering the retention settings lets a node start on a full disk.
+void PhysicalLog::free_space_for_start() {
+  // The first segment, its spare of four times that size, and small files.
+  if (file_system_.get_available_size() >= 8 * preparer_.get_first_segment_size()) return;
+  // The active segment, its spare and a compaction, with which retention can continue in its usual order.
+  for (const SegmentSummary& segment : retention_.expire_segments(3 * max_segment_size_).expired_segments)
+    expired_segments_.add_value(segment);
 }
 
 std::uint64_t PhysicalLog::submit_batch(BatchKind kind, BatchBuffer& buffer, Urgency urgency) {

@@ -73,6 +73,7 @@ class PhysicalLog {
 
   std::unique_ptr<LogWorker> create_worker(Duration (PhysicalLog::*step)());
   void start_incarnation();
+  void free_space_for_start();
   Duration run_sync_step();
   void finish_commit();
   Duration run_maintenance_step();

@@ -237,6 +237,8 @@ class PosixFileSystem final : public LogFileSystem {
     return archive_path_.empty() ? std::vector<std::string>{} : list_directory(archive_path_);
   }
 
+  bool has_archive() const override { return !archive_path_.empty(); }
+
   std::unique_ptr<LogFile> open_file(const std::string& name) override {
     auto file = open_if_exists(path_ / name, O_RDONLY, directory_.get());
     // After archive_file(), replay needs the archived version, and the log's writer the current one.

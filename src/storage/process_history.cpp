@@ -6,17 +6,14 @@ ProcessHistory::ProcessHistory(LogFileSystem& file_system, std::span<const Segme
   Incarnation previous_process;
   for (const SegmentSummary& segment : segments) {
     if (std::exchange(previous_process, segment.incarnation) == segment.incarnation) continue;
-    visit_first_batch(file_system, segment.number, [&](const SegmentHeader& header, const Batch& batch) {
-      if (is_incarnation_start(batch.header.kind))
-        add_process(header.incarnation, load_value<Predecessor>(batch.body));
+    visit_first_batch(file_system, segment.number, [&](const SegmentHeader&, const Batch& batch) {
+      if (is_incarnation_start(batch.header.kind)) add_predecessor(load_value<Predecessor>(batch.body));
     });
   }
 }
 
-void ProcessHistory::add_process(Incarnation process, const Predecessor& predecessor) {
+void ProcessHistory::add_predecessor(const Predecessor& predecessor) {
   end_positions_[predecessor.incarnation] = predecessor.end_position;
-  if (predecessor.end_position == 0) recent_processes_.clear();
-  if (predecessor.end_position == 0 || !recent_processes_.empty()) recent_processes_.push_back(process);
 }
 
 std::optional<std::uint64_t> ProcessHistory::find_end_position(Incarnation process) const {

@@ -41,6 +41,7 @@ RangeRepairer::RangeRepairer(GroupStorage& storage, RepairHost& host, const Repa
       config_(config),
       sender_(storage, host),
       receiver_(storage, host),
+      history_exchange_(storage, host, now),
       round_(storage.get_incarnation().get_value()),
       cluster_change_time_(now),
       round_start_(now),
@@ -64,7 +65,9 @@ void RangeRepairer::handle_message(const std::string& node_name, ByteView messag
                         [&](const CopyRequest& request) { receiver_.store_copy(node_name, request, now); },
                         [&](const CopyConfirmation& confirmation) {
                           if (sender_.handle_confirmation(confirmation, now)) schedule_round(now);
-                        }},
+                        },
+                        [&](const HistoryRequest&) { history_exchange_.answer_request(node_name); },
+                        [&](const HistoryReply& reply) { history_exchange_.handle_reply(node_name, reply); }},
              *decoded);
   advance_time(now);
 }
@@ -80,16 +83,19 @@ void RangeRepairer::advance_time(TimePoint now) {
     schedule_round(now + kMinRoundInterval);
   if (!round_logs_ && now >= deadline_) start_round(now);
   if (round_logs_ && (pending_reply_count_ == 0 || now >= deadline_)) finish_round(now);
+  history_exchange_.advance_time(now);
   sender_.advance_time(now);
   receiver_.confirm_durable_copies(now);
 }
 
 TimePoint RangeRepairer::get_next_deadline() const {
-  return std::min({deadline_, sender_.get_next_deadline(), receiver_.get_next_deadline()});
+  return std::min({deadline_, sender_.get_next_deadline(), receiver_.get_next_deadline(),
+                   history_exchange_.get_next_deadline()});
 }
 
 void RangeRepairer::handle_cluster_change(TimePoint now) {
   cluster_change_time_ = now;
+  history_exchange_.handle_cluster_change(now);
   // A restarted node never answers the current round. Its replacement runs to its end, whatever changes.
   if (round_logs_ && !std::exchange(is_round_restarted_, true)) round_logs_.reset();
   schedule_round(now);
@@ -170,7 +176,8 @@ void RangeRepairer::answer_request(const std::string& node_name, const Inventory
     const auto other = std::ranges::find(request.logs, own.log, &LogDescription::log);
     if (other == request.logs.end()) continue;
     learn_facts(own, *other);
-    age_trailer.recent_indexes.push_back(storage_.find_recent_index(own.log));
+    age_trailer.ages.push_back({storage_.find_recent_index(own.log, /*includes_copies=*/true),
+                                storage_.find_recent_index(own.log, /*includes_copies=*/false)});
     reply.logs.push_back(std::move(own));
   }
   send_message(host_, node_name, reply, InventoryTrailer{storage_.get_expiry_time()}, age_trailer);
@@ -184,8 +191,8 @@ void RangeRepairer::handle_reply(const std::string& node_name, const InventoryRe
     return;
   Peer& peer = entry->second;
   for (const LogDescription& log : reply.logs) peer.reply[log.log] = log;
-  for (std::size_t index = 0; index < std::min(reply.logs.size(), trailer.recent_indexes.size()); ++index)
-    peer.recent_indexes[reply.logs[index].log] = trailer.recent_indexes[index];
+  for (std::size_t index = 0; index < std::min(reply.logs.size(), trailer.ages.size()); ++index)
+    peer.ages[reply.logs[index].log] = trailer.ages[index];
   --pending_reply_count_;
   if (--peer.pending_reply_count > 0) return;
   peer.silence_start.reset();
@@ -276,7 +283,7 @@ void RangeRepairer::start_round(TimePoint now) {
   for (const auto& [name, messages] : requests) {
     Peer& peer = peers_[name];
     if (!peer.silence_start) peer.silence_start = now;
-    peer.recent_indexes.clear();
+    peer.ages.clear();
     peer.pending_reply_count = messages.size();
     pending_reply_count_ += messages.size();
     for (const InventoryRequest& message : messages)
@@ -359,8 +366,8 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
     const auto reply = peer.logs.find(log.log);
     if (!peer.silence_start && reply != peer.logs.end()) {
       holders.push_back(make_holder(name, reply->second));
-      const auto recent = peer.recent_indexes.find(log.log);
-      holders.back().recent_index = recent == peer.recent_indexes.end() ? UINT64_MAX : recent->second;
+      const auto ages = peer.ages.find(log.log);
+      holders.back().ages = ages == peer.ages.end() ? EntryAges{} : ages->second;
     } else if (host_.get_membership(name) == Membership::kServing &&
                std::ranges::count(log.holder_names, name) > 0 &&
                now - peer.silence_start.value_or(now) < config_.repair_delay) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "storage/history_exchange.h"
 #include "storage/range_copier.h"
 #include "storage/repair_planner.h"
 
@@ -38,8 +39,8 @@ class RangeRepairer {
     std::optional<TimePoint> silence_start;  // Of the first request since its last reply.
     std::size_t pending_reply_count = 0;     // In the current round.
     std::map<Incarnation, LogDescription> reply;
-    std::map<Incarnation, std::uint64_t> recent_indexes;  // From the AgeTrailers of the current round.
-    std::map<Incarnation, LogDescription> logs;           // Its last complete reply.
+    std::map<Incarnation, EntryAges> ages;       // From the AgeTrailers of the current round.
+    std::map<Incarnation, LogDescription> logs;  // Its last complete reply.
     std::map<Incarnation, std::uint64_t>
         examined_indexes;  // The end of this node's closed ranges at that time.
   };
@@ -77,6 +78,7 @@ class RangeRepairer {
   const RepairConfig config_;
   CopySender sender_;
   CopyReceiver receiver_;
+  HistoryExchange history_exchange_;
   std::map<std::string, Peer> peers_;
   std::map<Incarnation, LogState> log_states_;
 

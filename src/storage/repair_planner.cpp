@@ -87,12 +87,12 @@ std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t 
   IndexSet recent_indexes;
   recent_indexes.insert({own.indexes.empty() ? 0 : own.indexes.rbegin()->end, UINT64_MAX});
   for (const Holder& holder : holders.subspan(1)) {
-    holder.indexes.visit_intersection({holder.recent_index, UINT64_MAX},
+    holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX},
                                       [&](const auto& range) { recent_indexes.insert(range); });
   }
   for (const Holder& holder : holders.subspan(1)) {
     if (domains.share_domain(own.name, holder.name)) continue;
-    holder.indexes.visit_intersection({0, holder.recent_index},
+    holder.indexes.visit_intersection({0, holder.ages.old_end_index},
                                       [&](const auto& range) { recent_indexes.erase(range); });
   }
   recent_indexes.erase({0, begin_index});

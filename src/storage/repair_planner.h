@@ -19,7 +19,7 @@ struct Holder {
   bool is_owner = false;  // It gets every entry of its log, also those that have enough copies.
   // The part of an absent holder's `indexes` that it has never reported.
   IndexSet presumed_indexes;
-  std::uint64_t recent_index = 0;  // As in AgeTrailer.
+  EntryAges ages{.recent_index = 0};  // An absent holder may call any entry recent.
 };
 
 struct RepairPlan {

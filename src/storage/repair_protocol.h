@@ -20,6 +20,8 @@ class RepairHost {
   virtual const FailureDomains& get_failure_domains() const = 0;
   // The other serving nodes that may become holders, in order of preference.
   virtual std::vector<std::string> list_serving_nodes() const = 0;
+  // The nodes that this one may select as members of its log group, and those that may select it.
+  virtual std::vector<std::string> list_partners() const { return {}; }
 
  protected:
   ~RepairHost() = default;
@@ -69,7 +71,21 @@ struct CopyConfirmation {
   HST_WIRE_FIELDS(copy_id, write_duration)
 };
 
-using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation>;
+// Earlier releases ignore it.
+struct HistoryRequest {
+  static constexpr std::uint8_t kType = 7;
+  HST_WIRE_FIELDS()
+};
+
+// The logs that name the requester as a holder, and that have not expired.
+struct HistoryReply {
+  static constexpr std::uint8_t kType = 8;
+  std::vector<LogItem> logs;
+  HST_WIRE_FIELDS(logs)
+};
+
+using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation,
+                                   HistoryRequest, HistoryReply>;
 
 // It follows an InventoryRequest or InventoryReply, where earlier releases ignore it.
 struct InventoryTrailer {
@@ -78,11 +94,19 @@ struct InventoryTrailer {
   HST_WIRE_FIELDS(expiry_time)
 };
 
-// It follows the InventoryTrailer of a reply. Earlier releases send none, and so object to no expiry.
+// When a holder stored the entries of one log, relative to retention_age. A recent copy from repair can be of
+// any age. The default value says nothing.
+struct EntryAges {
+  std::uint64_t old_end_index = 0;          // It stored all earlier entries before that age.
+  std::uint64_t recent_index = UINT64_MAX;  // The first entry that its group has stored since.
+  HST_WIRE_FIELDS(old_end_index, recent_index)
+};
+
+// It follows the InventoryTrailer of a reply. Earlier releases send none.
 struct AgeTrailer {
   static constexpr std::uint8_t kType = 6;
-  std::vector<std::uint64_t> recent_indexes;  // GroupStorage::find_recent_index() for each of `logs`.
-  HST_WIRE_FIELDS(recent_indexes)
+  std::vector<EntryAges> ages;  // For each of `logs`.
+  HST_WIRE_FIELDS(ages)
 };
 
 void send_message(RepairHost& host, const std::string& node_name, const auto&... parts) {

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
@@ -25,6 +25,13 @@ std::vector<std::uint64_t> list_all_segments(const LogFileSystem& file_system) {
 std::uint64_t find_first_segment(const LogFileSystem& file_system) {
   const std::vector<std::uint64_t> numbers = list_all_segments(file_system);
   return numbers.empty() ? 0 : numbers.front();
+}
+
+// Whether `batch` was written without replication, and follows another batch. A replicated log names its
+// missing entries instead.
+bool has_unreplicated_prefix(const Batch& batch) {
+  if (batch.header.kind != BatchKind::kIncarnationStart) return !has_items(batch.header.kind);
+  return load_value<Predecessor>(batch.body).incarnation != Incarnation{};
 }
 
 class Replay {
@@ -77,18 +84,33 @@ class Replay {
       summary_.warnings.emplace_back(error.what());  // As on some read-only file systems.
     }
     Catalog& catalog = replayer_.add_directory(file_system);
+    catalog.set_max_expired_number(max_expired_number);
     bool is_first_batch = true;
     LogSummary log =
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
           catalog.apply_batch(segment, batch);
           // The first checkpoint refers to segments that have expired.
-          if (std::exchange(is_first_batch, false))
-            catalog.remove_missing_segments(numbers, max_expired_number);
+          if (std::exchange(is_first_batch, false)) {
+            catalog.remove_missing_segments(numbers);
+            if (segment.number - 1 > max_expired_number && has_unreplicated_prefix(batch)) {
+              summary_.damage.push_back(fmt::format("the segments from {} on and before {} are missing in {}",
+                                                    get_segment_name(max_expired_number + 1),
+                                                    get_segment_name(segment.number),
+                                                    file_system.get_path()));
+            }
+          }
           callback(segment, batch);
         });
-    catalog.remove_missing_segments(numbers, max_expired_number);
+    catalog.remove_missing_segments(numbers);
 
     if (is_live && !log.incarnations.empty()) add_live_log(file_system, log.incarnations.back().incarnation);
+    if (const PeerHistory history = catalog.get_peer_history();
+        is_limited_to_own_logs_ && !history.pending_names.empty()) {
+      summary_.uncertain_ends.push_back(fmt::format(
+          "{} is new or restored and has not heard from {}, so earlier logs may be missing until repair "
+          "copies them",
+          file_system.get_path(), fmt::join(history.pending_names, ", ")));
+    }
     summary_.is_prefix_removed |= log.is_prefix_removed && max_expired_number > 0;
     std::ranges::move(log.damage, std::back_inserter(summary_.damage));
     stale_ends_.insert(log.staleness_warnings.begin(), log.staleness_warnings.end());

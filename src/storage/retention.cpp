@@ -14,21 +14,25 @@ constexpr std::uint64_t kMinShrinkSize = 4 << 20;
 }  // namespace
 
 Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
-                     bool is_replicated)
+                     bool is_replicated, std::uint64_t first_number)
     : file_system_(file_system),
       catalog_(catalog),
       max_size_(config.retention_size),
       max_age_(config.retention_age),
-      mark_(is_replicated ? find_expiry_mark(file_system) : std::nullopt),
+      is_replicated_(is_replicated),
+      first_number_(first_number),
       expiry_order_(file_system, catalog),
       listing_time_(file_system.get_time()) {
-  remove_expiry_marks(file_system, mark_);
-  if (is_replicated && !mark_) {
+  const std::optional<ExpiryMark> stored_mark = find_expiry_mark(file_system);
+  remove_expiry_marks(file_system, stored_mark);
+  if (stored_mark) {
+    mark_ = *stored_mark;
+  } else {
     const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-    mark_ = ExpiryMark{numbers.empty() ? 0 : numbers.front() - 1};
-    store_expiry_mark(file_system, *mark_, *mark_);
+    mark_ = {numbers.empty() ? 0 : numbers.front() - 1};
+    store_expiry_mark(file_system, mark_, mark_);
   }
-  if (mark_) expiry_time_ = mark_->due_time;
+  expiry_time_ = mark_.due_time;
 }
 
 void Retention::add_finished_segment(const SegmentSummary& segment) {
@@ -86,7 +90,7 @@ bool Retention::exceeds_max_size() const {
   return retained_size - std::min(retained_size, exempt_size) > max_size_;
 }
 
-Retention::Result Retention::expire_segments() {
+Retention::Result Retention::expire_segments(std::uint64_t urgent_size) {
   const auto lock = lock_segments();
   if (max_age_ != Duration::max()) {
     const auto recent =
@@ -94,28 +98,28 @@ Retention::Result Retention::expire_segments() {
     last_aged_number_ = recent == segments_.begin() ? 0 : std::prev(recent)->number;
   }
   Result result;
-  for (; is_oldest_segment_due(); segments_.pop_front()) {
+  const bool is_urgent = urgent_size > 0;
+  const bool is_coordinated = is_replicated_ && !is_urgent;
+  for (; (!is_urgent || urgent_size > 0) && is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();
     const bool is_due_by_size = has_excess_segments();
-    if (mark_ && is_due_by_size) {
+    if (is_coordinated && is_due_by_size) {
       expire_older_entries(result);
       if (!result.shrinkable_segments.empty()) break;
     }
     // Before the catalog reports the expiry.
     const SystemTime previous_expiry_time = expiry_time_;
-    if (mark_ && is_too_old(segment))
+    if (is_replicated_ && is_too_old(segment))
       expiry_time_ = std::max(expiry_time_.load(), segment.last_write_time + max_age_);
-    if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number, mark_ && !is_due_by_size);
+    if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number, is_coordinated && !is_due_by_size);
         !expiry.is_expired) {
       expiry_time_ = previous_expiry_time;
       result.blocking_generations = std::move(expiry.blocking_generations);
       result.blocked_segment_number = segment.number;
       break;
     }
-    if (mark_) {
-      const ExpiryMark previous_mark = std::exchange(*mark_, {segment.number, expiry_time_});
-      store_expiry_mark(file_system_, *mark_, previous_mark);
-    }
+    const ExpiryMark previous_mark = std::exchange(mark_, {find_last_expired_number(), expiry_time_});
+    store_expiry_mark(file_system_, mark_, previous_mark);
     // Each removal is durable before the next, so that a power loss leaves no gap.
     if (const std::string name = get_segment_name(segment.number); file_system_.find_inode(name))
       file_system_.expire_file(name);
@@ -123,8 +127,18 @@ Retention::Result Retention::expire_segments() {
     finished_size_ -= segment.size;
     removed_commit_time_ = segment.last_write_time;
     result.expired_segments.push_back(segment);
+    urgent_size -= std::min(urgent_size, segment.size);
   }
   return result;
+}
+
+// For the expiry of the oldest segment. The numbers between two incarnations belong to unused spares. Unlike
+// the checkpoints of a replicated log, nothing else would tell those from deleted segments.
+std::uint64_t Retention::find_last_expired_number() const {
+  const SegmentSummary& segment = segments_.front();
+  if (is_replicated_) return segment.number;
+  if (segments_.size() == 1) return std::max(segment.number, first_number_ - 1);
+  return segments_[1].incarnation == segment.incarnation ? segment.number : segments_[1].number - 1;
 }
 
 // Expires the oldest entries until compaction can free space, or until the first segment has the oldest.
@@ -154,7 +168,7 @@ void Retention::expire_older_entries(Result& result) {
 
 std::vector<GenerationId> Retention::discard_deleted_segments() try {
   const SystemTime now = file_system_.get_time();
-  if (!mark_ || std::chrono::abs(now - listing_time_) < kListingInterval) return {};
+  if (!is_replicated_ || std::chrono::abs(now - listing_time_) < kListingInterval) return {};
   listing_time_ = now;
   const auto lock = lock_segments();
   const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system_.list_files());
@@ -196,7 +210,7 @@ bool Retention::is_too_old(const SegmentSummary& segment) const {
 bool Retention::is_oldest_segment_due() {
   if (segments_.empty()) return false;
   if (exceeds_max_size()) return true;
-  if (mark_ && is_too_old(segments_.front())) raise_oldest_write_time();
+  if (is_replicated_ && is_too_old(segments_.front())) raise_oldest_write_time();
   return is_too_old(segments_.front());
 }
 

@@ -14,9 +14,9 @@ namespace hst::storage {
 // discard_deleted_segments(); the rest is thread-safe.
 class Retention {
  public:
-  // Only a replicated node keeps an ExpiryMark, because only repair can restore what was lost.
-  Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config,
-            bool is_replicated);
+  // This process starts with the segment `first_number`.
+  Retention(LogFileSystem& file_system, Catalog& catalog, const DeliveryLogConfig& config, bool is_replicated,
+            std::uint64_t first_number);
 
   void add_finished_segment(const SegmentSummary& segment);
   void set_active_size(std::uint64_t size) { active_size_ = size; }
@@ -49,7 +49,9 @@ class Retention {
     std::vector<LogItem> expired_prefixes;
     std::vector<SegmentSummary> shrinkable_segments;
   };
-  Result expire_segments();
+  // With `urgent_size`, it frees only that much, and a segment that is due waits for neither the other
+  // holders' consent nor the expiry of older entries in later segments. Both need a running log.
+  Result expire_segments(std::uint64_t urgent_size = 0);
   // Makes the catalog forget the segments whose files were deleted, so that repair restores their entries.
   // Returns the open generations that must be written again. It lists the directory only every few seconds.
   std::vector<GenerationId> discard_deleted_segments();
@@ -60,13 +62,16 @@ class Retention {
   std::unique_lock<std::mutex> lock_segments();
   bool is_too_old(const SegmentSummary& segment) const;
   bool is_oldest_segment_due();
+  std::uint64_t find_last_expired_number() const;
   void expire_older_entries(Result& result);
 
   LogFileSystem& file_system_;
   Catalog& catalog_;
   const std::uint64_t max_size_;
   const Duration max_age_;
-  std::optional<ExpiryMark> mark_;       // The worker's own.
+  const bool is_replicated_;
+  const std::uint64_t first_number_;
+  ExpiryMark mark_;                      // The worker's own.
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   std::atomic<SystemTime> removed_commit_time_;
   std::atomic<std::uint64_t> last_aged_number_ = UINT64_MAX;

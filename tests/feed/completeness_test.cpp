@@ -3,13 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "feed/cluster_view.h"
+#include "replication/member_selection.h"
 
 namespace hst::feed {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Each node has written one log, which ended at 2 h. The disks date from 1 h.
+// Each node has received the histories of its partners, unless the case says otherwise.
 struct CompletenessCase {
   const char* name;
   int node_count = 12;
@@ -18,30 +19,31 @@ struct CompletenessCase {
   std::set<int> drained;
   std::set<int> marked;  // After they had become unreachable.
   std::set<int> never_started;
-  std::set<int> erased;  // At 3 h.
+  std::set<int> erased;  // While the unreachable nodes were down.
   bool has_older_nodes = false;
   bool keeps_logs = false;
-  Duration erased_clock_offset{};
-  Duration seal_time = 2h;
-  std::optional<Duration> contact_time;  // When the others last heard the unreachable nodes. It is 5 h now.
   std::size_t expected_count = 0;
 };
 
-void add_node_history(const CompletenessCase& test_case, int index, Inventory& inventory) {
-  const bool is_erased = test_case.erased.contains(index);
-  const SystemTime origin{is_erased ? test_case.erased_clock_offset : Duration{}};
-  inventory.extension->history_start_time = origin + (is_erased ? 3h : 1h);
-  inventory.extension->end_times.assign(inventory.changed_logs.size(), origin + test_case.seal_time);
-  NodeReport report{.time = origin + 5h, .history_logs = {Incarnation(is_erased ? 1000 : index + 1)}};
-  for (const int peer : test_case.unreachable) {
-    if (test_case.contact_time)
-      report.contacts.push_back({fmt::format("node-{}", peer), 5h - *test_case.contact_time});
+// Returns the names that each node has confirmed, of the unreachable ones.
+std::map<std::string, std::vector<std::string>> list_confirmations(const CompletenessCase& test_case,
+                                                                   const std::vector<LogNode>& nodes) {
+  std::map<std::string, std::vector<std::string>> confirmations;
+  for (const int index : test_case.unreachable) {
+    if (test_case.never_started.contains(index)) continue;
+    const std::string& name = nodes[index].name;
+    for (const std::string& owner : replication::list_possible_owners(nodes, name))
+      confirmations[owner].push_back(name);
+    for (const LogNode& node : replication::rank_candidates(nodes, name))
+      confirmations[node.name].push_back(name);
   }
-  inventory.extension->extension = report;
+  for (const int index : test_case.erased) confirmations.erase(nodes[index].name);
+  return confirmations;
 }
 
-std::vector<std::string> list_required_nodes(const CompletenessCase& test_case, bool has_node_reports) {
+std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) {
   std::vector<FeedNode> nodes;
+  std::vector<LogNode> log_nodes;
   Inventory inventory{.round = 1, .extension = Inventory::Extension{}};
   for (int index = 0; index < test_case.node_count; ++index) {
     nodes.push_back({.name = fmt::format("node-{}", index),
@@ -49,21 +51,24 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case, 
                      .has_drain_mark = test_case.drained.contains(index) || test_case.marked.contains(index),
                      .keeps_logs = test_case.keeps_logs});
     if (test_case.drained.contains(index)) inventory.extension->draining_peers.push_back(nodes.back().name);
-    if (test_case.never_started.contains(index)) continue;
-    if (!has_node_reports && !test_case.unreachable.contains(index)) continue;
-    inventory.changed_logs.push_back(
-        {.log = Incarnation(index + 1), .holder_names = {nodes.back().name}, .end_index = 1});
+    log_nodes.push_back({.name = nodes.back().name,
+                         .failure_domain = nodes.back().failure_domain,
+                         .is_draining = nodes.back().has_drain_mark});
   }
   if (test_case.has_older_nodes) inventory.extension.reset();
   TimePoint now;
   ClusterView view({}, /*replica_count=*/3);
   view.set_nodes(nodes, now);
-  for (const TimePoint end_time = now + 5s; now < end_time;) view.advance_time(now += 100ms);
+  for (const TimePoint end_time = now + 5s; now < end_time;) {
+    view.advance_time(now += 100ms);
+    view.record_reply(nodes.back().name, now);  // Otherwise the consumer is cut off.
+  }
   view.start_round(++inventory.round);
+  auto confirmations = list_confirmations(test_case, log_nodes);
   for (int index = 0; index < test_case.node_count; ++index) {
     if (test_case.unreachable.contains(index)) continue;
-    if (inventory.extension) add_node_history(test_case, index, inventory);
-    if (inventory.extension && !has_node_reports) inventory.extension->extension.reset();
+    if (inventory.extension)
+      inventory.extension->extension = NodeReport{.confirmed_names = confirmations[nodes[index].name]};
     view.record_reply(nodes[index].name, now);
     view.handle_inventory(nodes[index].name, inventory);
   }
@@ -83,28 +88,15 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .drained = {0, 5},
        .keeps_logs = true,
        .expected_count = 2},
-      {.name = "the erased node's clock is behind",
-       .unreachable = {0},
-       .erased = {5},
-       .erased_clock_offset = -90min,
-       .expected_count = 1},
-      {.name = "the seal follows the erasure",
-       .unreachable = {0},
-       .erased = {5},
-       .seal_time = 4h,
-       .contact_time = 2h,
-       .expected_count = 1},
-      {.name = "a contact follows the erasure",
-       .unreachable = {0},
-       .erased = {5},
-       .seal_time = 4h,
-       .contact_time = 4h},
       {.name = "a drained node is erased",
        .unreachable = {0},
        .drained = {5},
        .erased = {5},
-       .seal_time = 4h,
-       .contact_time = 2h},
+       .expected_count = 1},
+      {.name = "one is down among older nodes",
+       .unreachable = {0},
+       .has_older_nodes = true,
+       .expected_count = 1},
       {.name = "one is unknown, one is erased",
        .unreachable = {0},
        .never_started = {0},
@@ -122,6 +114,14 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .has_older_nodes = true,
        .expected_count = 4},
       {.name = "two domains are affected", .domain_count = 3, .unreachable = {0, 1}, .expected_count = 2},
+      {.name = "a domain of 96 nodes is down",
+       .node_count = 96,
+       .domain_count = 24,
+       .unreachable = {0, 24, 48, 72}},
+      {.name = "a third of 60 nodes is down",
+       .node_count = 60,
+       .domain_count = 3,
+       .unreachable = {0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57}},
       {.name = "two distant nodes of 640 are down",
        .node_count = 640,
        .domain_count = 160,
@@ -129,10 +129,7 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
   };
   for (const CompletenessCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
-    EXPECT_EQ(list_required_nodes(test_case, /*has_node_reports=*/true).size(), test_case.expected_count);
-    // Nodes of the previous release report neither their clocks nor their contacts.
-    if (test_case.contact_time || test_case.erased_clock_offset != Duration{}) continue;
-    EXPECT_EQ(list_required_nodes(test_case, /*has_node_reports=*/false).size(), test_case.expected_count);
+    EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count);
   }
 }
 

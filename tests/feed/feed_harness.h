@@ -43,6 +43,7 @@ struct FeedHarness {
     }
     const Incarnation previous = node.group ? node.group->get_incarnation() : Incarnation{};
     node.restart_storage();
+    if (previous == Incarnation{}) node.group->save_peer_history({.confirmed_names = names});
     if (!end_indexes.contains(previous)) return;
     for (auto& [member_name, member] : nodes) member.group->mark_sealed(previous, end_indexes[previous]);
   }

@@ -42,6 +42,34 @@ TEST(LostEntriesTest, ReplayDoesNotTakeDeletedSegmentsForExpiredOnes) {
   EXPECT_THAT(summary.uncertain_ends, Contains(HasSubstr("entries [0, ")));
 }
 
+TEST(LostEntriesTest, DeletedFirstSegmentsOfOneCopyAreMissingAndExpiredOnesAreNot) {
+  // They end within the first incarnation, with it, and within the second.
+  for (std::size_t deleted_count = 1; deleted_count <= 6; ++deleted_count) {
+    SCOPED_TRACE(deleted_count);
+    FeedHarness harness(/*has_replication=*/false);
+    FeedHarness::Node& node = harness.nodes.at("a");
+    for (int restart_count = 0; restart_count < 3; ++restart_count) {
+      for (int index = 0; index < 14; ++index) harness.commit_orders("a", "alice", "x");
+      harness.restart_node("a");
+    }
+    const auto is_complete = [&] {
+      harness.restart_node("a");
+      harness.start_consumer();
+      harness.run_for(2s);
+      EXPECT_EQ(replay_text(node.disk).damage.empty(), harness.reader->is_caught_up());
+      return harness.reader->is_caught_up();
+    };
+    const auto list_numbers = [&] { return storage::parse_segment_numbers(node.disk.list_files()); };
+    node.config.retention_size = (list_numbers().size() - deleted_count) * node.config.segment_size;
+    harness.restart_node("a");
+    node.config.retention_size = DeliveryLogConfig{}.retention_size;
+    ASSERT_GT(list_numbers().front(), 1);
+    EXPECT_TRUE(is_complete());
+    node.disk.remove_file(storage::get_segment_name(list_numbers().front()));
+    EXPECT_FALSE(is_complete());
+  }
+}
+
 TEST(LostEntriesTest, ReplayReportsALossySeal) {
   for (const bool may_lack_entries : {false, true}) {
     FeedHarness harness(/*has_replication=*/true);

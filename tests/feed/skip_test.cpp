@@ -95,6 +95,20 @@ TEST_F(FeedSkipTest, OutageDuringASkippingRunKeepsTheOrderOfLaterRuns) {
   EXPECT_EQ(received["alice"], "012345");
 }
 
+TEST_F(FeedSkipTest, FirstReplyAfterTheConsumersOwnOutageSkipsNothing) {
+  start_consumer({.skip_missing_records = true});
+  run_for(1s);
+  for (const std::string& name : names) set_reachable(name, false);
+  run_for(5s);
+  for (const std::string& name : names) commit_orders(name, "alice", name, /*is_copied=*/false);
+  for (const char* name : {"c", "b", "a"}) {
+    set_reachable(name, true);
+    run_for(500ms);
+  }
+  EXPECT_EQ(received["alice"], "abc");
+  EXPECT_FALSE(reader->get_status().has_skipped_records);
+}
+
 TEST_F(FeedSkipTest, AbandonedLogsOfAnEarlierReleaseAreOrderedAgain) {
   for (const std::string& name : names) commit_orders(name, "alice", name);
   start_consumer();

@@ -1,11 +1,12 @@
 """Final offsets and the feed with replica_count = 1."""
 
+import shutil
 import signal
 import time
 
 from .cluster import Cluster
-from .process import Process, require_value
-from .registry import register_expected_failure
+from .process import Process, require_value, wait_until
+from .registry import register_case, register_expected_failure
 
 CURSOR_OPTIONS = ("--raw", "--cursor-file", "cursor")
 
@@ -32,7 +33,7 @@ def test_final_offset_after_chmod_of_crashed_log(cluster: Cluster) -> None:
     assert client.errors.endswith("final_offset=1"), client.errors
 
 
-@register_expected_failure
+@register_case
 def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster, log_segment_size="64KiB")
     for _ in range(16):
@@ -46,7 +47,7 @@ def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
     assert feed.wait_for_exit() == 1, f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"
 
 
-@register_expected_failure
+@register_case
 def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster)
     cluster.move_account("alice", "gateway-1")
@@ -72,3 +73,17 @@ def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
     time.sleep(3)
     feed = cluster.run_hst("log", *CURSOR_OPTIONS)
     assert feed.wait_for_exit() == 0 and feed.output == b"2", feed.errors
+
+
+@register_expected_failure
+def test_unmarked_directory_of_another_cluster_is_refused(cluster: Cluster) -> None:
+    start_cluster_with_session(cluster)
+    cluster.stop_nodes(cluster.names)
+    # Releases up to e07677a wrote no such file.
+    for mark in cluster.get_log_directory("gateway-0").glob("owner-*"):
+        mark.unlink()
+    shutil.rmtree(cluster.credentials_directory)
+    cluster.write_files()
+    node = cluster.start_node("gateway-0")
+    wait_until(lambda: node.has_exited() or cluster.is_ready("gateway-0"))
+    assert node.has_exited(), node.errors

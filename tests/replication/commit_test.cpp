@@ -142,6 +142,10 @@ TEST(CommitTest, SlowLogClosesItsGenerationsByAgeAndAnIdleLogDoesNot) {
 TEST(CommitTest, IdleCostIsIndependentOfTheClusterSize) {
   const auto count_idle_messages = [](std::size_t node_count) {
     GroupFixture group({.node_count = node_count});
+    // Only the first process of a disk contacts all its partners.
+    group.cluster.run_for(1s);
+    EXPECT_LE(group.cluster.get_process(0).opened_link_count, 32U);
+    group.cluster.restart_node(0);
     const Process& process = group.cluster.get_process(0);
     group.cluster.run_for(1s);
     const std::size_t initial_count = process.sent_message_count;

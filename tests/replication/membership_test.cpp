@@ -103,9 +103,15 @@ TEST(MembershipTest, LogCountsAsUnderReplicatedBeforeItsOwnerNoticesARestart) {
     return count_under_replicated_logs(statuses);
   };
   group.cluster.run_for(500ms);  // The owner's next message is a heartbeat.
-  group.restart_with_empty_disk(group.members[2]);
+  // An empty disk contacts all its partners, so it may reach only the members of its own log.
+  const std::size_t restarted = group.members[2];
+  const std::vector<std::size_t> reachable_nodes = group.cluster.list_members(restarted);
+  group.cluster.set_node_isolated(restarted, true);
+  for (const std::size_t index : reachable_nodes) group.cluster.set_link_cut(restarted, index, false);
+  group.restart_with_empty_disk(restarted);
   ASSERT_TRUE(group.wait_for_full_replication(100ms)) << "no single node knows of a missing copy";
   EXPECT_EQ(count_logs(), 2U);
+  group.cluster.set_node_isolated(restarted, false);
   EXPECT_TRUE(group.cluster.run_until([&] { return count_logs() == 0; }));
 }
 

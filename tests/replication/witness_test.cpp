@@ -23,24 +23,5 @@ TEST(WitnessTest, DrainCountsOnlyOnceItHasCopiedTheLogs) {
   EXPECT_THAT(witness.list_draining_peers(), testing::ElementsAre("0"));
 }
 
-TEST(WitnessTest, MessagesQueuedDuringAPauseAreNoRecentContact) {
-  TestCluster cluster({});
-  const auto get_contact_age = [&] {
-    for (const auto& [name, age] : cluster.get_log(1).get_source().list_peer_contacts()) {
-      if (name == "0") return age;
-    }
-    return Duration::max();
-  };
-  cluster.run_for(5s);
-  EXPECT_LT(get_contact_age(), 2s);
-  cluster.get_process(1).is_paused = true;
-  cluster.run_for(2s);
-  cluster.get_process(0).is_paused = true;
-  cluster.run_for(5s);
-  cluster.get_process(1).is_paused = false;
-  cluster.run_for(1s);
-  EXPECT_GE(get_contact_age(), 6s);
-}
-
 }  // namespace
 }  // namespace hst::replication_test

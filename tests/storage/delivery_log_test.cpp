@@ -69,7 +69,8 @@ TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     EXPECT_LE(log->get_retained_size(), config.retention_size);
     EXPECT_THAT(disk.list_files(), testing::Contains(testing::EndsWith(".segment")).Times(5));
-    EXPECT_THAT(disk.list_files(), testing::AllOf(testing::SizeIs(6), testing::Contains("index")));
+    EXPECT_THAT(disk.list_files(), testing::AllOf(testing::SizeIs(7), testing::Contains("index"),
+                                                  testing::Contains(testing::StartsWith("expired-"))));
     EXPECT_EQ(find_delivery(1, incarnation, {.first = early_position}), kUnknownAnswer);
     EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100));
     EXPECT_EQ(find_delivery(3, incarnation, {.first = late_position}), kNothingAnswer);

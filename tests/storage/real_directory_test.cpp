@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "tests/storage/log_harness.h"
@@ -209,6 +210,22 @@ TEST_F(RealDirectoryTest, ArchiveKeepsExpiredRecordsAcrossDiskReplacement) {
   EXPECT_EQ(replay_text(directory).text, "");
   EXPECT_EQ(replay_text(other_directory).text, "abcdefghijklmnopqrstuvwxyz");
   EXPECT_THAT(replay_text(other_directory).damage, IsEmpty());
+}
+
+TEST_F(RealDirectoryTest, ReplacedDiskRepeatsNoNameThatWasMovedOutOfTheArchive) {
+  std::set<std::string> exported_names;
+  for (int disk_count = 0; disk_count < 2; ++disk_count) {
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      const DeliveryLog log(
+          directory, {.segment_size = 4096, .retention_size = 1, .archive_directory = other_directory});
+    }
+    ASSERT_FALSE(std::filesystem::is_empty(other_directory));
+    for (const auto& file : std::filesystem::directory_iterator(other_directory))
+      EXPECT_TRUE(exported_names.insert(file.path().filename()).second) << file.path();
+    std::filesystem::remove_all(directory);
+    std::filesystem::remove_all(other_directory);
+    std::this_thread::sleep_for(std::chrono::milliseconds{100});
+  }
 }
 
 TEST_F(RealDirectoryTest, ArchiveDirectoryThatWasMovedAwayIsCreatedAgain) {

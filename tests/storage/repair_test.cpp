@@ -502,6 +502,41 @@ TEST_F(RepairTest, EntriesStoredWhileTheClockWasBehindStayUntilAnotherHolderCall
   EXPECT_EQ(list_holders(), "");
 }
 
+TEST_F(RepairTest, CopyFromRepairDoesNotOverruleAHolderThatCallsEntriesRecent) {
+  constexpr std::chrono::days kRetentionAge{7};
+  for (auto& [name, node] : nodes) {
+    if (name != "a") node.disk.set_clock_offset(kRetentionAge + 24h);
+    node.config.retention_age = kRetentionAge;
+    restart_with_empty_disk(name);
+  }
+  for (const char* name : {"a", "b"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  run_for(5s);
+  ASSERT_EQ(list_holders(), "abc");
+  Node& node = nodes.at("a");
+  node.kill_process();
+  node.disk.set_clock_offset(kRetentionAge + 24h);
+  node.start_process();
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "abc");
+  EXPECT_EQ(recover_expired_index("b"), 0);
+}
+
+TEST_F(RepairTest, OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent) {
+  Node& node = nodes.at("a");
+  node.config.retention_age = 1s;
+  for (const bool is_full : {false, true}) {
+    node.kill_process();
+    node.advance_time(2s);
+    node.disk.set_full(is_full);
+    if (is_full) {
+      EXPECT_THROW(node.start_process(), Error);  // A MemoryDisk stays full.
+    } else {
+      node.start_process();
+    }
+    EXPECT_EQ(node.disk.find_inode(storage::get_segment_name(1)).has_value(), !is_full);
+  }
+}
+
 TEST_F(RepairTest, DeletedFirstSegmentsAreRestored) {
   Node& node = nodes.at("a");
   node.kill_process();

@@ -1,0 +1,15 @@
+# A clock step or a late seal hid an erased log
+
+**Found by** a model reviewing [the first fix](feed-last-seen.md), which still compared times.
+
+**Symptom.** With one node down and another's disk erased, `hst log` could exit with status 0 without a log that only those two had held. `hst log --name` did so on the erased disk until its first repair.
+
+**Cause.** The consumer asked whether the dead node had run after the disk was created. That needs clocks, a seal can be stored late, and even a true answer does not show that the node had passed its logs on.
+
+**Fix.** A disk asks each possible partner once for the logs that name its node, and stores them ahead of that partner's name. The consumer requires an unreachable node unless every partner has stored its name. A known log blocks by its own gaps.
+The list is a state item of a generation that never opens, so it shares the log's order and checkpoints, and the previous release ignores it. Recovery clears it with an empty, damaged or restored directory. A file of its own would have needed a second order of syncs.
+Finding the nodes that can select a given one ranks the candidates of every owner, so the ranking now builds its ring once and stops at the first best node.
+
+**Cost.** About 32 links, once for each disk; they close after a minute. A partner that is down gets a request every 4 s. A node that is down gives status 1 until both have run this release together, and after a drained partner's disk was erased, which the first fix had exempted without evidence. Above 17 nodes, a change of the directory can give a dead node a new partner, with the same result. A block-level snapshot of a disk still looks intact.
+
+**Tests.** `HistoryExchangeTest`, `CompletenessTest`, and `test_feed_waits_for_node_that_an_erased_disk_has_not_heard`.

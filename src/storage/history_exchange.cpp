@@ -1,0 +1,68 @@
+#include "storage/history_exchange.h"
+
+#include <algorithm>
+
+namespace hst::storage {
+namespace {
+
+// A partner that connects gets a request at once. The repetition finds one that has no use for a link.
+constexpr Duration kRequestInterval = std::chrono::seconds{4};
+
+}  // namespace
+
+void HistoryExchange::answer_request(const std::string& node_name) {
+  std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
+  discard_early_expiry(logs, storage_.get_expiry_time(), storage_.get_time());
+  HistoryReply reply;
+  for (const LogDescription& log : logs) {
+    const bool has_expired = log.end_index > 0 && log.expired_index >= log.end_index;
+    if (has_expired || std::ranges::count(log.holder_names, node_name) == 0) continue;
+    reply.logs.push_back({.log = log.log,
+                          .holder_names = log.holder_names,
+                          .expired_index = log.expired_index,
+                          .end_index = log.end_index});
+  }
+  send_message(host_, node_name, reply);
+}
+
+// The facts precede the confirmation in the log, so a crash cannot keep only the latter.
+void HistoryExchange::handle_reply(const std::string& node_name, const HistoryReply& reply) {
+  if (requests_.erase(node_name) == 0) return;
+  for (const LogItem& log : reply.logs) {
+    if (!storage_.get_catalog().has_log(log.log))
+      storage_.add_log_facts(log.log, log.holder_names, log.end_index, log.expired_index);
+  }
+  PeerHistory history = history_;
+  history.confirmed_names.push_back(node_name);
+  save_history(std::move(history));
+}
+
+void HistoryExchange::advance_time(TimePoint now) {
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  auto previous_requests = std::exchange(requests_, {});
+  for (const std::string& name : host_.list_partners()) {
+    if (std::ranges::count(history_.confirmed_names, name) > 0) continue;
+    const Incarnation process = host_.get_process(name);
+    const auto previous = previous_requests.find(name);
+    const bool is_due = previous == previous_requests.end() || previous->second.first != process ||
+                        now >= previous->second.second + kRequestInterval;
+    if (is_due) send_message(host_, name, HistoryRequest{});
+    requests_[name] = is_due ? std::pair(process, now) : previous->second;
+    deadline_ = std::min(deadline_, requests_[name].second + kRequestInterval);
+  }
+  save_history(history_);
+}
+
+void HistoryExchange::save_history(PeerHistory history) {
+  if (history.is_new_disk) {
+    history.pending_names.clear();
+    for (const auto& [name, request] : requests_) history.pending_names.push_back(name);
+    history.is_new_disk = !requests_.empty();
+  }
+  if (history == history_) return;
+  history_ = std::move(history);
+  storage_.save_peer_history(history_);
+}
+
+}  // namespace hst::storage

@@ -1,0 +1,33 @@
+// A new disk cannot tell whether it replaces one that held logs: docs/delivery-log.md, "New disks".
+#pragma once
+
+#include "storage/group_storage.h"
+#include "storage/repair_protocol.h"
+
+namespace hst::storage {
+
+// Asks each partner, once in the life of a disk, for the logs that name this node as a holder.
+class HistoryExchange {
+ public:
+  HistoryExchange(GroupStorage& storage, RepairHost& host, TimePoint now)
+      : storage_(storage), host_(host), history_(storage.get_catalog().get_peer_history()), deadline_(now) {}
+
+  void answer_request(const std::string& node_name);
+  void handle_reply(const std::string& node_name, const HistoryReply& reply);
+  // The partners may have changed, or a request may have been lost.
+  void handle_cluster_change(TimePoint now) { deadline_ = now; }
+  void advance_time(TimePoint now);
+  TimePoint get_next_deadline() const { return deadline_; }
+
+ private:
+  void save_history(PeerHistory history);
+
+  GroupStorage& storage_;
+  RepairHost& host_;
+  PeerHistory history_;  // It includes the changes that are not durable yet.
+  // By the name of each partner that has not answered: the receiver and the time of the last request.
+  std::map<std::string, std::pair<Incarnation, TimePoint>> requests_;
+  TimePoint deadline_;
+};
+
+}  // namespace hst::storage

@@ -1,0 +1,35 @@
+// A cursor in a log whose remaining entries have expired with its seal.
+#include "tests/feed/feed_harness.h"
+
+namespace hst {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ExpiredEndTest, BlocksOnlyIfARecordIsUnread) {
+  for (const bool has_unread_record : {false, true}) {
+    FeedHarness harness(/*has_replication=*/true);
+    harness.limit_retention();
+    const Incarnation log = harness.nodes.at("a").get_source().get_incarnation();
+    harness.commit_orders("a", "alice", "v", /*is_copied=*/false);
+    harness.start_consumer();
+    harness.run_for(1s);
+    const FeedCursor cursor = harness.reader->get_cursor();
+    if (has_unread_record) harness.commit_orders("a", "alice", "w", /*is_copied=*/false);
+    harness.commit_snapshot("a", /*is_copied=*/false);
+    harness.restart_node("a");
+    harness.nodes.at("a").group->save_end_position(log, harness.end_positions[log]);
+    for (int index = 0; index < 50; ++index) harness.commit_snapshot("a", /*is_copied=*/false);
+    const Incarnation empty_log = harness.nodes.at("a").get_source().get_incarnation();
+    harness.restart_node("a");
+    harness.nodes.at("a").group->save_end_position(empty_log, 0);
+    harness.start_consumer({.cursor = cursor});
+    harness.run_for(1s);
+    EXPECT_EQ(harness.reader->get_cursor().positions.at(log).is_complete, !has_unread_record);
+    EXPECT_EQ(harness.reader->is_caught_up(), !has_unread_record);
+    EXPECT_FALSE(harness.reader->get_status().has_skipped_records);
+  }
+}
+
+}  // namespace
+}  // namespace hst

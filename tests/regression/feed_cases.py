@@ -1,0 +1,32 @@
+"""The completeness of the feed, and its cursor file."""
+
+from .cluster import Cluster
+from .process import wait_until
+from .registry import register_case
+
+
+@register_case
+def test_feed_waits_for_node_that_an_erased_disk_has_not_heard(cluster: Cluster) -> None:
+    cluster.create_files(gateway_count=2)
+    names = ["admission-0", "gateway-0"]
+    cluster.start_nodes(names)
+    cluster.run_hst("ctl", "move", "alice", "gateway-0")  # It fails for gateway-1, but stores the override.
+    cluster.check_hst("connect", "--account", "alice", data=b"order")
+    cluster.stop_nodes(names)
+    cluster.erase_disk("gateway-0")
+    cluster.start_nodes(["gateway-0", "gateway-1"])
+    commands = [("log", "--raw", "--timeout", "3s"), ("log", "--raw", "--name", "gateway-0")]
+    for command in commands:
+        reader = cluster.run_hst(*command)
+        assert reader.wait_for_exit() == 1 and "admission-0" in reader.errors, f"{command}: {reader.errors}"
+    cluster.start_nodes(["admission-0"])
+    assert wait_until(lambda: cluster.run_hst(*commands[0]).output == b"order", interval=0.5)
+
+
+@register_case
+def test_first_run_creates_the_target_of_a_linked_cursor_file(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=1, replica_count=1)
+    cluster.check_hst("connect", "--account", "alice", data=b"order")
+    (cluster.directory / "link").symlink_to("cursor")
+    assert cluster.check_hst("log", "--raw", "--cursor-file", "link") == b"order"
+    assert cluster.check_hst("log", "--raw", "--cursor-file", "cursor") == b""

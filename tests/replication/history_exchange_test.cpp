@@ -1,0 +1,80 @@
+// What a new disk learns about the logs that its predecessor held.
+#include <gmock/gmock.h>
+
+#include "hst/delivery_log.h"
+#include "storage/log_source.h"
+#include "tests/replication/test_cluster.h"
+
+namespace hst::replication_test {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+std::vector<std::string> list_confirmed_names(TestCluster& cluster, std::size_t index) {
+  return cluster.get_log(index).get_source().get_peer_history().confirmed_names;
+}
+
+void replace_disk(TestCluster& cluster, std::size_t index) {
+  cluster.kill_node(index);
+  cluster.get_disk(index).erase_files();
+  cluster.restart_node(index);
+}
+
+TEST(HistoryExchangeTest, ConfirmationsOutlastARestartButNotTheDisk) {
+  TestCluster cluster({.node_count = 5});
+  cluster.run_for(1s);
+  cluster.kill_node(1);
+  cluster.restart_node(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "2", "3", "4"));
+  replace_disk(cluster, 0);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("2", "3", "4"));
+  cluster.restart_node(1);
+  cluster.run_for(10s);
+  EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "2", "3", "4"));
+}
+
+TEST(HistoryExchangeTest, ReplayOfANewDiskIsUncertainUntilItKnowsItsEarlierLogs) {
+  TestCluster cluster({});
+  const auto list_uncertain_ends = [&] {
+    return replay_delivery_log(cluster.get_disk(0), [](const auto&) {}).uncertain_ends;
+  };
+  cluster.kill_node(2);
+  cluster.restart_node(0);
+  cluster.run_for(5s);
+  const Incarnation log = cluster.get_process(0).incarnation;
+  cluster.kill_node(1);
+  replace_disk(cluster, 0);
+  cluster.restart_node(2);
+  cluster.run_for(10s);
+  EXPECT_THAT(list_uncertain_ends(), ElementsAre(HasSubstr("has not heard from 1")));
+
+  cluster.restart_node(1);
+  ASSERT_TRUE(cluster.run_until([&] { return list_confirmed_names(cluster, 0).size() == 2; }));
+  EXPECT_THAT(cluster.get_log(0).get_source().list_logs(),
+              Contains(testing::Field(&storage::LogDescription::log, log)));
+  EXPECT_THAT(list_uncertain_ends(), testing::Not(Contains(HasSubstr("has not heard"))));
+}
+
+TEST(HistoryExchangeTest, MembersKeepThePositionOfASeal) {
+  TestCluster cluster({});
+  cluster.run_for(5s);
+  const Incarnation log = cluster.get_process(0).incarnation;
+  cluster.get_log(0).append_record({ConnectionId{1}, Epoch{1}, StreamOffset{0}, StreamOffset{1}});
+  const std::uint64_t position = cluster.get_log(0).submit_batch();
+  for (const std::size_t index : {0, 1}) {
+    cluster.run_for(5s);
+    cluster.restart_node(index);
+  }
+  const std::vector<storage::LogDescription> logs = cluster.get_log(1).get_source().list_logs();
+  const auto description = std::ranges::find(logs, log, &storage::LogDescription::log);
+  ASSERT_NE(description, logs.end());
+  EXPECT_EQ(description->end_position, position);
+}
+
+}  // namespace
+}  // namespace hst::replication_test
