@@ -115,6 +115,27 @@ void AccountHost::replace_account() {
   activate_account(make_account(context_.application, name_, {.application_state = state}, state_version_));
 }
 
+void AccountHost::set_rollback_enabled(bool is_enabled) {
+  if (!is_enabled) return recorded_state_.reset();
+  if (recorded_state_) return;
+  recorded_state_ = std::make_unique<AccountAcquired>(AccountAcquired{epoch_, state_version_});
+  is_changed_ = needs_checkpoint_ = true;
+}
+
+bool AccountHost::try_roll_back() {
+  if (!recorded_state_) return false;
+  destroy_account();
+  const std::map<ConnectionId, SessionEntry> previous_sessions = std::exchange(sessions_, {});
+  change_.clear();
+  changes_size_ = 0;
+  restore_account(*recorded_state_);
+  for (auto& [connection, entry] : sessions_) {
+    if (const auto previous = previous_sessions.find(connection); previous != previous_sessions.end())
+      entry.return_deadline = previous->second.return_deadline;
+  }
+  return true;
+}
+
 void AccountHost::activate_account(std::unique_ptr<Account> account) {
   if (!account) throw_invalid_input("create_account() or restore_account() returned null");
   is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
@@ -221,6 +242,8 @@ void AccountHost::write_changes() {
   is_changed_ = needs_checkpoint_ = false;
   if (change_.empty()) return;
   context_.replicated_log->get_account_store().record_state(epoch_, {is_checkpoint, state_version_, change_});
+  if (recorded_state_ && is_checkpoint) *recorded_state_ = {epoch_, state_version_, change_};
+  if (recorded_state_ && !is_checkpoint) recorded_state_->changes.push_back(change_);
   change_.clear();
   if (change_.capacity() > kMinAccountChangesSize) change_.shrink_to_fit();
 }

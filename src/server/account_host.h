@@ -24,6 +24,12 @@ class AccountHost {
   // Deactivates the Account, and activates a new object with its state. Call record_changes() first. Throws
   // as restore_account() does.
   void replace_account();
+  // While it is enabled, this object keeps a copy of what it records, starting with a checkpoint at the next
+  // record_changes().
+  void set_rollback_enabled(bool is_enabled);
+  // Replaces the Account by one with the recorded state, without waiting for the log. Returns false if there
+  // is no copy. Throws as restore_account() does.
+  bool try_roll_back();
   void destroy_account();
   // Returns false if the session has been ended, or may have been removed from the list.
   bool add_session(const SessionHost& session);
@@ -67,6 +73,7 @@ class AccountHost {
   std::uint32_t state_version_ = 0;
   std::uint64_t sequence_number_ = 0;
   Bytes change_;
+  std::unique_ptr<AccountAcquired> recorded_state_;          // See set_rollback_enabled().
   std::vector<Account::OutcomeCallback> outcome_callbacks_;  // For the changes that are not recorded yet.
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;  // Since the checkpoint.

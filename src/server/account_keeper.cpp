@@ -351,6 +351,27 @@ bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
   return false;
 }
 
+// A closing session does not wait for a reload, so its handler would lack the account.
+void AccountKeeper::prepare_final_handler(SessionHost& session) {
+  const std::string& account = session.state.account;
+  session.account->set_rollback_enabled(
+      std::ranges::any_of(context_.sessions.find_hosts(account), [&](const SessionHost* other) {
+        return other != &session && other->is_activated() && !needs_account(*other);
+      }));
+  if (!try_record_changes(accounts_.find(account))) session.account = nullptr;
+}
+
+void AccountKeeper::discard_final_handler(SessionHost& session) {
+  try {
+    if (session.account->try_roll_back()) return;
+  } catch (...) {
+    log_error("cannot restore the account",
+              {{"account", session.state.account}, {"reason", describe_current_exception()}});
+  }
+  session.account = nullptr;
+  reload_account(session.state.account);
+}
+
 void AccountKeeper::reload_account(const std::string& account) {
   store_->abandon_account(account);
   remove_account(accounts_.find(account));

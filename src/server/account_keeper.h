@@ -55,7 +55,10 @@ class AccountKeeper {
   void handle_outcome(const SessionHost& session, HandoffOutcome outcome);
   void handle_close(const SessionHost& session);
 
-  void record_changes(const std::string& account) { try_record_changes(accounts_.find(account)); }
+  // Before a handler of a session that has ended, and after its exception. Both require `session.account`,
+  // and reset it if the account is reloaded.
+  void prepare_final_handler(SessionHost& session);
+  void discard_final_handler(SessionHost& session);
   // Discards the account's unrecorded changes, by taking it from the log again.
   void reload_account(const std::string& account);
   // For AccountHost.

@@ -104,11 +104,11 @@ void SessionRunner::end_session(SessionHost& host, bool was_frozen, const Sessio
 // As in a turn, an exception discards the handler's changes to the account, and only those.
 void SessionRunner::call_final_handler(SessionHost& host, const std::function<void()>& handler) try {
   if (!host.is_activated()) return;
-  if (host.account != nullptr) context_.accounts.record_changes(host.state.account);
+  if (host.account != nullptr) context_.accounts.prepare_final_handler(host);
   handler();
 } catch (...) {
   log_session_problem(context_, host, "session handler failed", describe_current_exception());
-  if (std::exchange(host.account, nullptr) != nullptr) context_.accounts.reload_account(host.state.account);
+  if (host.account != nullptr) context_.accounts.discard_final_handler(host);
 }
 
 std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {

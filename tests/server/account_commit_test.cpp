@@ -17,6 +17,21 @@ TEST_F(AccountCommitTest, ExceptionInDeactivationDiscardsItsChange) {
   expect_next_total(2);
 }
 
+TEST_F(AccountCommitTest, ExceptionInOneDeactivationOfAStopKeepsTheChangesOfTheOthers) {
+  for (int total = 1; total <= 4; ++total) place_order(log_on(account_), total);
+  int call_count = 0;
+  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
+    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount& account) {
+      account.spent += ++call_count == 2 ? 100 : 1000;
+      if (call_count == 2) throw std::runtime_error("internal detail");
+    };
+  }
+  get_gateway(0).server->close_connections();
+  run_until([&] { return get_gateway(0).server->get_shutdown_result().has_value(); });
+  stop_node(get_gateway(0));
+  expect_next_total(3005);
+}
+
 TEST_F(AccountCommitTest, StopCommitsTheDeactivationOfAPausedTerminal) {
   TestTerminal& terminal = log_on(account_);
   place_order(terminal, 1);
