@@ -58,6 +58,22 @@ void check_second_domain_remains(const std::vector<LogNode>& nodes,
                   *remaining_domains.begin()));
 }
 
+// A drained node stays a voter where no other node can replace it. One node alone is no cluster to preserve.
+void check_majority_remains(const std::vector<LogNode>& nodes, const std::vector<std::string>& drained_names,
+                            std::size_t replica_count) {
+  const std::size_t remaining_count = std::ranges::count_if(nodes, [&](const LogNode& node) {
+    return std::ranges::count(drained_names, node.name) == 0 && (!node.is_draining || node.keeps_logs);
+  });
+  const std::size_t member_count = std::min(replica_count, nodes.size());
+  if (remaining_count < 2 || 2 * remaining_count > member_count) return;
+  throw Error(
+      ErrorKind::kSystem,
+      fmt::format(
+          "only {} of the {} members of each log group would remain, which cannot commit without "
+          "the drained nodes; use --keep-logs if they will return, or drain and remove fewer nodes at a time",
+          remaining_count, member_count));
+}
+
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
@@ -87,8 +103,11 @@ int CtlSession::locate_account() {
 
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
-  if (!options_.keeps_logs && cluster_.settings.replica_count > 1)
-    check_second_domain_remains(list_log_nodes(controller_.get_directory().get_state()), nodes);
+  if (!options_.keeps_logs && cluster_.settings.replica_count > 1) {
+    const std::vector<LogNode> log_nodes = list_log_nodes(controller_.get_directory().get_state());
+    check_second_domain_remains(log_nodes, nodes);
+    check_majority_remains(log_nodes, nodes, cluster_.settings.replica_count);
+  }
   return finish_moves(run_operation([&](const Callback& callback) {
                         controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
                       }),

@@ -147,7 +147,7 @@ class PeerNetwork {
   // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
   virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }
   // The newest version of the store's messages and entries that the other server understands. It is known
-  // once a message has arrived on `link`.
+  // once a message has arrived on `link`. Zero if that server has announced that it has no ReplicatedStore.
   virtual std::uint32_t get_store_version(PeerLinkId /*link*/) const { return kStoreVersion; }
 
  protected:

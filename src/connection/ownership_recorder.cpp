@@ -74,7 +74,12 @@ void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
   if (!has_open_session()) return;
   if (cause == CloseCause::kHandedOff) return append_session_record({});
   // The log group decides the other cases, once it knows that no ownership follows.
-  if (cause == CloseCause::kHandedOffUnconfirmed || cause == CloseCause::kOutcomeUnknown) return;
+  if (cause == CloseCause::kHandedOffUnconfirmed || cause == CloseCause::kOutcomeUnknown) {
+    if (!has_client_closed_ || !handoff_target_ || reason_code == ReasonCode::kUnspecified) return;
+    // A snapshot has no field for the code, and earlier releases ignore what follows the target.
+    append_values(*handoff_target_, reason_code);
+    return record_client_close();
+  }
   const bool may_be_resumed =
       is_resumable_ && retention == EndRecord::Retention::kState && cause != CloseCause::kCompleted;
   append_session_record({.kind = may_be_resumed ? SessionRecord::Kind::kUpdate : SessionRecord::Kind::kEnd,
@@ -107,6 +112,7 @@ void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& 
 
 void OwnershipRecorder::record_client_close() {
   if (!handoff_target_) return;
+  has_client_closed_ = true;
   append_session_record(
       {.account = account_, .cause = CloseCause::kClosedByPeer, .handoff_target = *handoff_target_});
 }

@@ -55,6 +55,7 @@ class OwnershipRecorder {
   const bool is_resumable_;
   bool is_state_current_ = false;
   bool has_ended_session_ = false;
+  bool has_client_closed_ = false;         // During a handoff.
   std::unique_ptr<Bytes> handoff_target_;  // As in SessionRecord. Null outside a handoff.
   std::uint32_t checkpoint_version_ = 0;
   std::size_t checkpoint_size_ = 0;

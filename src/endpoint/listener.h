@@ -32,6 +32,7 @@ class Listener {
 
     std::optional<ResumeOfferMaker> offer_maker;
     std::optional<ResumeOffer> resume_offer;
+    Capabilities capabilities = kLocalCapabilities;
     HandshakeStream stream;
   };
   struct PendingHandshake {

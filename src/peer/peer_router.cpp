@@ -217,6 +217,8 @@ Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
 
 std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
   const PeerLink* peer_link = find_link(link);
+  if (peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kNoReplicatedStore))
+    return 0;
   return peer_link == nullptr ? 1 : peer_link->get_peer_capabilities().get_store_version();
 }
 

@@ -79,12 +79,19 @@ bool Candidate::has_every_commit() const {
 // Otherwise a node that returns after a long absence could revive a generation that all others have
 // forgotten. Half of the voters can be the old disks of one machine, which look intact.
 bool Candidate::may_be_obsolete() const {
-  if (std::ranges::count(integrities_, std::optional(CopyIntegrity::kPossiblyEvicted)) == 0) return false;
   const std::vector<Member>& members = group_.get_generation().members;
+  bool may_lack_tombstone = false;
   std::size_t intact_count = 0;
+  Supporters restarted_originals{};
   for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    const Incarnation original = members[slot].original;
+    may_lack_tombstone |= integrities_[slot] == CopyIntegrity::kPossiblyEvicted &&
+                          !context_.disk_witness.has_report_of(original);
     if (members[slot].is_voter && integrities_[slot] == CopyIntegrity::kIntact) ++intact_count;
+    if (voters_[slot] != original) restarted_originals[slot] = original;
   }
+  // An original forgets no entry, so one in each quorum would show the generation's end.
+  if (!may_lack_tombstone || !is_quorum(members, restarted_originals)) return false;
   return !has_every_commit() || 2 * intact_count <= count_voters(members);
 }
 

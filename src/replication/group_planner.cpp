@@ -69,13 +69,18 @@ std::vector<Member> plan_group(const storage::FailureDomains& domains,
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
                                                             std::vector<MemberOption> options) {
   const Member owner = options.front().member;
+  // With two failure domains, a group can have fewer voters than members.
+  const std::size_t min_voter_count =
+      std::min(domains.get_replica_count(), count_voters(plan_group(domains, options)));
   options.erase(options.begin());
   std::erase_if(options,
                 [](const MemberOption& option) { return option.suitability != Suitability::kServing; });
   if (options.empty()) return std::nullopt;
   std::vector<Member> members = plan_group(domains, options);
-  if (count_voters(members) < domains.get_replica_count() || can_domain_commit_alone(domains, members))
+  if (members.size() < domains.get_replica_count() || count_voters(members) < min_voter_count ||
+      can_domain_commit_alone(domains, members)) {
     return std::nullopt;
+  }
   members.insert(members.begin(), owner)->is_voter = false;
   return members;
 }

@@ -262,10 +262,18 @@ struct DiskReport {
   HST_WIRE_FIELDS(positions)
 };
 
+// It follows the first Heartbeat of a reconnection. The counts differ during a rolling change.
+struct ReplicaCountReport {
+  static constexpr std::uint8_t kType = 51;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::uint64_t replica_count = 0;
+  HST_WIRE_FIELDS(replica_count)
+};
+
 using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
                              Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
                              Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery,
-                             LocationQuery, LocationReply, DrainReport, DiskReport>;
+                             LocationQuery, LocationReply, DrainReport, DiskReport, ReplicaCountReport>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -12,6 +12,7 @@ PeerTable::PeerTable(const ReplicatedLogConfig& config, Incarnation incarnation,
       local_peer_(get_peer(config.node_name)) {
   local_peer_.incarnation_ = incarnation;
   local_peer_.store_version_ = PeerNetwork::kStoreVersion;
+  local_peer_.replica_count_ = config.replica_count;
 }
 
 void PeerTable::set_nodes(const std::vector<LogNode>& nodes) {
@@ -49,6 +50,10 @@ void PeerTable::handle_message(PeerLinkId link_id, const std::string& peer_name,
 
 void PeerTable::dispatch_message(Link& link, const Message& message) {
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) return handle_heartbeat(link, *heartbeat);
+  if (const auto* report = std::get_if<ReplicaCountReport>(&message)) {
+    link.peer.replica_count_ = report->replica_count;
+    return;
+  }
   listener_.handle_peer_message(link.peer, message);
   schedule_.request_update();
 }
@@ -66,6 +71,7 @@ bool PeerTable::accept_sender(Link& link) {
     }
     peer.previous_incarnation_ = std::exchange(peer.incarnation_, link.incarnation);
     peer.is_connected_ = false;
+    peer.replica_count_ = 0;
   }
   link.receive_time = peer.receive_time_ = schedule_.get_time();
   if (!was_responsive || !peer.is_connected_) schedule_.request_tick();
@@ -74,6 +80,10 @@ bool PeerTable::accept_sender(Link& link) {
     peer.is_connected_ = true;
     peer.store_version_ = network_->get_store_version(link.messages.get_id());
     peer.is_ping_unanswered_ = false;
+    // The peer closes a link that starts with another message.
+    if (!link.is_opened_locally) send_heartbeat(link.messages, /*is_ping=*/false);
+    if (peer.store_version_ >= ReplicaCountReport::kMinStoreVersion)
+      send_on_link(link.messages, ReplicaCountReport{local_peer_.replica_count_});
     listener_.handle_reconnection(peer);
   }
   return true;
@@ -133,7 +143,9 @@ void PeerTable::open_link(Peer& peer) {
   if (!std::exchange(peer.is_ping_unanswered_, true)) peer.ping_time_ = now;
   if (!peer.address_ || now < peer.next_open_time_) return;
   peer.next_open_time_ = now + Schedule::kTickInterval;
-  peer.link_ = &get_link(network_->open_link(peer.name_, *peer.address_), peer.name_).messages;
+  Link& link = get_link(network_->open_link(peer.name_, *peer.address_), peer.name_);
+  link.is_opened_locally = true;
+  peer.link_ = &link.messages;
   send_heartbeat(*peer.link_, /*is_ping=*/true);
 }
 

@@ -21,6 +21,8 @@ class Peer {
   Incarnation get_incarnation() const { return incarnation_; }
   // As in PeerNetwork, for that process. Zero until one has been heard.
   std::uint32_t get_store_version() const { return store_version_; }
+  // Zero if that process has not reported it.
+  std::size_t get_replica_count() const { return replica_count_; }
   const NodeHealth& get_health() const { return health_; }
   bool is_stopping() const { return health_.state == LogNodeState::kStopping; }
   TimePoint get_receive_time() const { return receive_time_; }
@@ -33,6 +35,7 @@ class Peer {
   Incarnation incarnation_;
   Incarnation previous_incarnation_;
   std::uint32_t store_version_ = 0;
+  std::size_t replica_count_ = 0;
   NodeHealth health_;
   MessageLink* link_ = nullptr;  // For sending.
   bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.
@@ -106,6 +109,14 @@ class PeerTable {
     return (peer.is_connected_ || &peer == &local_peer_) && is_responsive(peer) &&
            !peer.health_.is_disk_failed;
   }
+  // Such a peer does not make the further copies that this node requires.
+  bool has_lower_replica_count(const Peer& peer) const {
+    return peer.replica_count_ > 0 && peer.replica_count_ < local_peer_.replica_count_;
+  }
+  // Whether the node's running process keeps one copy of its log, and so joins no group.
+  bool is_unreplicated(const Peer& peer) const {
+    return peer.link_ && network_->get_store_version(peer.link_->get_id()) == 0;
+  }
   // Whether the node has another process than `process`.
   bool is_replaced(const Peer& peer, Incarnation process) const {
     return peer.incarnation_ != Incarnation{} && peer.incarnation_ != process;
@@ -120,6 +131,7 @@ class PeerTable {
     Peer& peer;
     TimePoint receive_time;
     Incarnation incarnation{};  // Zero until its first Heartbeat.
+    bool is_opened_locally = false;
     bool is_closed = false;
   };
 

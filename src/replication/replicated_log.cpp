@@ -87,6 +87,20 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     if (repairer) repairer->handle_cluster_change(context.schedule.get_time());
   }
 
+  // No peer can become a member before it restarts, and a rolling restart would wait for this node first.
+  void require_replicated_peer() {
+    const auto is_unreplicated = [&](const LogNode& node) {
+      return context.peers.is_unreplicated(context.peers.get_peer(node.name));
+    };
+    if (selector.get_candidates().empty() || !std::ranges::all_of(selector.get_candidates(), is_unreplicated))
+      return;
+    throw Error(
+        ErrorKind::kInvalidArgument,
+        fmt::format("replicated log: replica_count={}, but the other nodes run with replica_count=1, so this "
+                    "node could not commit. Restore that setting, or stop all nodes and then start them",
+                    context.config.replica_count));
+  }
+
   // A disk that syncs at once, or a change of role or generation, makes another update due.
   void run_updates() {
     if (!is_attached()) return;
@@ -145,9 +159,14 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
+    // A large snapshot takes long on every disk, and replacing the member would start the next one. This
+    // allows for 2 MB/s.
+    constexpr Duration kMaxSyncDelayPerByte = 500ns;
     const TimePoint now = context.schedule.get_time();
     const bool is_sync_hanging =
-        context.storage.get_statistics().current_sync_duration >= context.config.member_timeout;
+        context.storage.get_statistics().current_sync_duration >=
+        context.config.member_timeout +
+            kMaxSyncDelayPerByte * static_cast<Duration::rep>(context.sync_queue.get_next_sync_size());
     if (is_sync_hanging) hold_down_end_time_ = now + kSlowDiskHoldDownTime;
     context.peers.set_local_health(
         {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
@@ -420,6 +439,7 @@ std::uint64_t ReplicatedLog::submit_batch() {
 std::uint64_t ReplicatedLog::poll_committed_position() {
   implementation_->run_updates();
   const LogOwner& owner = implementation_->owner;
+  if (!owner.is_established()) implementation_->require_replicated_peer();
   if (!owner.get_failure()) return owner.get_committed_position();
   flush_changes();  // After a forced recovery, no other node knows that the seal is committed.
   throw Error(ErrorKind::kStorage, "replicated log: " + *owner.get_failure());

@@ -20,6 +20,16 @@ std::optional<Successor> find_possible_successor(const OwnershipRow& row) {
   return target;
 }
 
+// The code of a client's close follows the target of the handoff during which it arrived.
+ReasonCode decode_reason_code(const SessionRow& session) {
+  core::Reader reader(session.handoff_target);
+  Successor target;
+  ReasonCode code = ReasonCode::kUnspecified;
+  reader.read(target);
+  reader.read(code);
+  return reader.is_valid() ? code : ReasonCode::kUnspecified;
+}
+
 }  // namespace
 
 void SessionCloser::run_tick() {
@@ -107,8 +117,8 @@ void SessionCloser::end_session(HeldLog& log, const OwnershipKey& key, const Own
 }
 
 void SessionCloser::append_end(const OwnershipKey& key, const OwnershipRow& row) {
-  const SessionRecord end{SessionRecord::Kind::kEnd, row.session->account, row.end_offset,
-                          row.session->cause};
+  const SessionRecord end{SessionRecord::Kind::kEnd, row.session->account, row.end_offset, row.session->cause,
+                          decode_reason_code(*row.session)};
   owner_.append_own_record({key.connection, key.epoch, EndRecord{EndRecord::Retention::kEndOffset}}, 0);
   owner_.append_own_record({key.connection, key.epoch, end}, end.account.size());
 }

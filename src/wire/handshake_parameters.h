@@ -15,6 +15,7 @@ enum class Capability : std::uint32_t {
   kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
   kLossRate = 1 << 6,       // LossRateFrame.
   kStoreVersion3 = 1 << 7,
+  kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
 };
 
 struct Capabilities {

@@ -109,7 +109,7 @@ def test_timed_out_session_does_not_resume(cluster: Cluster) -> None:
     ), "resumed after kTimedOut"
 
 
-@register_expected_failure
+@register_case
 def test_rolling_restart_changes_replica_count(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, admission_count=2, replica_count=1)
     assert_rolling_restart_applies(cluster, replica_count=3)

@@ -1,5 +1,5 @@
 // A session ends exactly once, however long its log group has to wait for the answer that decides it.
-#include <set>
+#include <map>
 
 #include "connection/ownership_recorder.h"
 #include "group_fixture.h"
@@ -49,8 +49,9 @@ struct HandoffFixture : GroupFixture {
       for (const std::size_t second : target_members) cluster.set_link_cut(first, second, is_separated);
     }
   }
-  std::size_t count_session_ends() {
-    std::set<std::pair<Incarnation, std::uint64_t>> end_indexes;
+  // The reason code of each end.
+  std::vector<ReasonCode> list_session_ends() {
+    std::map<std::pair<Incarnation, std::uint64_t>, ReasonCode> ends;
     for (std::size_t node_index = 0; node_index < cluster.get_node_count(); ++node_index) {
       if (!cluster.get_process(node_index).log) continue;
       LogSource& log_source = cluster.get_log(node_index).get_source();
@@ -58,20 +59,22 @@ struct HandoffFixture : GroupFixture {
         for (std::uint64_t index = 0; index < log.get_committed_index(); ++index) {
           std::optional<storage::EntryRead> read = log_source.start_read(log.log, index);
           if (!read || !cluster.run_until([&] { return storage::is_read_finished(*read); })) continue;
-          if (has_session_end(read->get().at(0))) end_indexes.emplace(log.log, index);
+          if (const auto code = find_session_end(read->get().at(0))) ends[{log.log, index}] = *code;
         }
       }
     }
-    return end_indexes.size();
+    std::vector<ReasonCode> codes;
+    for (const auto& [index, code] : ends) codes.push_back(code);
+    return codes;
   }
-  static bool has_session_end(const storage::Entry& entry) {
+  static std::optional<ReasonCode> find_session_end(const storage::Entry& entry) {
     ByteView data = entry.kind == storage::kRecordsEntryKind ? ByteView(entry.data) : ByteView();
     while (const std::optional<storage::Record> record = storage::decode_record(data)) {
       const auto* details = std::get_if<OwnershipRecord>(&*record);
       const auto* session = details ? std::get_if<SessionRecord>(&details->details) : nullptr;
-      if (session && session->kind == SessionRecord::Kind::kEnd) return true;
+      if (session && session->kind == SessionRecord::Kind::kEnd) return session->reason_code;
     }
-    return false;
+    return std::nullopt;
   }
 
   std::size_t target = 1;
@@ -98,7 +101,7 @@ TEST_P(SessionCloserTest, SettlesASessionAfterTheTargetsRowsHaveExpired) {
   group.cluster.run_for(40s);
   group.set_groups_separated(false);
   group.cluster.run_for(40s);
-  EXPECT_EQ(group.count_session_ends(), is_activated ? 0U : 1U);
+  EXPECT_EQ(group.list_session_ends().size(), is_activated ? 0U : 1U);
   EXPECT_EQ(group.holds_table(group.members[1]), cause != CloseCause::kOwnerLost);
 }
 
@@ -112,13 +115,22 @@ TEST_P(SessionCloserTest, EndsASessionOnlyIfATargetWithoutSessionRecordsWasNever
   group.end_source(cause);
   group.cluster.restart_node(group.target);
   group.cluster.run_for(8s);
-  EXPECT_EQ(group.count_session_ends(), is_activated ? 0U : 1U);
+  EXPECT_EQ(group.list_session_ends().size(), is_activated ? 0U : 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, SessionCloserTest,
                          testing::Combine(testing::Values(CloseCause::kOwnerLost,
                                                           CloseCause::kHandedOffUnconfirmed),
                                           testing::Bool()));
+
+TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatClosedDuringAHandoff) {
+  HandoffFixture group;
+  group.source.record_client_close();
+  group.source.record_end(CloseCause::kOutcomeUnknown, ReasonCode::kShuttingDown);
+  group.commit_batch(0);
+  group.cluster.run_for(3s);
+  EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
+}
 
 TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEndsTheSession) {
   HandoffFixture group;
@@ -134,7 +146,7 @@ TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEnds
   for (const std::size_t index : {group.members[0], group.members[2]})
     cluster.get_log(index).force_recovery("0");
   cluster.run_for(10s);
-  EXPECT_EQ(group.count_session_ends(), 1U);
+  EXPECT_EQ(group.list_session_ends().size(), 1U);
   EXPECT_FALSE(group.holds_table(0));
 }
 
