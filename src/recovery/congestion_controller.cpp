@@ -13,6 +13,9 @@ using Seconds = std::chrono::duration<double>;
 constexpr std::uint32_t kMinWindow = 2 * kBaseDatagramSize;
 constexpr std::uint32_t kInitialWindow = 64 * kBaseDatagramSize;
 constexpr std::uint32_t kMaxWindow = 256 << 20;
+// Between distant servers, the initial window carries this many bytes per second. Every order and handoff of
+// a node waits for its log's links, and doubling the usual window would take seconds there.
+constexpr double kInitialInternalRate = 8e6;
 constexpr std::size_t kMinBurstSize = 16 * kBaseDatagramSize;
 constexpr double kMaxBurstSize = 60'000;
 // A sender that wakes up late may catch up by this much.
@@ -103,12 +106,15 @@ std::uint32_t CongestionController::get_measured_window() const {
 
 void CongestionController::handle_sent(TimePoint now, std::size_t size, std::size_t bytes_in_flight,
                                        TrafficKind kind, const RttEstimator& rtt) {
+  if (kind == TrafficKind::kInternal && !model_)
+    window_ =
+        std::max(kInitialWindow, clamp_window(kInitialInternalRate * Seconds{rtt.get_minimum()}.count()));
   // A sender that flow control stops just short of the window loads the path as much as one that fills it.
   if (bytes_in_flight >= window_ - window_ / 4) {
     if (!model_) {
       // An earlier epoch's window is near the capacity, so doubling it would overflow the queue.
-      model_ = std::make_unique<Model>(
-          Model{.is_starting = get_measured_window() == 0, .round = {.start_time = now}});
+      const bool is_starting = kind == TrafficKind::kInternal || get_measured_window() == 0;
+      model_ = std::make_unique<Model>(Model{.is_starting = is_starting, .round = {.start_time = now}});
       if (!model_->is_starting) model_->recovery_window = kMinMeasurableWindow;
     }
     model_->round.is_window_limited = true;

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <deque>
+#include <optional>
 
 #include "hst/endpoint_config.h"
 #include "replication/generation.h"
@@ -22,6 +23,8 @@ class FastQuorum {
   void handle_commit(std::uint64_t commit_index, const Supporters& supporters, TimePoint now);
   // When the member in `slot`, which got its last entries at `last_send_time`, needs the uncommitted ones.
   TimePoint get_send_time(std::size_t slot, TimePoint last_send_time) const;
+  // Zero before the first commit.
+  Duration get_shortest_commit_time() const { return shortest_commit_time_.value_or(0s); }
 
  private:
   struct UncommittedEntry {
@@ -34,6 +37,7 @@ class FastQuorum {
   std::deque<UncommittedEntry> uncommitted_;  // EndpointConfig::max_uncommitted_bytes bounds it.
   std::bitset<kMaxMemberCount> standby_slots_;
   Duration usual_commit_time_{};
+  std::optional<Duration> shortest_commit_time_;
 };
 
 }  // namespace hst::replication

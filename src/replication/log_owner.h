@@ -71,7 +71,7 @@ class LogOwner {
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
-  bool is_generation_complete(const Replica& replica) const;
+  bool is_generation_complete(const Replica& replica, const Leader& leader) const;
   void close_generation(Leader& leader, std::vector<Member> next_members);
   bool has_joined(const HeldLog& log, std::size_t slot) const;
 
