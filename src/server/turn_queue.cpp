@@ -5,8 +5,9 @@
 namespace hst::server {
 namespace {
 
-// Every other account's next reply waits for these bytes.
-constexpr std::size_t kMaxUncommittedSize = kTurnSize;
+// Every other account's next reply waits for these bytes. With a single turn, the account's input would stand
+// still during each commit, and the log during each turn.
+constexpr std::size_t kMaxUncommittedSize = 2 * kTurnSize;
 // Less than a disk block adds little to a commit, so ordinary orders need no accounting.
 constexpr std::size_t kMinRecordedInputSize = 4096;
 

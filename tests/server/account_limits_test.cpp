@@ -56,6 +56,19 @@ TEST_F(AccountLimitsTest, BulkInputLeavesRoomInTheLog) {
   EXPECT_LT(max_uncommitted_size, 2U << 20);
 }
 
+TEST_F(AccountLimitsTest, BulkInputContinuesWhileOneTurnCommits) {
+  is_replicated_ = true;
+  start_cluster(2);
+  run_until([&] { return get_admission().server->can_commit(); });
+  TestTerminal& terminal = log_on("bulk");
+  for (const TestNode& node : nodes_) node.disk->set_sync_delay([] { return 500ms; });
+  terminal.write_text(repeat_line(std::string((16 << 10) - 1, 'x'), 128));
+  run_for(400ms);
+  const ConnectionInfo info =
+      get_gateway_endpoint().get_info(get_gateway(0).get_session("bulk").get_id()).value();
+  EXPECT_GE(info.consumed_offset - info.acknowledged_offset, 1U << 20);
+}
+
 TEST_F(AccountLimitsTest, NonReadersFillOnlyTheirAccountsBuffers) {
   server_endpoint_config_.max_buffered_bytes = 16 << 20;
   settings_.max_account_buffered_bytes = 4 << 20;
