@@ -9,6 +9,10 @@ namespace {
 
 // Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
+// An overloaded node postpones the moves of a drain while this many, and this share of all, are in progress.
+// A move then takes that share of the drain's time, however little CPU time there is.
+constexpr std::size_t kMinWindowSize = 32;
+constexpr std::size_t kWindowsPerOperation = 16;
 
 MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_start_time) {
   return {.cause = cause,
@@ -82,6 +86,14 @@ SessionHost* MoveOperation::take_step() {
   return host;
 }
 
+// More moves would not finish sooner, and each of them would freeze its connection for longer.
+bool MoveOperation::should_postpone_step() const {
+  const MoveStep& step = steps_[next_step_index_];
+  return plan_->cause == MoveCause::kDrain && context_.get_time() < step.latest_time &&
+         results_->pending_count >= std::max(kMinWindowSize, steps_.size() / kWindowsPerOperation) &&
+         step.time != steps_[next_step_index_ - 1].time && context_.endpoint.get_queue_delay() > Duration{};
+}
+
 void MoveOperation::request_due_moves() {
   const auto record_result = [results = results_, plan = plan_](const SessionHost& host,
                                                                 const MoveResult& result) {
@@ -93,6 +105,9 @@ void MoveOperation::request_due_moves() {
     const TimePoint time = steps_[next_step_index_].time;
     if (time > now) return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
     if (step_count == HandoffScheduler::kMaxStartsPerIteration) return timer_.set_deadline(now);
+    const bool was_postponed = std::exchange(is_postponed_, should_postpone_step());
+    if (is_postponed_) return timer_.set_timeout(kMinBatchInterval);
+    if (was_postponed) burst_time_ = std::min(now, steps_[next_step_index_].latest_time);
     if (const SessionHost* host = take_step()) {
       ++results_->pending_count;
       scheduler_.request_move(*host, plan_, burst_time_.value_or(time), record_result);

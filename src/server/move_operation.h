@@ -39,13 +39,16 @@ class MoveOperation {
 
   // Returns null if the step's connection has ended.
   SessionHost* take_step();
+  bool should_postpone_step() const;
   void request_due_moves();
 
   const Context& context_;
   HandoffScheduler& scheduler_;
   std::vector<MoveStep> steps_;
   std::size_t next_step_index_ = 0;
-  std::optional<TimePoint> burst_time_;  // The moves of a burst count as requested at its start.
+  // The moves of a burst count as requested at its start, or when its last postponement ended.
+  std::optional<TimePoint> burst_time_;
+  bool is_postponed_ = false;
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
   Timer timer_{context_.timers, [this] { request_due_moves(); }};

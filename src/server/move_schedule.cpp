@@ -13,8 +13,12 @@ constexpr double kMaxScheduleSeconds = 1e9;
 // A connection trades normally while it waits for its move, whereas handoffs delay the orders of the others.
 // This rate takes a tenth of the source's core.
 constexpr double kMinDefaultRate = 1000;
+// That rate begins after this many moves, which take their source 3 ms.
+constexpr std::ptrdiff_t kInitialMoveCount = 64;
 // What is left of P5's 2 s after the six round trips of a handoff at 230 ms RTT and 30% loss.
 constexpr double kMaxDefaultSeconds = 0.6;
+// A drain has 10 s, of which the slowest handoff at 30% loss takes the other half.
+constexpr Duration kMaxPostponement = std::chrono::seconds{5};
 
 double get_interval_seconds(const MovePolicy& policy, double connection_count) {
   if (is_burst(policy)) return std::min(1 / kMinDefaultRate, kMaxDefaultSeconds / connection_count);
@@ -44,13 +48,16 @@ std::vector<MoveStep> make_move_schedule(const Context& context, const std::vect
   const double interval_seconds = get_interval_seconds(policy, static_cast<double>(hosts.size()));
   auto groups = group_by_account(hosts);
   std::ranges::shuffle(groups, context.random_generator);
+  const Duration max_postponement =
+      is_burst(policy) ? std::min(kMaxPostponement, policy.timeout / 2) : Duration{};
   std::vector<MoveStep> steps;
   for (const HandleGroup& group : groups) {
-    const double delay_seconds = static_cast<double>(steps.size()) * interval_seconds;
+    const std::ptrdiff_t paced_count = std::ssize(steps) - (is_burst(policy) ? kInitialMoveCount : 0);
+    const double delay_seconds = std::max(0.0, static_cast<double>(paced_count) * interval_seconds);
     const TimePoint time = context.get_time() + from_seconds(std::min(kMaxScheduleSeconds, delay_seconds));
-    for (const ConnectionHandle handle : group) steps.push_back({time, handle});
+    const TimePoint latest_time = time + max_postponement * std::ssize(steps) / std::ssize(hosts);
+    for (const ConnectionHandle handle : group) steps.push_back({time, latest_time, handle});
   }
-  std::ranges::sort(steps, {}, &MoveStep::time);
   return steps;
 }
 

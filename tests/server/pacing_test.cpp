@@ -53,6 +53,14 @@ TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
   run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
 }
 
+TEST_F(PacingTest, FirstMovesOfAnUnpacedDrainStartTogether) {
+  start_cluster(2);
+  for (int index = 0; index < 100; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  get_gateway(0).server->start_drain();
+  EXPECT_EQ(get_gateway(0).server->get_pending_move_count(), 64);
+}
+
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
   server_endpoint_config_.prepare_timeout = 10ms;
   start_cluster(2);
