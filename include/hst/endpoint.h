@@ -202,6 +202,9 @@ class Endpoint {
   Status freeze(ConnectionHandle handle, Epoch epoch, ByteView application_state);
   // Votes to abort. A frozen connection may still commit; HandoffFinished tells.
   Status cancel_handoff(ConnectionHandle handle);
+  // After a commit, the source closes once the target has confirmed it, even if the client has not. The
+  // target then tells the client. Returns kInvalidState without a commit.
+  Status waive_client_confirmation(ConnectionHandle handle);
   Status accept_handoff(ConnectionHandle handle);
   Status refuse_handoff(ConnectionHandle handle, const Reason& reason);
   // Opens the peer link to `target` unless it is open, so that the first handoff needs no handshake.

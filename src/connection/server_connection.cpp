@@ -497,6 +497,10 @@ Status ServerConnection::cancel_handoff() {
   return apply_input<Leaving>(std::mem_fn(&SourceHandoff::cancel));
 }
 
+Status ServerConnection::waive_client_confirmation() {
+  return apply_input<Leaving>(std::mem_fn(&SourceHandoff::waive_client_confirmation));
+}
+
 Status ServerConnection::accept_handoff() {
   if (std::holds_alternative<Resuming>(state_))
     return apply_input<Resuming>(

@@ -67,6 +67,7 @@ class ServerConnection final : public Connection {
   void start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address);
   Status freeze(Epoch epoch, ByteView application_state);
   Status cancel_handoff();
+  Status waive_client_confirmation();
   Status accept_handoff();
   Status refuse_handoff(const Reason& reason);
 

@@ -207,6 +207,10 @@ Status Endpoint::cancel_handoff(ConnectionHandle handle) {
   return implementation_->call_server(handle, &ServerConnection::cancel_handoff);
 }
 
+Status Endpoint::waive_client_confirmation(ConnectionHandle handle) {
+  return implementation_->call_server(handle, &ServerConnection::waive_client_confirmation);
+}
+
 Status Endpoint::accept_handoff(ConnectionHandle handle) {
   return implementation_->call_server(handle, &ServerConnection::accept_handoff);
 }

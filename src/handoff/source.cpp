@@ -122,12 +122,12 @@ void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
 }
 
 std::optional<CloseCause> SourceHandoff::get_release_cause() const {
-  if (get_state() != kReleased || !host_.get_votes().exit.is_confirmed() ||
-      target_confirmation_ == Confirmation::kAwaited) {
-    return std::nullopt;
-  }
-  return target_confirmation_ == Confirmation::kReceived ? CloseCause::kHandedOff
-                                                         : CloseCause::kHandedOffUnconfirmed;
+  if (get_state() != kReleased || target_confirmation_ == Confirmation::kAwaited) return std::nullopt;
+  const bool has_target_confirmed = target_confirmation_ == Confirmation::kReceived;
+  if (host_.get_votes().exit.is_confirmed())
+    return has_target_confirmed ? CloseCause::kHandedOff : CloseCause::kHandedOffUnconfirmed;
+  if (has_target_confirmed && is_client_confirmation_waived_) return CloseCause::kHandedOffUnconfirmed;
+  return std::nullopt;
 }
 
 bool SourceHandoff::apply_trigger(Trigger trigger, const Reason& reason) {

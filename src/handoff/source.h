@@ -25,6 +25,7 @@ class SourceHandoff {
   // These return whether they applied to the current state.
   bool freeze(ByteView application_state, bool requests_early_vote);
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
+  bool waive_client_confirmation() { return is_client_confirmation_waived_ = get_state() == kReleased; }
   // Requires is_frozen(). The target applies an EndRequestMessage if the handoff commits.
   bool does_target_record_sessions() const { return peer_->has_session_records(); }
   void send_to_target(const PeerMessage::Body& body) { peer_->send_message(LinkKind::kControl, body); }
@@ -71,6 +72,7 @@ class SourceHandoff {
   const SocketAddress client_address_;
   RepeatTimer prepare_timer_;
   bool is_client_involved_ = false;
+  bool is_client_confirmation_waived_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;
   EarlyVote early_vote_ = EarlyVote::kNotRequested;
   ReadyFrame consent_;

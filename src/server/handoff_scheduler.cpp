@@ -9,6 +9,9 @@ namespace hst::server {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds{100};
+// A client that has not confirmed a commit by then has probably ended or changed its address. Checks measure
+// this time, so that a pause of the node does not count.
+constexpr int kMaxConfirmationCheckCount = std::chrono::seconds{4} / kCheckInterval;
 // A node with a core of its own opens its links to 600 gateways in this time.
 constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
 constexpr Duration kMaxDistantLinkWait = std::chrono::seconds{3};  // The same at a server RTT of 60 ms.
@@ -248,6 +251,8 @@ void HandoffScheduler::check_request(SessionHost& host, Request& request) {
       return check_attempt(host, request);
     case Stage::kCommitted:
       if (is_expired(request)) run_callbacks(request.callbacks, host, Moved{request.target.name});
+      if (++request.committed_check_count == kMaxConfirmationCheckCount)
+        context_.endpoint.waive_client_confirmation(host.handle);
       return;
   }
 }

@@ -84,6 +84,7 @@ class HandoffScheduler {
     bool is_cancelled = false;
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;
+    int committed_check_count = 0;
     // Of the latest attempt.
     HandoffTarget target;
     bool is_target_avoided = false;

@@ -29,7 +29,7 @@ def test_audit_line_of_long_request_has_its_type(cluster: Cluster) -> None:
     assert "type=application" in require_value(lines, "no audit line")[0], lines[0]
 
 
-@register_expected_failure
+@register_case
 def test_move_ends_promptly_if_client_exits_at_cutover(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2)
     cluster.move_account("alice", "gateway-0")
