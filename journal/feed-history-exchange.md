@@ -10,6 +10,8 @@
 The list is a state item of a generation that never opens, so it shares the log's order and checkpoints, and the previous release ignores it. Recovery clears it with an empty, damaged or restored directory. A file of its own would have needed a second order of syncs.
 Finding the nodes that can select a given one ranks the candidates of every owner, so the ranking now builds its ring once and stops at the first best node.
 
-**Cost.** About 32 links, once for each disk; they close after a minute. A partner that is down gets a request every 4 s. A node that is down gives status 1 until both have run this release together, and after a drained partner's disk was erased, which the first fix had exempted without evidence. Above 17 nodes, a change of the directory can give a dead node a new partner, with the same result. A block-level snapshot of a disk still looks intact.
+We first required the answer from drained nodes too, which failed the audit's `silent_owner_drained_voters`: their disks may be erased. They are exempt again, but a new disk reports no drain until all partners have answered, so an erasure before the drain is not.
 
-**Tests.** `HistoryExchangeTest`, `CompletenessTest`, and `test_feed_waits_for_node_that_an_erased_disk_has_not_heard`.
+**Cost.** About 32 links, once for each disk; they close after a minute. A partner that is down gets a request every 4 s. A node that is down gives status 1 until both have run this release together. Above 17 nodes, a change of the directory can give a dead node a new partner, with the same result. A block-level snapshot of a disk still looks intact.
+
+**Tests.** `HistoryExchangeTest`, `CompletenessTest`, `WitnessTest`, and `test_feed_waits_for_node_that_an_erased_disk_has_not_heard`.

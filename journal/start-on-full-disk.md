@@ -4,10 +4,10 @@
 
 **Symptom.** Each start failed with an error that named the retention settings, but lowering them removed no segment.
 
-**Cause.** Expiry by age waits for the other holders' consent, and expiry by size for a compaction. Both need a running log, which needs a new segment.
+**Cause.** Expiry by age waits for the other holders' consent, and expiry by size for a compaction. The open generation of an idle or sealed log also holds the first segment until it is written again. All three need a running log, which needs a new segment.
 
-**Fix.** A start without room for its first two segments removes due segments at once, up to three times `log_segment_size`. The remainder expires in the usual way.
+**Fix.** A start without room for its first two segments removes due segments at once, up to three times `log_segment_size` and room to write the open generations again. It passes those of open generations: removing one would lose a synced copy if the start failed again. Recovery accepts a gap before the expiry mark, and the segments before it expire as soon as their generations are written again.
 
-**Cost.** Those segments go without a check by another clock, and ahead of older entries that repair has stored later. The other holders keep their copies, but no longer repair them.
+**Cost.** Those segments go without a check by another clock, and ahead of older entries that repair has stored later. The other holders keep their copies, but no longer repair them. Until the gap closes, replay and earlier releases report it as damage.
 
-**Test.** `test_lower_retention_frees_space_before_first_write`. It now fills a file system instead of limiting the file size, under which no start can succeed, and requires that the node runs.
+**Tests.** `RepairTest.OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent`, `StartOnAFullDiskFreesTheSegmentsBehindAnOpenGeneration` and `test_lower_retention_frees_space_before_first_write`. The last now fills a file system instead of limiting the file size, under which no start can succeed, and requires that the node runs.

@@ -9,7 +9,6 @@
 #include "hst/error.h"
 #include "hst/events.h"
 #include "replication/account_service.h"
-#include "replication/contact_witness.h"
 #include "replication/departure.h"
 #include "replication/drain_witness.h"
 #include "replication/history_scanner.h"
@@ -112,7 +111,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       if (is_tick) {
         context.peers.close_unused_links();
         publish_health();
-        contact_witness.observe_peers(context.peers, schedule);
         drain_witness.observe_peers(context.peers);
         serve_rewrite_requests();
         check_copies();
@@ -130,16 +128,17 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     sessions.advance_scans();
     repairer->advance_time(schedule.get_time());
     schedule.request_update_at(repairer->get_next_deadline());
+    // The drain of a new disk proves nothing about its predecessor, and does not refute an earlier report.
     drain_reporter.report_drain(
         context.peers,
-        repair_adapter.get_membership(context.config.node_name) == storage::Membership::kDraining,
+        !repairer->is_new_disk() &&
+            repair_adapter.get_membership(context.config.node_name) == storage::Membership::kDraining,
         [this] { return is_drained(); });
   }
 
   Context context;
   DrainReporter drain_reporter;
   DrainWitness drain_witness;
-  ContactWitness contact_witness;
   LogRegistry registry{context};
   LogLocator locator{context, registry};
   HistoryScanner history{context};
@@ -240,10 +239,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
 
   std::vector<std::string> list_draining_peers() const override {
     return drain_witness.list_draining_peers();
-  }
-
-  std::vector<storage::PeerContact> list_peer_contacts() const override {
-    return contact_witness.list_contacts(context.schedule);
   }
 
   storage::IndexRange get_committed_range(Incarnation id) const override {

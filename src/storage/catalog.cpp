@@ -61,11 +61,13 @@ void Catalog::add_log_facts(const LogItem& item) {
 void Catalog::remove_missing_segments(std::span<const std::uint64_t> segment_numbers) {
   const std::lock_guard lock(mutex_);
   if (segment_numbers.empty()) return;
-  remove_segments(
-      [&](std::uint64_t number) { return number < segment_numbers.front() && number <= max_expired_number_; },
-      /*is_expiry=*/true);
-  remove_segments([&](std::uint64_t number) { return !std::ranges::binary_search(segment_numbers, number); },
-                  /*is_expiry=*/false);
+  const auto is_missing = [&](std::uint64_t number) {
+    return !std::ranges::binary_search(segment_numbers, number);
+  };
+  const std::uint64_t max_number = max_expired_number_.value_or(segment_numbers.front() - 1);
+  remove_segments([&](std::uint64_t number) { return number <= max_number && is_missing(number); },
+                  /*is_expiry=*/true);
+  remove_segments(is_missing, /*is_expiry=*/false);
   expired_segment_number_ = segment_numbers.front() - 1;
 }
 
@@ -167,6 +169,16 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number, bool requires_cons
   partly_expired_segment_numbers_.erase(number);
   remove_segments([&](std::uint64_t other) { return other <= number; }, /*is_expiry=*/true);
   return expiry;
+}
+
+bool Catalog::expire_unneeded_segment(std::uint64_t number) {
+  if (!list_segment_extents(number).open.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  if (!generations_.empty() && number >= checkpoint_segment_number_) return false;
+  const auto is_expired = [&](std::uint64_t other) { return other == number; };
+  for (auto& [id, extents] : recently_closed_extents_) extents.erase_segments(is_expired);
+  remove_segments(is_expired, /*is_expiry=*/true);
+  return true;
 }
 
 void Catalog::set_consent_index(Incarnation log, std::uint64_t index) {
@@ -404,7 +416,7 @@ void Catalog::add_unreplicated_batches(const SegmentHeader& segment, const Batch
   const bool is_start_of_directory = logs_.empty() && first_batch.offset == segment.get_first_batch_offset();
   Log& log = get_log(segment.incarnation);
   log.facts.is_own = true;
-  const bool has_prefix_expired = segment.number - 1 <= max_expired_number_;
+  const bool has_prefix_expired = segment.number - 1 <= max_expired_number_.value_or(UINT64_MAX);
   if (is_start_of_directory && has_prefix_expired) log.facts.expired_index = first_batch.header.position;
   // The predecessor's end also tells a consumer that it is complete after retention has removed it.
   if (first_batch.header.kind == BatchKind::kIncarnationStart && is_start_of_directory) {

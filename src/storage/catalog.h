@@ -82,6 +82,8 @@ class Catalog {
   // Forgets the oldest segment, unless an open generation needs it. With `requires_consent`, it also keeps
   // one that has closed entries beyond the consent index of their log.
   Expiry expire_segment(std::uint64_t number, bool requires_consent);
+  // Forgets any segment that neither an open generation nor recovery needs. Returns whether it has.
+  bool expire_unneeded_segment(std::uint64_t number);
   // By the other holders' clocks, the entries of `log` before `index` may expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index);
   // The first entry of `log` that is stored in a segment after `number`, or UINT64_MAX.
@@ -188,7 +190,7 @@ class Catalog {
   std::map<Incarnation, ExtentMap> recently_closed_extents_;  // Since the last checkpoint.
   std::set<std::uint64_t> damaged_segment_numbers_;           // This process has discarded entries of them.
   std::set<std::uint64_t> partly_expired_segment_numbers_;
-  std::uint64_t max_expired_number_ = UINT64_MAX;
+  std::optional<std::uint64_t> max_expired_number_;
   std::uint64_t checkpoint_segment_number_ = 0;
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.

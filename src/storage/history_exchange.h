@@ -17,6 +17,7 @@ class HistoryExchange {
   // The partners may have changed, or a request may have been lost.
   void handle_cluster_change(TimePoint now) { deadline_ = now; }
   void advance_time(TimePoint now);
+  bool is_new_disk() const { return history_.is_new_disk; }
   TimePoint get_next_deadline() const { return deadline_; }
 
  private:

@@ -54,6 +54,12 @@ std::size_t count_recent_segments(LogFileSystem& file_system, const DeliveryLogC
   return count;
 }
 
+// Retention::free_space() leaves the segments of open generations before a gap, which is no damage.
+std::size_t count_overdue_segments(SegmentNumbers numbers, const ExpiryMark& mark) {
+  const auto next = std::ranges::lower_bound(numbers, mark.segment_number);
+  return next == numbers.end() ? 0 : static_cast<std::size_t>(next - numbers.begin());
+}
+
 // The first batch of the next segment tells what an old segment holds: by its checkpoint or by its position.
 // Returns false if it does not.
 bool catalog_unread_segment(LogFileSystem& file_system, std::uint64_t number, Catalog& catalog) {
@@ -186,9 +192,10 @@ void read_open_generations(LogFileSystem& file_system, Catalog& catalog, Recover
 
 RecoveredLog recover_log(LogFileSystem& file_system, const DeliveryLogConfig& config, Catalog& catalog) {
   const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-  if (const std::optional<ExpiryMark> mark = find_expiry_mark(file_system))
-    catalog.set_max_expired_number(mark->segment_number);
-  const std::size_t old_count = numbers.size() - count_recent_segments(file_system, config, numbers);
+  const std::optional<ExpiryMark> mark = find_expiry_mark(file_system);
+  if (mark) catalog.set_max_expired_number(mark->segment_number);
+  const std::size_t old_count = std::max(numbers.size() - count_recent_segments(file_system, config, numbers),
+                                         mark ? count_overdue_segments(numbers, *mark) : 0);
   RecoveredLog recovered{
       .segments = catalog_old_segments(file_system, SegmentNumbers(numbers).first(old_count), catalog),
       .last_unread_number = old_count == 0 ? 0 : numbers[old_count - 1]};

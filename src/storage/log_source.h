@@ -12,13 +12,6 @@
 namespace hst {
 namespace storage {
 
-// The node `name` was running `age` ago, or later.
-struct PeerContact {
-  std::string name;
-  Duration age{};
-  HST_WIRE_FIELDS(name, age)
-};
-
 // The committed entries that replication has in memory. The feed reads them without waiting for the disk.
 class EntryCache {
  public:
@@ -29,7 +22,6 @@ class EntryCache {
   virtual MemberStatus get_member_status(Incarnation /*log*/) const { return {}; }
   // The nodes that have a drain mark, and have told this process since then that they drain or stop.
   virtual std::vector<std::string> list_draining_peers() const { return {}; }
-  virtual std::vector<PeerContact> list_peer_contacts() const { return {}; }
 
  protected:
   ~EntryCache() = default;

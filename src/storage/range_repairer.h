@@ -29,6 +29,8 @@ class RangeRepairer {
   std::vector<Incarnation> list_under_replicated_logs() const;
   // For each holder's process whose copies that function counts, one of the logs that it has confirmed.
   std::map<std::pair<std::string, Incarnation>, Incarnation> list_confirmations() const;
+  // Whether a partner has not told this disk yet about the logs of its predecessor.
+  bool is_new_disk() const { return history_exchange_.is_new_disk(); }
   // How many copies of this node's closed entries the serving holders lack.
   std::uint64_t count_missing_copies() const;
 

@@ -84,7 +84,7 @@ class Replay {
       summary_.warnings.emplace_back(error.what());  // As on some read-only file systems.
     }
     Catalog& catalog = replayer_.add_directory(file_system);
-    catalog.set_max_expired_number(max_expired_number);
+    if (expiry_mark) catalog.set_max_expired_number(max_expired_number);
     bool is_first_batch = true;
     LogSummary log =
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {

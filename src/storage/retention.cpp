@@ -23,15 +23,12 @@ Retention::Retention(LogFileSystem& file_system, Catalog& catalog, const Deliver
       first_number_(first_number),
       expiry_order_(file_system, catalog),
       listing_time_(file_system.get_time()) {
-  const std::optional<ExpiryMark> stored_mark = find_expiry_mark(file_system);
+  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+  std::optional<ExpiryMark> stored_mark = find_expiry_mark(file_system);
+  if (stored_mark && stored_mark->segment_number >= first_number) stored_mark.reset();  // Of another history.
   remove_expiry_marks(file_system, stored_mark);
-  if (stored_mark) {
-    mark_ = *stored_mark;
-  } else {
-    const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-    mark_ = {numbers.empty() ? 0 : numbers.front() - 1};
-    store_expiry_mark(file_system, mark_, mark_);
-  }
+  mark_ = stored_mark.value_or(ExpiryMark{numbers.empty() ? 0 : numbers.front() - 1});
+  if (!stored_mark) store_expiry_mark(file_system, mark_, mark_);
   expiry_time_ = mark_.due_time;
 }
 
@@ -90,7 +87,7 @@ bool Retention::exceeds_max_size() const {
   return retained_size - std::min(retained_size, exempt_size) > max_size_;
 }
 
-Retention::Result Retention::expire_segments(std::uint64_t urgent_size) {
+Retention::Result Retention::expire_segments() {
   const auto lock = lock_segments();
   if (max_age_ != Duration::max()) {
     const auto recent =
@@ -98,10 +95,9 @@ Retention::Result Retention::expire_segments(std::uint64_t urgent_size) {
     last_aged_number_ = recent == segments_.begin() ? 0 : std::prev(recent)->number;
   }
   Result result;
-  const bool is_urgent = urgent_size > 0;
-  const bool is_coordinated = is_replicated_ && !is_urgent;
-  for (; (!is_urgent || urgent_size > 0) && is_oldest_segment_due(); segments_.pop_front()) {
+  for (; is_oldest_segment_due(); segments_.pop_front()) {
     const SegmentSummary& segment = segments_.front();
+    const bool is_coordinated = is_replicated_ && !is_overdue(segment);
     const bool is_due_by_size = has_excess_segments();
     if (is_coordinated && is_due_by_size) {
       expire_older_entries(result);
@@ -118,18 +114,46 @@ Retention::Result Retention::expire_segments(std::uint64_t urgent_size) {
       result.blocked_segment_number = segment.number;
       break;
     }
-    const ExpiryMark previous_mark = std::exchange(mark_, {find_last_expired_number(), expiry_time_});
-    store_expiry_mark(file_system_, mark_, previous_mark);
-    // Each removal is durable before the next, so that a power loss leaves no gap.
-    if (const std::string name = get_segment_name(segment.number); file_system_.find_inode(name))
-      file_system_.expire_file(name);
-    file_system_.sync_directory();
-    finished_size_ -= segment.size;
-    removed_commit_time_ = segment.last_write_time;
+    remove_segment(segment, find_last_expired_number());
     result.expired_segments.push_back(segment);
-    urgent_size -= std::min(urgent_size, segment.size);
   }
   return result;
+}
+
+std::vector<SegmentSummary> Retention::free_space(std::uint64_t size) {
+  const auto lock = lock_segments();
+  std::vector<SegmentSummary> expired_segments;
+  for (auto segment = segments_.begin();
+       size > 0 && segment != segments_.end() && (exceeds_max_size() || is_too_old(*segment));) {
+    if (!catalog_.expire_unneeded_segment(segment->number)) {
+      size += (segment++)->size;  // Its entries must be written again.
+      continue;
+    }
+    if (is_too_old(*segment))
+      expiry_time_ = std::max(expiry_time_.load(), segment->last_write_time + max_age_);
+    remove_segment(*segment, segment->number);
+    size -= std::min(size, segment->size);
+    expired_segments.push_back(*segment);
+    segment = segments_.erase(segment);
+  }
+  return expired_segments;
+}
+
+// free_space() has removed a later segment.
+bool Retention::is_overdue(const SegmentSummary& segment) const {
+  return is_replicated_ && segment.number < mark_.segment_number;
+}
+
+void Retention::remove_segment(const SegmentSummary& segment, std::uint64_t last_expired_number) {
+  const ExpiryMark previous_mark =
+      std::exchange(mark_, {std::max(mark_.segment_number, last_expired_number), expiry_time_});
+  store_expiry_mark(file_system_, mark_, previous_mark);
+  // Each removal is durable before the next, so that a power loss leaves no gap beyond the mark.
+  if (const std::string name = get_segment_name(segment.number); file_system_.find_inode(name))
+    file_system_.expire_file(name);
+  file_system_.sync_directory();
+  finished_size_ -= segment.size;
+  removed_commit_time_ = segment.last_write_time;
 }
 
 // For the expiry of the oldest segment. The numbers between two incarnations belong to unused spares. Unlike
@@ -209,7 +233,7 @@ bool Retention::is_too_old(const SegmentSummary& segment) const {
 
 bool Retention::is_oldest_segment_due() {
   if (segments_.empty()) return false;
-  if (exceeds_max_size()) return true;
+  if (exceeds_max_size() || is_overdue(segments_.front())) return true;
   if (is_replicated_ && is_too_old(segments_.front())) raise_oldest_write_time();
   return is_too_old(segments_.front());
 }

@@ -49,9 +49,10 @@ class Retention {
     std::vector<LogItem> expired_prefixes;
     std::vector<SegmentSummary> shrinkable_segments;
   };
-  // With `urgent_size`, it frees only that much, and a segment that is due waits for neither the other
-  // holders' consent nor the expiry of older entries in later segments. Both need a running log.
-  Result expire_segments(std::uint64_t urgent_size = 0);
+  Result expire_segments();
+  // For a replicated log that cannot start. Removes due segments of about `size`, without the steps that need
+  // a running log: it asks no other holder, reorders nothing, and passes the segments of open generations.
+  std::vector<SegmentSummary> free_space(std::uint64_t size);
   // Makes the catalog forget the segments whose files were deleted, so that repair restores their entries.
   // Returns the open generations that must be written again. It lists the directory only every few seconds.
   std::vector<GenerationId> discard_deleted_segments();
@@ -63,6 +64,8 @@ class Retention {
   bool is_too_old(const SegmentSummary& segment) const;
   bool is_oldest_segment_due();
   std::uint64_t find_last_expired_number() const;
+  void remove_segment(const SegmentSummary& segment, std::uint64_t last_expired_number);
+  bool is_overdue(const SegmentSummary& segment) const;
   void expire_older_entries(Result& result);
 
   LogFileSystem& file_system_;

@@ -6,10 +6,10 @@ import time
 
 from .cluster import Cluster
 from .process import require_value, wait_until
-from .registry import register_expected_failure
+from .registry import register_case
 
 
-@register_expected_failure
+@register_case
 def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> None:
     cluster.create_files(gateway_count=2, log_segment_size="64KiB")
     directory = cluster.get_log_directory("gateway-0")
@@ -32,5 +32,5 @@ def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> Non
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
     node = cluster.start_node("gateway-0")
-    wait_until(lambda: node.has_exited() or cluster.fetch_page("gateway-0", "/metrics"))
-    assert not node.has_exited() and not first_segment.exists(), node.errors
+    wait_until(lambda: node.has_exited() or not first_segment.exists())
+    assert not first_segment.exists() and wait_until(lambda: cluster.is_ready("gateway-0")), node.errors

@@ -537,6 +537,35 @@ TEST_F(RepairTest, OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent) {
   }
 }
 
+TEST_F(RepairTest, StartOnAFullDiskFreesTheSegmentsBehindAnOpenGeneration) {
+  Node node(*this, "f");
+  node.restart_storage();
+  node.group->open_generation({kOtherLog, 1}, 0, {"f"});
+  node.append_each_byte({kOtherLog, 1}, 0, "open");
+  node.write_closed_generation({kLog, 1}, 0, std::string(50, 'x'));
+  const Incarnation process = node.group->get_incarnation();
+  node.kill_process();
+  node.advance_time(2s);
+  node.config.retention_age = 1s;
+  node.disk.set_full(true);
+  EXPECT_THROW(node.restart_storage(), Error);  // A MemoryDisk stays full.
+  EXPECT_TRUE(node.disk.find_inode(storage::get_segment_name(1)));
+  EXPECT_FALSE(node.disk.find_inode(storage::get_segment_name(3)));
+
+  node.disk.set_full(false);
+  node.config.retention_age = Duration::max();
+  node.restart_storage();
+  EXPECT_THAT(node.group->get_recovery_warnings(), testing::IsEmpty());
+  EXPECT_TRUE(node.group->get_disk_history().is_intact_since(process));
+  EXPECT_EQ(get_text(node.group->take_recovered_generations().at(0).entries), "open");
+  EXPECT_GT(node.get_source().list_logs().back().expired_index, 10);
+  ASSERT_EQ(node.group->poll_rewrite_request(), (storage::GenerationId{kOtherLog, 1}));
+  node.append_each_byte({kOtherLog, 1}, 0, "open");
+  node.advance_time(2s);
+  EXPECT_THAT(replay_text(node.disk).damage, testing::IsEmpty());
+  EXPECT_FALSE(node.disk.find_inode(storage::get_segment_name(1)));
+}
+
 TEST_F(RepairTest, DeletedFirstSegmentsAreRestored) {
   Node& node = nodes.at("a");
   node.kill_process();
