@@ -10,6 +10,7 @@ add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --
 add_test(NAME simulator_machine_seeds COMMAND hst_sim --suite machines --seeds 1-500)
 add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)
 add_test(NAME simulator_account_seeds COMMAND hst_sim --suite accounts --seeds 1-500)
+add_test(NAME simulator_lifecycle_seeds COMMAND hst_sim --suite lifecycle --seeds 1-4)
 
 # Each sweep uses every core, which would starve the tests that have timeouts.
 get_property(seed_tests DIRECTORY PROPERTY TESTS)

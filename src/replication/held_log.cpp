@@ -271,11 +271,11 @@ void HeldLog::update_next_members() {
   next_members_.reset();
   if (is_movable() && get_group().get_local_slot())
     next_members_ = select_orphan_members(context_, get_group());
-  // A leader that is leaving may know of no node that could join. Any other decides alone, because views
-  // differ.
+  // A leader that is leaving may know of no node that could join, and one with a lower replica_count selects
+  // too few. Any other decides alone, because views differ.
   const Follower* follower = consensus_->find_follower();
   Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr;
-  if (leader && is_leaving(context_, *leader)) {
+  if (leader && (is_leaving(context_, *leader) || context_.peers.has_lower_replica_count(*leader))) {
     context_.peers.send_message(*leader,
                                 Proposal{get_replica().get_header(), encode_command(make_close_command())});
   }

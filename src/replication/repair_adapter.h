@@ -14,6 +14,9 @@ class RepairAdapter final : public storage::RepairHost {
   storage::Membership get_membership(const std::string& node_name) const override;
   Incarnation get_process(const std::string& node_name) const override;
   const storage::FailureDomains& get_failure_domains() const override { return context_.domains; }
+  bool has_lower_replica_count(const std::string& node_name) const override {
+    return context_.peers.has_lower_replica_count(context_.peers.get_peer(node_name));
+  }
   std::vector<std::string> list_serving_nodes() const override;
   std::vector<std::string> list_partners() const override { return selector_.get_partner_names(); }
 

@@ -366,6 +366,8 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
     const auto reply = peer.logs.find(log.log);
     if (!peer.silence_start && reply != peer.logs.end()) {
       holders.push_back(make_holder(name, reply->second));
+      // It must not count as the sender of copies that only this node requires.
+      if (host_.has_lower_replica_count(name)) holders.back().closed_indexes.clear();
       const auto ages = peer.ages.find(log.log);
       holders.back().ages = ages == peer.ages.end() ? EntryAges{} : ages->second;
     } else if (host_.get_membership(name) == Membership::kServing &&

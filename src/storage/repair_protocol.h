@@ -18,6 +18,8 @@ class RepairHost {
   // The process that sends that node's messages. Zero while none is connected, or if its disk has failed.
   virtual Incarnation get_process(const std::string& node_name) const = 0;
   virtual const FailureDomains& get_failure_domains() const = 0;
+  // Whether that node is known to require fewer copies than this one, as during a rolling change.
+  virtual bool has_lower_replica_count(const std::string& /*node_name*/) const { return false; }
   // The other serving nodes that may become holders, in order of preference.
   virtual std::vector<std::string> list_serving_nodes() const = 0;
   // The nodes that this one may select as members of its log group, and those that may select it.

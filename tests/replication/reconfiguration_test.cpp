@@ -7,6 +7,26 @@
 namespace hst::replication_test {
 namespace {
 
+TEST(ReconfigurationTest, RollingRestartChangesReplicaCount) {
+  for (const auto& [old_count, new_count] : {std::pair{5U, 3U}, {3U, 5U}, {3U, 2U}, {2U, 3U}}) {
+    for (const bool is_reversed : {false, true}) {
+      SCOPED_TRACE(testing::Message() << old_count << " to " << new_count << ", is_reversed=" << is_reversed);
+      GroupFixture group({.node_count = 5, .replica_count = old_count});
+      group.cluster.set_replica_count(new_count);
+      for (std::size_t step = 0; step < 5; ++step) {
+        const std::size_t index = is_reversed ? 4 - step : step;
+        group.workload.open_connection(index);
+        group.cluster.run_for(100ms);
+        ASSERT_TRUE(group.stop_node(index, 5s));
+        group.cluster.restart_node(index);
+        group.cluster.run_for(2s);
+        ASSERT_TRUE(group.wait_for_full_replication()) << group.cluster.describe_statuses();
+      }
+      EXPECT_EQ(group.cluster.list_members(0).size(), new_count);
+    }
+  }
+}
+
 // Writes as many tombstones of logs of node 0 as release 2aa85e4 kept.
 void add_evictable_tombstones(sim::MemoryDisk& disk) {
   struct EmptyCache final : storage::EntryCache {
