@@ -37,7 +37,8 @@ RevocationPoller::RevocationPoller(EventLoop& loop, const ClusterConfig& cluster
       directory_(directory),
       credentials_(credentials),
       start_callback_(std::move(start_callback)),
-      client_(loop, select_peer_addresses(cluster), kListReplyTimeout, credentials),
+      client_(loop, node_name_.empty() ? cluster : select_peer_addresses(cluster), kListReplyTimeout,
+              credentials),
       timer_(loop.add_timer(read_clock(), [this] { start_round(); })),
       retry_interval_(kMinRoundInterval),
       is_complete_(directory.has_saved_revocations()),
@@ -82,7 +83,8 @@ void RevocationPoller::start_round() {
   client_.set_credentials(credentials_);
   for (const ClusterNode* peer : peers) {
     peer_names_.push_back(peer->name);
-    client_.send_request({.name = peer->name, .control_address = peer->peer_address},
+    const SocketAddress address = node_name_.empty() ? peer->control_address : peer->peer_address;
+    client_.send_request({.name = peer->name, .control_address = address},
                          RevocationsRequest{.lists_directory = copies_placement_ && !is_ready_},
                          std::bind_front(&RevocationPoller::handle_reply, this, peer->name));
   }

@@ -46,6 +46,12 @@ def test_second_operator_locates_by_the_override(cluster: Cluster) -> None:
 def test_tools_with_stale_directory_file_reject_revoked_node(cluster: Cluster) -> None:
     cluster.start_cluster()
     stale_file = copy_operator_files(cluster, "stale")
+    text = cluster.file.read_text()  # A tool need not reach the peer addresses.
+    for name in cluster.names:
+        text = text.replace(
+            f'name = "{name}"\n', f'name = "{name}"\npeer_address = "{cluster.get_host(name)}:1"\n'
+        )
+    (cluster.directory / "stale" / cluster.file.name).write_text(text)
     cluster.check_hst("ctl", "revoke", "--certificate", "credentials/nodes/gateway-2.pem")
     status = query_status(cluster, stale_file)
     assert "gateway-2 failed: the node's certificate is revoked" in status.output.decode() + status.errors
