@@ -1,6 +1,7 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 add_test(NAME audit_checks_test COMMAND Python3::Interpreter -m unittest tests.audit.checks_test
+         tests.audit.outcome_checks_test
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 add_test(NAME audit_block_device_test COMMAND Python3::Interpreter -m unittest tests.audit.block_device_test
          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -4,6 +4,19 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from .history import parse_offsets
+
+
+@dataclass
+class ConnectionResult:
+    order_count: int  # Written to the client's stdin.
+    exit_status: int | None
+    stderr: str
+
+
+def format_orders(connection: str, indexes: range) -> str:
+    return "".join(f"{connection} {index}\n" for index in indexes)
+
 
 @dataclass
 class AccountHistory:
@@ -12,6 +25,27 @@ class AccountHistory:
     replies: dict[str, list[int]] = field(default_factory=dict)  # By connection.
     logged_orders: list[str] = field(default_factory=list)  # From the feed, at the end.
     final_count: int | None = None  # The reply to the last order, which followed all faults.
+    results: dict[str, ConnectionResult] = field(default_factory=dict)  # By connection.
+
+
+def find_connection_violations(connection: str, history: AccountHistory) -> Iterator[str]:
+    """P1, P2: the exit status and the offsets agree with the feed."""
+    result = history.results[connection]
+    orders = [order for order in history.logged_orders if order.split()[0] == connection]
+    logged_input = "".join(f"{order}\n" for order in orders)
+    if logged_input != format_orders(connection, range(min(len(orders), result.order_count))):
+        yield f"the saved orders of {connection} are no prefix of its input"
+    offsets = parse_offsets(result.stderr)
+    if result.exit_status == 0:
+        if not len(orders) == len(history.replies[connection]) == result.order_count:
+            yield f"{connection} succeeded without a record and reply for each of {result.order_count} orders"
+    elif result.exit_status != 1 or not offsets:
+        yield f"{connection} failed without offsets: {result}"
+    elif not offsets.saved <= len(logged_input) <= offsets.sent or offsets.final not in (
+        None,
+        len(logged_input),
+    ):
+        yield f"{connection} reported {offsets}, but {len(logged_input)} bytes are saved"
 
 
 def find_account_violations(history: AccountHistory) -> Iterator[str]:
@@ -28,3 +62,5 @@ def find_account_violations(history: AccountHistory) -> Iterator[str]:
             yield f"the state of {connection} went back"
         if len(replies) > logged_counts[connection]:
             yield f"{connection} got {len(replies)} replies to {logged_counts[connection]} saved orders"
+    for connection in history.results:
+        yield from find_connection_violations(connection, history)

@@ -3,10 +3,16 @@
 import unittest
 from dataclasses import replace
 
-from .account_checks import AccountHistory, find_account_violations
+from .account_checks import AccountHistory, ConnectionResult, find_account_violations
 
 # The reply to the second order of `b` was lost with its connection.
 HISTORY = AccountHistory({"a": [1, 3], "b": [2], "c": [5]}, ["a 0", "b 0", "a 1", "b 1", "c 0"], 5)
+OFFSETS = "saved_offset={} sent_offset=12 final_offset={}\n"
+HISTORY.results = {"a": ConnectionResult(2, 0, ""), "b": ConnectionResult(3, 1, OFFSETS.format(4, 8))}
+
+
+def replace_result(exit_status: int, stderr: str, order_count: int = 3) -> AccountHistory:
+    return replace(HISTORY, results={"b": ConnectionResult(order_count, exit_status, stderr)})
 
 
 class AccountChecksTest(unittest.TestCase):
@@ -21,7 +27,15 @@ class AccountChecksTest(unittest.TestCase):
             "counts None orders": replace(HISTORY, final_count=None),
             "an unsaved order": replace(HISTORY, replies={"a": [1, 6]}),
             "went back": replace(HISTORY, replies={"a": [3, 1]}),
-            "2 replies to 1": replace(HISTORY, replies={"c": [4, 5]}),
+            "2 replies to 1": replace(HISTORY, replies={"c": [4, 5]}, results={}),
+            "no prefix": replace(HISTORY, logged_orders=["a 1", "b 0", "a 0", "b 1", "c 0"]),
+            "each of 3 orders": replace_result(0, ""),
+            "each of 2 orders": replace_result(0, "", order_count=2),
+            "exit_status=-6": replace_result(-6, OFFSETS.format(4, 8)),
+            "without offsets": replace_result(1, "failed\n"),
+            "final=4": replace_result(1, OFFSETS.format(4, 4)),
+            "final=12": replace_result(1, OFFSETS.format(4, 12)),
+            "saved=12": replace_result(1, OFFSETS.format(12, "unknown")),
         }
         for expected_text, history in histories.items():
             with self.subTest(expected_text):

@@ -10,7 +10,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from .account_checks import AccountHistory, find_account_violations
+from .account_checks import AccountHistory, ConnectionResult, find_account_violations, format_orders
 from .cluster import Cluster
 from .injector import FaultInjector
 from .log_reader import LogReader
@@ -54,16 +54,21 @@ class AccountAudit:
         ]
         client = await self.cluster.program.start("connect", self.cluster.option, *options)
         assert client.stdin
+        written_count = 0
         for index in range(order_count):
             if client.returncode is not None or client.stdin.is_closing():
                 break
-            client.stdin.write(f"{name} {index}\n".encode())
+            client.stdin.write(format_orders(name, range(index, index + 1)).encode())
+            written_count += 1
             await asyncio.sleep(ORDER_INTERVAL_S)
             if self.generator.random() < 0.005:
                 await pause_process(client, 1)
         client.stdin.close()
         stdout, stderr = await asyncio.wait_for(client.communicate(), COMMAND_TIMEOUT_S)
         self.resume_count += stderr.count(b"resumed")
+        self.histories[account].results[name] = ConnectionResult(
+            written_count, client.returncode, stderr.decode()
+        )
         replies = self.histories[account].replies[name] = [int(line) for line in stdout.split(b"\n")[:-1]]
         return replies
 

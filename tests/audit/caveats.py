@@ -28,12 +28,12 @@ ANSWER_RETENTION_S = 300
 @dataclass(frozen=True)
 class Case:
     apply_faults: Callable[[LaggingGroup], Awaitable[None]]
-    is_within_budget: bool = True  # Of P6. Beyond it, a final offset may be unknown but never too low.
+    is_within_budget: bool = True  # Of P6. Beyond it, a final offset may be unknown but never wrong.
     node_count: int = 3
     machines: str = ""  # One character for each node. By default they share a machine.
     is_slow: bool = False  # It runs only if it is named.
     starts_with_laggard: bool = True  # Otherwise apply_faults writes the second block.
-    feed_exit_status: int = 0  # 1 if the nodes cannot exclude that further records exist.
+    blocker_pattern: str | None = None  # What the feed reports, if further records can exist.
     completing_accounts: tuple[str, ...] = ("resuming",)  # Within the budget, these must exit with status 0.
 
 
@@ -382,12 +382,14 @@ CASES = {
     },
     "sealed_log_two_empty_disks": Case(
         partial(seal_cases.damage_sealed_log, steps=[{"owner": "empty", "holder": "empty"}]),
-        feed_exit_status=1,
+        blocker_pattern="a quorum of its group has lost its disks",
         completing_accounts=(),
     ),
     **{
         f"unheard_member_{name}": Case(
-            apply_faults, feed_exit_status=int(name.startswith("is_down")), starts_with_laggard=False
+            apply_faults,
+            blocker_pattern="only on the unreachable nodes" if name.startswith("is_down") else None,
+            starts_with_laggard=False,
         )
         for name, apply_faults in unheard_member_cases.FAULTS.items()
     },

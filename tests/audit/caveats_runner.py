@@ -16,10 +16,11 @@ from .record import Record, Settings
 
 PORTS_PER_CASE = 2 * CLONE_PORT_OFFSET
 LIVENESS_TIMEOUT_S = 15
+MAX_ATTEMPT_COUNT = 3  # To reach a state that depends on timing. An attempt with a violation is the last.
 
 
-async def run_case(cluster: Cluster, case: Case) -> list[str]:
-    """Returns each client's outcome. Violations are incidents of the record."""
+async def run_case(cluster: Cluster, case: Case) -> tuple[list[str], list[str]]:
+    """Returns each client's outcome, and the missed states. Violations are incidents of the record."""
     cluster.is_traced = not case.starts_with_laggard
     cluster.machines = dict(zip(cluster.nodes, case.machines))
     await cluster.create_files()
@@ -32,14 +33,14 @@ async def run_case(cluster: Cluster, case: Case) -> list[str]:
             await case.apply_faults(group)
             checks = (
                 group.check_client(
-                    account, case.is_within_budget, account in case.completing_accounts, case.feed_exit_status
+                    account, case.is_within_budget, account in case.completing_accounts, case.blocker_pattern
                 )
                 for account in group.clients
             )
-            return [*await asyncio.gather(*checks), *group.coverage_notes]
+            return [*await asyncio.gather(*checks), *group.coverage_notes], group.missed_states
     except Exception:  # The other cases continue.
         cluster.report_incident(traceback.format_exc())
-        return []
+        return [], []
     finally:
         await group.stop_processes()
         cluster.unmount_block_devices()
@@ -61,12 +62,19 @@ async def run_cases(arguments: argparse.Namespace, directory: Path) -> int:
 
     async def report_case(index: int, name: str) -> int:
         case, record = CASES[name], Record(directory / name, settings)
-        record.directory.mkdir()
         nodes = ["admission-0", *(f"gateway-{number}" for number in range(case.node_count - 1))]
         async with semaphore:
-            outcomes = await run_case(
-                Cluster(program, record, nodes, FIRST_PORT + PORTS_PER_CASE * index), case
-            )
+            for _ in range(MAX_ATTEMPT_COUNT):
+                shutil.rmtree(record.directory, ignore_errors=True)
+                record.directory.mkdir()
+                cluster = Cluster(program, record, nodes, FIRST_PORT + PORTS_PER_CASE * index)
+                outcomes, missed_states = await run_case(cluster, case)
+                if record.incidents or not missed_states:
+                    break
+            else:
+                cluster.report_incident(
+                    f"{MAX_ATTEMPT_COUNT} attempts missed the intended state: {missed_states}"
+                )
         violations = [f"\nVIOLATION {name}: {incident.description}" for incident in record.incidents]
         print(f"{name}:", *outcomes, *violations, flush=True)
         if not violations:

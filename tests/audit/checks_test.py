@@ -8,15 +8,17 @@ from dataclasses import replace
 from pathlib import Path
 
 from .applications import APPLICATIONS
-from .log_reader import is_awaiting_repair
+from .log_reader import is_awaiting_repair, reports_damage
 from .plan import LONG_LIVED_NODES
 from .record import (
+    INCOMPLETE_DRAIN,
     Command,
     Delivery,
     Fault,
     Incident,
     Record,
     ResourceSample,
+    SegmentFile,
     Session,
     Settings,
     get_tag,
@@ -29,6 +31,7 @@ from .session_checks import SESSION_CHECKS
 
 LOGON_SIZE = 116
 MESSAGE_SIZE = 100
+TRUNCATION_REASON = "the stream ends inside an order: "
 
 
 def format_offsets(saved=100, sent=300, final=200):
@@ -97,7 +100,9 @@ def lose_end_of_stream(record):
 
 def truncate_last_order(record):
     """bob's third order is incomplete, and no crash excuses a missing record or reply."""
-    set_fields("sessions", 1, behavior="truncated", stderr=format_offsets(sent=299))(record)
+    set_fields("sessions", 1, behavior="truncated", stderr=TRUNCATION_REASON + format_offsets(sent=299))(
+        record
+    )
     edit_stream("bob", "stdin", lambda content: content[:-1])(record)
     record.faults.pop(0)
 
@@ -116,6 +121,20 @@ def replicate_logs(record):
     record.own_deliveries = list(map(replace, record.deliveries))
     record.surviving_deliveries = list(map(replace, record.deliveries))
     set_fields("sessions", 0, can_resume=True, stderr="resumed: final_offset=100\n")(record)
+
+
+def reach_retention(record):
+    """A node's log has filled by time 2.5, and the run lasts much longer."""
+    replicate_logs(record)
+    set_fields("samples", 0, log_size=48 << 20)(record)
+    record.segments = [SegmentFile("gateway-0", time, 12 << 20) for time in (1, 2, 2.5, 40)]
+    for table in ("deliveries", "surviving_deliveries"):
+        set_fields(table, 4, time=45)(record)
+    set_fields("faults", 0, start_time=46, end_time=47)(record)
+
+
+def place_bob_on_last_owner(record):
+    record.commands.append(Command(["move", "bob", "gateway-1"], 1.2, 1.5, 0, 1, 0.1, ""))
 
 
 def edit_replicated(*edits):
@@ -160,6 +179,9 @@ PLANTED_VIOLATIONS = {
     "check_truncated_order": {
         "success": combine_edits(truncate_last_order, set_fields("sessions", 1, exit_status=0)),
         "lost order": combine_edits(truncate_last_order, lambda record: record.deliveries.pop()),
+        "other reason": combine_edits(
+            truncate_last_order, set_fields("sessions", 1, stderr=format_offsets(sent=299))
+        ),
         "lost reply": combine_edits(truncate_last_order, edit_stream("bob", "stdout", lambda content: b"")),
     },
     "check_final_offset_known": {
@@ -190,6 +212,14 @@ PLANTED_VIOLATIONS = {
         "recent record lost at the retention size": edit_replicated(
             set_fields("samples", 0, log_size=48 << 20), lambda record: record.surviving_deliveries.pop()
         ),
+        "old record that retention cannot have removed": combine_edits(
+            reach_retention, lambda record: record.surviving_deliveries.pop(2)
+        ),
+        "expired before an older record of its epoch": combine_edits(
+            reach_retention,
+            *(set_fields(table, 0, epoch=3) for table in ("deliveries", "surviving_deliveries")),
+            lambda record: record.surviving_deliveries.pop(1),
+        ),
         "changed payload": edit_replicated(set_fields("surviving_deliveries", 0, payload_crc=1)),
         "record after the final offset": edit_replicated(
             lambda record: record.surviving_deliveries.append(
@@ -204,6 +234,10 @@ PLANTED_VIOLATIONS = {
     },
     "check_survival": {
         "drained node": set_fields("faults", 0, kind="kill_drained"),
+        "crash of another node": combine_edits(
+            place_bob_on_last_owner, set_fields("faults", 0, node="gateway-4")
+        ),
+        "incomplete drain without a cause": set_fields("faults", 0, variant=INCOMPLETE_DRAIN),
         "short pause": set_fields("faults", 0, kind="pause", end_time=19),
         "crash that it outlived": set_fields("faults", 0, start_time=0, end_time=1),
         "pause of 19.5 s": set_fields("faults", 0, kind="pause", end_time=23.5),
@@ -266,6 +300,19 @@ class ChecksTest(unittest.TestCase):
         for application in APPLICATIONS:
             self.assertEqual(list_failed_checks(application, lambda record: None), [])
             self.assertEqual(list_failed_checks(application, replicate_logs), [])
+
+    def test_expired_records_pass(self):
+        expire_records = combine_edits(reach_retention, lambda record: record.surviving_deliveries.pop(0))
+        self.assertEqual(list_failed_checks("echo", expire_records), [])
+
+    def test_crash_of_the_known_owner_passes(self):
+        self.assertEqual(list_failed_checks("echo", place_bob_on_last_owner), [])
+
+    def test_only_damage_excuses_a_failure_after_a_disk_fault(self):
+        damage = 'level=error message="the log is damaged" detail="a segment is missing"\n'
+        self.assertTrue(reports_damage(damage))
+        self.assertFalse(reports_damage(damage + "hst: cannot write to stdout\n"))
+        self.assertFalse(reports_damage(""))
 
     def test_rejected_order_passes(self):
         self.assertEqual(list_failed_checks("orders", truncate_last_order), [])

@@ -58,7 +58,8 @@ async def interrupt_provisional_state(group: LaggingGroup, fault: str, is_batch_
     }
     await write_with_ready(group, target, COMMITTED_SIZE)
     await asyncio.sleep(VOTE_DELAY_S)
-    group.coverage_notes.append(f"provisional_count={count_unseconded_votes() - initial_count}")
+    provisional_count = count_unseconded_votes() - initial_count
+    group.expect_state(provisional_count > 0, f"{provisional_count=}")
     if fault == "source_destroyed":
         await group.kill_nodes({source: "empty"})
     elif fault == "source_paused":
@@ -81,7 +82,8 @@ async def half_close_at_freeze(group: LaggingGroup, fault: str) -> None:
     await write_with_ready(group, target, len(INPUT))
     relay.cut_links |= {(target, source), (target, CLIENTS)}
     await asyncio.sleep(VOTE_DELAY_S)
-    group.coverage_notes.append(f"vote_count={count_transitions(group, target, 'voted_commit')}")
+    vote_count = count_transitions(group, target, "voted_commit")
+    group.expect_state(vote_count > 0, f"{vote_count=}")
     if fault == "destroyed":
         await group.kill_nodes({source: "empty"})
     else:

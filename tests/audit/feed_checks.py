@@ -1,5 +1,7 @@
 """The promises about the feed of a replicated cluster. Each check yields a description of each violation."""
 
+import math
+from collections import Counter
 from collections.abc import Iterator
 
 from .record import Delivery, Record
@@ -39,11 +41,34 @@ def has_reached_retention(record: Record) -> bool:
     return any(sample.log_size > 0.75 * record.settings.retention_size for sample in record.samples)
 
 
+def find_retention_horizon(record: Record) -> float:
+    """Returns the time since which no node has added segments of half the retention size.
+
+    The segment that was active then, and its spare, take at most the other half. So nothing later expired.
+    """
+    sizes: Counter[str] = Counter()
+    for segment in sorted(record.segments, key=lambda segment: -segment.time):
+        sizes[segment.node] += segment.size
+        if sizes[segment.node] >= record.settings.retention_size / 2:
+            return segment.time
+    return -math.inf
+
+
 def list_retained_deliveries(record: Record) -> list[Delivery]:
     if not has_reached_retention(record):
         return record.deliveries
-    start_time = max(delivery.time for delivery in record.deliveries) - MIN_RETAINED_DURATION_S
-    return [delivery for delivery in record.deliveries if delivery.time > start_time]
+    last_time = max(delivery.time for delivery in record.deliveries)
+    start_time = min(find_retention_horizon(record), last_time - MIN_RETAINED_DURATION_S)
+    # Retention removes the entries of one log by index, so a record outlasts the earlier ones of its epoch.
+    first_offsets: dict[tuple[str, int], int] = {}
+    for delivery in record.surviving_deliveries:
+        first_offsets.setdefault((delivery.connection, delivery.epoch), delivery.begin)
+    return [
+        delivery
+        for delivery in record.deliveries
+        if delivery.time > start_time
+        or delivery.begin >= first_offsets.get((delivery.connection, delivery.epoch), math.inf)
+    ]
 
 
 def check_durability(record: Record) -> Iterator[str]:

@@ -13,7 +13,7 @@ from .disk_faults import DISK_FAULTS, Disk, back_up_log
 from .log_reader import LogReader
 from .plan import ADMISSIONS, DRAIN_KINDS, PlannedFault
 from .program import pause_process, send_signal, stop_process
-from .record import Fault
+from .record import INCOMPLETE_DRAIN, Fault
 
 INTACT_VARIANTS = ("keep", "torn")  # These lose nothing that a sync has confirmed.
 
@@ -134,8 +134,7 @@ class FaultInjector:
     async def terminate_node(self, planned: PlannedFault) -> None:
         with self.record_fault("terminate") as fault:
             if await self.cluster.stop_server(self.node, signal.SIGTERM) != 0:
-                # The node reported an incomplete drain, so its exit counts as a crash.
-                fault.kind, fault.variant = "kill", "keep"
+                fault.kind, fault.variant = "kill", INCOMPLETE_DRAIN
             await self.restart_node(planned.duration_s)
 
     async def apply_faults(self, faults: list[PlannedFault], start_time: float) -> None:

@@ -15,6 +15,7 @@ from .cluster import Cluster
 from .history import parse_offsets, parse_resume_offsets
 from .injector import FaultInjector
 from .log_reader import LogReader
+from .outcome_checks import find_exactness_violations, find_feed_violations, find_offset_violations
 from .program import Result, read_line, send_signal, stop_process
 from .relay import CLIENTS, Relay
 
@@ -35,9 +36,14 @@ class LaggingGroup:
         self.replaced_processes: list[Process] = []
         self.owner = "gateway-0"
         self.holder = self.laggard = ""
-        self.coverage_notes: list[str] = []  # Whether a case has reached its intended state.
+        self.coverage_notes: list[str] = []
+        self.missed_states: list[str] = []
         self.written_size = 0
         self.committed_size = 0  # A lower bound for each client's final offset.
+
+    def expect_state(self, is_reached: bool, description: str) -> None:
+        """A case that misses its intended state still runs its checks, but does not count as run."""
+        (self.coverage_notes if is_reached else self.missed_states).append(description)
 
     async def get_members(self, list_name: str = "log_groups", owner: str | None = None) -> list[str]:
         owner = owner or self.owner
@@ -133,21 +139,13 @@ class LaggingGroup:
         return self.replaced_processes[-1]
 
     async def check_feed(self, account: str, *options: str) -> Result:
-        """Exit status 0 promises every record that was saved before the start."""
         feed = await self.read_feed(account, *options)
-        if (
-            not INPUT.startswith(feed.stdout)
-            or feed.exit_status == 0
-            and len(feed.stdout) < self.committed_size
-        ):
-            self.cluster.report_incident(
-                f"{account}: the feed exited with status {feed.exit_status} after {len(feed.stdout)} of "
-                f"{self.committed_size} committed bytes: {feed.stderr!r}"
-            )
+        for violation in find_feed_violations(feed, INPUT, self.committed_size):
+            self.cluster.report_incident(f"{account}: {violation}: {feed.stderr!r}")
         return feed
 
     async def check_client(
-        self, account: str, is_within_budget: bool, must_complete: bool, feed_exit_status: int
+        self, account: str, is_within_budget: bool, must_complete: bool, blocker_pattern: str | None
     ) -> str:
         """Sends the remaining input, reports a wrong result as an incident, and returns the outcome."""
         client = self.clients[account]
@@ -155,15 +153,23 @@ class LaggingGroup:
         offsets = parse_offsets(stderr.decode())
         final_offset = len(INPUT) if client.returncode == 0 else offsets.final if offsets else -1
         reported_offsets = [*parse_resume_offsets(stderr.decode()), final_offset]
-        is_correct = all(offset is None or offset >= self.committed_size for offset in reported_offsets)
-        is_correct &= stdout == INPUT[BLOCK_SIZE:][: len(stdout) if client.returncode else None]
+        violations = []
+        if stdout != INPUT[BLOCK_SIZE:][: len(stdout) if client.returncode else None]:
+            violations.append("the output is wrong")
         if is_within_budget:
             feed = await self.check_feed(account, "--timeout=30s")
-            is_correct &= feed.exit_status == feed_exit_status and final_offset == len(feed.stdout)
-            is_correct &= client.returncode == 0 or not must_complete
-            stderr += f"feed: size={len(feed.stdout)} status={feed.exit_status} {feed.stderr}".encode()
-        if not is_correct:
-            self.cluster.report_incident(f"{account}: {self.committed_size} bytes were committed: {stderr!r}")
+            violations += find_exactness_violations(final_offset, feed, blocker_pattern)
+            if must_complete and client.returncode != 0:
+                violations.append("the client did not complete")
+        else:
+            await self.check_feed(account, "--timeout=4s")
+            feed = await self.read_feed(account, "--timeout=4s", "--skip-missing")
+        violations += find_offset_violations(reported_offsets, INPUT, self.committed_size, feed.stdout)
+        for violation in violations:
+            self.cluster.report_incident(
+                f"{account}: {violation}: {self.committed_size} bytes were committed: {stderr!r} "
+                f"feed: {feed.stderr!r}"
+            )
         return f"{account}={reported_offsets}"
 
     async def stop_processes(self) -> None:

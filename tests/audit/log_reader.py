@@ -10,9 +10,11 @@ from datetime import datetime
 from .cluster import REPAIR_TIMEOUT_S, Cluster
 from .record import Delivery, get_tag
 
+MAX_READ_COUNT = 5
 MISSED_ENTRY_PATTERN = re.compile(
     "until repair copies them|is not sealed|only its group knows|is behind its log"
 )
+DAMAGE_PATTERN = re.compile('message="the log (is damaged|may be incomplete)"|cannot list .*: No such file')
 LINE_PATTERN = re.compile(
     r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
     re.MULTILINE,
@@ -35,10 +37,19 @@ def create_delivery(node: str, fields: Sequence[str], payload: bytes) -> Deliver
     )
 
 
+def has_only_errors(stderr: str, pattern: re.Pattern[str]) -> bool:
+    errors = [line for line in stderr.splitlines() if "level=warning" not in line]
+    return bool(errors) and all(pattern.search(line) for line in errors)
+
+
 def is_awaiting_repair(stderr: str) -> bool:
     """Returns whether `hst log --name` has failed only for entries or a seal that the node has never held."""
-    errors = [line for line in stderr.splitlines() if "level=warning" not in line]
-    return bool(errors) and all(MISSED_ENTRY_PATTERN.search(line) for line in errors)
+    return has_only_errors(stderr, MISSED_ENTRY_PATTERN)
+
+
+def reports_damage(stderr: str) -> bool:
+    """Returns whether `hst log --name` has failed only for what a disk fault causes."""
+    return has_only_errors(stderr, DAMAGE_PATTERN)
 
 
 class LogReader:
@@ -52,10 +63,13 @@ class LogReader:
         self.last_stderr = ""
 
     def may_be_incomplete(self, stderr: str) -> bool:
-        return self.is_damaged
+        return self.is_damaged and reports_damage(stderr)
 
     async def read_log(self, *options: str) -> bytes:
-        result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
+        for _ in range(MAX_READ_COUNT):
+            result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
+            if "retention removed segments during the read" not in result.stderr:
+                break
         if result.exit_status not in ((0, 1) if self.may_be_incomplete(result.stderr) else (0,)):
             self.cluster.report_incident(
                 f"hst log of {self.node}: status {result.exit_status}: {result.stderr}"
@@ -117,4 +131,4 @@ class ReplicatedLogReader(LogReader):
 
     def may_be_incomplete(self, stderr: str) -> bool:
         is_write_fault_reported = self.has_write_fault and "cannot write to" in stderr
-        return self.is_damaged or is_write_fault_reported or is_awaiting_repair(stderr)
+        return super().may_be_incomplete(stderr) or is_write_fault_reported or is_awaiting_repair(stderr)

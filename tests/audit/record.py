@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import get_args, get_type_hints
 
 TAG_SIZE = 16
+INCOMPLETE_DRAIN = "incomplete_drain"  # The variant of a "kill" that is a SIGTERM with exit status 1.
 
 
 def get_tag(content: bytes) -> str:
@@ -108,6 +109,13 @@ class ResourceSample:
 
 
 @dataclass
+class SegmentFile:
+    node: str
+    time: float  # Of the first sample that saw it.
+    size: int  # The largest one.
+
+
+@dataclass
 class Incident:
     """Something that is a violation by itself, such as a node that exited on its own."""
 
@@ -127,6 +135,7 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     samples: list[ResourceSample] = field(default_factory=list)
+    segments: list[SegmentFile] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
 
     def get_stream_path(self, session_name: str, stream_name: str) -> Path:

@@ -1,12 +1,13 @@
 """Samples a node's memory, descriptors and log size."""
 
+import glob
 import os
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from .cluster import Cluster
-from .record import ResourceSample
+from .record import ResourceSample, SegmentFile
 
 
 def sum_file_sizes(paths: set[Path]) -> int:
@@ -15,6 +16,24 @@ def sum_file_sizes(paths: set[Path]) -> int:
         with suppress(FileNotFoundError):  # Retention removed it.
             size += path.stat().st_size
     return size
+
+
+class SegmentSampler:
+    """Records how much each node has written since any time, which bounds what retention may remove."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.files: dict[tuple[Path, int], SegmentFile] = {}  # By path and inode.
+
+    def sample_segments(self) -> None:
+        for node in self.cluster.nodes:
+            for path in map(Path, glob.glob(f"{self.cluster.get_log_directory(node)}/*.segment")):
+                with suppress(FileNotFoundError):  # Retention or a disk fault removed it.
+                    status = path.stat()
+                    if (key := (path, status.st_ino)) not in self.files:
+                        self.files[key] = SegmentFile(node, time.time(), 0)
+                        self.cluster.record.segments.append(self.files[key])
+                    self.files[key].size = max(self.files[key].size, status.st_size)
 
 
 def sample_resources(cluster: Cluster, node: str) -> None:

@@ -99,7 +99,8 @@ async def remove_member_of_sealed_log(group: LaggingGroup, is_drained: bool) -> 
     await group.cluster.expect_repair()
     member = next(node for node in (group.holder, group.laggard) if node.startswith("gateway"))
     if is_drained:
-        group.coverage_notes.append(f"is_drained={await group.cluster.move_connections('drain', member)}")
+        has_succeeded = await group.cluster.move_connections("drain", member)
+        group.expect_state(has_succeeded, f"is_drained={has_succeeded}")
     await group.kill_nodes({member: "empty"})
     group.signal_clients(signal.SIGCONT)
 

@@ -9,13 +9,15 @@ from collections.abc import Callable, Iterator
 from .applications import APPLICATIONS, parse_orders
 from .history import History, parse_resume_offsets
 from .plan import SURVIVABLE_FRACTION
-from .record import Fault, Session
+from .record import INCOMPLETE_DRAIN, Fault, Session
 
 EOF_GRACE_PERIOD_S = 5
 MAX_HANDOFFS_BEFORE_EOF = 5
 QUEUED_INPUT_DELAY_S = 0.5
 MAX_STALL_S = 10
+MAX_COMMAND_GAP_S = 10  # From `clear-override`, which is not recorded, to the `rebalance` that follows it.
 OUTAGE_KINDS = ("pause", "cut_clients", "cut_all")
+MOVING_KINDS = ("drain", "terminate")
 
 
 def check_logged_input(history: History) -> Iterator[str]:
@@ -98,7 +100,10 @@ def check_final_offset_known(history: History) -> Iterator[str]:
     if history.offsets and history.offsets.final is None:
         if history.settings.is_replicated:
             yield f"a replicated log gave no final offset: {history.session.stderr!r}"
-        elif not any(fault.kind == "kill" and fault.variant != "keep" for fault in history.faults):
+        elif not any(
+            fault.kind == "kill" and fault.variant not in ("keep", INCOMPLETE_DRAIN)
+            for fault in history.faults
+        ):
             yield f"no log was damaged: {history.session.stderr!r}"
 
 
@@ -112,8 +117,65 @@ def check_single_owner(history: History) -> Iterator[str]:
             return
 
 
+def list_possible_owners(history: History) -> set[str] | None:
+    """Returns the nodes that can have owned the connection since its last record, or None for any node.
+
+    The logs name no owner that has delivered nothing. But only a command or a drain moves a connection
+    that is on its placement.
+    """
+    session = history.session
+    if not history.deliveries or session.can_resume:
+        return None
+    last = history.deliveries[-1]
+    commands = [
+        command
+        for command in history.commands
+        if command.start_time <= session.end_time and command.arguments[:2] == ["move", session.account]
+    ]
+    placing_move = max(
+        (c for c in commands if c.end_time < last.time), key=lambda c: c.start_time, default=None
+    )
+    if not placing_move or placing_move.exit_status != 0 or placing_move.arguments[2] != last.node:
+        return None
+    start_time = placing_move.start_time
+    if any(
+        c.arguments[0] != "move"
+        and c.end_time >= start_time
+        and c.start_time <= session.end_time + MAX_COMMAND_GAP_S
+        for c in history.commands
+    ) or any(f.kind in MOVING_KINDS or f.variant == INCOMPLETE_DRAIN for f in history.faults):
+        return None
+    moves = [command for command in commands if command.end_time >= start_time]
+    # After a failed move, the override can name an unavailable gateway, for which any other stands in.
+    return None if any(move.exit_status for move in moves) else {move.arguments[2] for move in moves}
+
+
+def has_concurrent_fault(fault: Fault, history: History) -> bool:
+    """A crash has effects until its repair, so faults count as concurrent within one liveness timeout."""
+    margin_s = history.settings.liveness_timeout_s
+    return any(
+        other.node != fault.node
+        and other.kind in (*OUTAGE_KINDS, "cut_peers", "kill")
+        and other.start_time - margin_s <= fault.end_time
+        and fault.start_time <= other.end_time + margin_s
+        for other in history.faults
+    )
+
+
+def can_affect_connection(fault: Fault, history: History) -> bool:
+    if fault.variant == INCOMPLETE_DRAIN:  # Something else must have kept the connection from moving.
+        has_own_outage = any(f.node == fault.node and f.kind.startswith("cut") for f in history.faults)
+        is_client_impaired = history.session.signal_time is not None
+        return has_own_outage or is_client_impaired or has_concurrent_fault(fault, history)
+    owners = list_possible_owners(history)
+    may_end_quorum = history.settings.is_replicated and has_concurrent_fault(fault, history)
+    return owners is None or fault.node in owners or may_end_quorum
+
+
 def can_end_connection(fault: Fault, history: History) -> bool:
     """Returns whether `fault` is a crash or a long outage that the connection did not outlive."""
+    if not can_affect_connection(fault, history):
+        return False
     last_delivery_time = history.deliveries[-1].time if history.deliveries else 0
     liveness_s = history.settings.liveness_timeout_s
     is_long = fault.end_time - fault.start_time > SURVIVABLE_FRACTION * liveness_s
@@ -204,6 +266,10 @@ def check_truncated_order(history: History) -> Iterator[str]:
             f"exit_status={session.exit_status} with {history.logged_size} of {whole_size} bytes logged "
             f"and {len(history.stdout)} of {len(expected)} output bytes: {session.stderr!r}"
         )
+    # An orderly exit of the owner can overtake the reason.
+    has_exit = any(fault.kind in ("terminate", "kill_drained") for fault in history.faults)
+    if "the stream ends inside an order" not in session.stderr and not has_exit:
+        yield f"failed for another reason: {session.stderr!r}"
 
 
 SESSION_CHECKS: list[Callable[[History], Iterator[str]]] = [

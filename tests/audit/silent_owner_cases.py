@@ -65,7 +65,7 @@ async def destroy_drained_voters(group: LaggingGroup) -> None:
         :2
     ]
     is_drained = await group.cluster.move_connections("drain", *voters)
-    group.coverage_notes.append(f"voters={voters} is_drained={is_drained}")
+    group.expect_state(is_drained and bool(voters), f"voters={voters} is_drained={is_drained}")
     if is_drained:
         await group.kill_nodes(dict.fromkeys(voters, "empty"))
         await group.start_nodes(*voters)  # The feed does not end while two nodes are unreachable.
