@@ -89,6 +89,9 @@ TEST_F(PacingTest, IdleReplicationDoesNotGrowWithTheCluster) {
     nodes_.clear();
     directory_ = {};
     start_cluster(gateway_count);
+    // The first process of each disk keeps links to all its partners for a minute.
+    run_for(1s);
+    for (auto& node : nodes_) start_node(node);
     run_for(3s);
     counts.push_back(count_idle_datagrams(20s));
   }
