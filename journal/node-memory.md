@@ -119,3 +119,19 @@ With both, the admission node is level after 400 s, within 3 MiB. The gateway st
 so memory follows the number of crashes in the last five minutes. No other allocation site had over 1 MiB on the gateway. Whether its later growth is fragmentation or a leak is not known.
 
 We had guessed that the open generations explain all of it, because a simulation without crashes had levelled off when they filled.
+
+## Dormant links of restarted peers
+
+A model ran 1,500 s of `echo` at e63548d with seed 7 and two clients on a busy machine, with heaptrack on the long-lived gateway. These are means over the first seven intervals of 150 s, in KiB.
+
+| Allocation site | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| All | 11,526 | 11,791 | 13,094 | 16,052 | 16,639 | 16,441 | 14,053 |
+| Snapshots of the ownership tables | 827 | 789 | 544 | 1,572 | 1,841 | 1,681 | 677 |
+| `FecDecoder` | 339 | 504 | 632 | 679 | 744 | 770 | 833 |
+
+Of the 26 largest sites, only `FecDecoder` rose in every interval. A target kept the dormant links of a restarted source, with their decoders, for two days, because nothing is sent on them. A new link from that name now makes it probe them,
+and the new process resets them. That costs one message for each dormant link. `DormantLinkTest` shows it.
+
+The other large sites rise and fall by several MiB with the number of recently sealed logs, each of which keeps its table and snapshot for five minutes. The resident memory of the admission node, which had no profiler, grew by 4.2 MiB in that run.
+The soak was not repeated after the fix, and that variation alone exceeds its limit.

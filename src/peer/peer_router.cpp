@@ -130,6 +130,15 @@ void PeerRouter::probe_target_link(const HandoffTarget& target) {
   if (entry != target_peers_.end()) entry->second->control_link->send_message({.body = ForgottenMessage{}});
 }
 
+// Nothing else would reveal that they belong to an earlier process of that source.
+void PeerRouter::probe_dormant_links(const std::string& source_name) {
+  for (const auto& [handle, peer] : peers_by_link_) {
+    if (peer->control_link && !peer->is_target && !peer->is_kept_alive && peer->attempts.empty() &&
+        peer->key.name == source_name)
+      peer->control_link->send_message({.body = ForgottenMessage{}});
+  }
+}
+
 PeerLinkState PeerRouter::get_link_state(const HandoffTarget& target) const {
   const auto entry = target_peers_.find({target.peer_address, target.name});
   if (entry == target_peers_.end()) return PeerLinkState::kClosed;
@@ -249,8 +258,9 @@ void PeerRouter::handle_event(const Event& event) {
   const auto* accepted = std::get_if<Accepted>(&event.details);
   const auto* connected = std::get_if<Connected>(&event.details);
   if (accepted != nullptr) {
-    peers_by_link_[event.handle] =
-        std::make_shared<Peer>(Peer{.key = {{}, select_member_name(accepted->peer)}, .control_link = link});
+    const std::string name = select_member_name(accepted->peer);
+    probe_dormant_links(name);
+    peers_by_link_[event.handle] = std::make_shared<Peer>(Peer{.key = {{}, name}, .control_link = link});
   }
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
   if (accepted != nullptr || connected != nullptr) {

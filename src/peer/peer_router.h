@@ -57,6 +57,7 @@ class PeerRouter final : public PeerNetwork {
   ConnectionHandle connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link);
   // Returns null if the link has failed.
   PeerLink* find_link(PeerLinkId link) const;
+  void probe_dormant_links(const std::string& source_name);
   std::string select_member_name(const PeerIdentity& identity) const;
   ServerConnection& schedule_party(ConnectionHandle handle);
 
