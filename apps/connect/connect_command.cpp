@@ -49,14 +49,6 @@ struct ConnectArguments {
   std::uint64_t input_offset = 0;
 };
 
-// Omits SIGHUP if it is ignored, as under nohup.
-std::vector<int> get_termination_signals() {
-  struct sigaction hangup_action{};
-  sigaction(SIGHUP, nullptr, &hangup_action);
-  if (hangup_action.sa_handler == SIG_IGN) return {SIGINT, SIGTERM};
-  return {SIGHUP, SIGINT, SIGTERM};
-}
-
 void set_termination_signal_mask(int operation) {
   sigset_t signals{};
   for (const int signal : get_termination_signals()) sigaddset(&signals, signal);

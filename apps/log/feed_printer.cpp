@@ -135,7 +135,8 @@ class FeedPrinter {
   FeedCursor written_cursor_ = cursor_file_.get_cursor();  // It follows the records that stdout has taken.
   bool is_interrupted_ = false;
   EventLoop signal_loop_;  // It also runs while a callback of `loop_` waits for stdout.
-  const SignalWatcher signals_{signal_loop_, {SIGINT, SIGTERM}, [this](int) { is_interrupted_ = true; }};
+  const SignalWatcher signals_{signal_loop_, get_termination_signals(),
+                               [this](int) { is_interrupted_ = true; }};
   EventLoop loop_;
   Feed feed_;
   std::uint64_t backlog_progress_count_ = 0;

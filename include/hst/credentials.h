@@ -62,7 +62,7 @@ struct TlsConfig {
 std::shared_ptr<const Credentials> create_tls_credentials(const TlsConfig& config);
 
 // The identity in the first certificate, which is not verified. That of an authority may have only
-// `key_fingerprint`. Throws Error.
+// `key_fingerprint`. Throws Error, also if a further certificate is not in the chain of the first.
 PeerIdentity read_certificate_identity(std::string_view certificate_pem);
 // Whether the first certificate may issue others. Throws Error.
 bool is_authority_certificate(std::string_view certificate_pem);

@@ -66,6 +66,9 @@ struct ServerConfig {
   // and the shutdown. It must outlive the Server.
   ReplicatedLog* replicated_log = nullptr;
   std::uint64_t process_id = 0;  // For `hst ctl status`.
+  // Without `replicated_log`, a drain calls it until it returns whether the node's disk may hold orders, as
+  // from a run in another role. By default only a gateway with a delivery store holds any.
+  std::function<std::optional<bool>()> poll_stored_orders;
 };
 
 // For ReplicatedLogConfig::nodes.

@@ -114,6 +114,8 @@ std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster
   TlsConfig config{.authority_pem = read_credential_file(path),
                    .key_exchange_group = cluster.settings.key_exchange_group};
   if (identity.role != PeerRole::kAnonymous) {
+    load_credentials(cluster,
+                     {.role = PeerRole::kAnonymous});  // Reports an invalid authority by its own path.
     path = get_identity_path(cluster, identity);
     config.certificate_pem = config.private_key_pem = read_credential_file(path);
   }

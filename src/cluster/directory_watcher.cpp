@@ -58,6 +58,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     // With etcd, earlier releases did not remove an unrevoked entry from the view file.
     if (node == nullptr || !is_etcd_cache_newer(view_file_)) restore_local_changes({});
     if (node != nullptr) {
+      address_filter_.emplace(*node, cluster.nodes);
       restore_etcd_cache(*node);
       check_saved_revocations();
     }
@@ -97,7 +98,10 @@ void DirectoryWatcher::check_saved_revocations() {
   const std::filesystem::path directory = view_file_.parent_path();
   std::error_code error;  // An absent directory has no entries.
   if (exists(directory / kUnknownRevocationsFile, error)) return;
-  const auto is_file = [](const std::filesystem::directory_entry& entry) { return entry.is_regular_file(); };
+  // A crash during the write below leaves its temporary file.
+  const auto is_file = [](const std::filesystem::directory_entry& entry) {
+    return entry.is_regular_file() && entry.path().stem() != kUnknownRevocationsFile;
+  };
   has_saved_revocations_ =
       !has_damaged_file_ &&
       std::ranges::any_of(std::filesystem::directory_iterator{directory, error}, is_file);
@@ -169,8 +173,10 @@ void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
 
 void DirectoryWatcher::update_etcd_cache() {
   if (view_file_.empty()) return;
+  DirectoryState state = directory_.get_state();
+  state.members = stored_state_.members;  // The filtered ones may lack addresses.
   // The view file carries the revocations from one kind of store to the other.
-  start_save([path = view_file_, changes = local_changes_, state = directory_.get_state()] {
+  start_save([path = view_file_, changes = local_changes_, state = std::move(state)] {
     changes.save_file(path);
     save_etcd_cache(path.parent_path(), state);
   });
@@ -251,6 +257,7 @@ void DirectoryWatcher::update_view() {
     return;
   }
   state.members = stored_state_.members;
+  if (address_filter_) address_filter_->filter_members(state.members);
   addresses_.update_nodes(state.members);
   if (state == directory_.get_state()) return;
   // A drain needs its targets' current addresses, and a node that returns to service may have a new one.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/local_changes.h"
+#include "cluster/member_address_filter.h"
 #include "cluster/pending_changes.h"
 #include "hst/address_watcher.h"
 #include "hst/directory_store.h"
@@ -75,6 +76,7 @@ class DirectoryWatcher {
   const std::filesystem::path view_file_;
   std::function<void()> change_callback_;
   DirectoryState stored_state_;
+  std::optional<MemberAddressFilter> address_filter_;  // Only for a node with etcd.
   bool has_revocation_list_ = false;
   LocalChanges local_changes_;
   LocalChanges saved_changes_;

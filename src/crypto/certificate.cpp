@@ -120,6 +120,29 @@ std::vector<std::string> read_alternative_names(const X509& certificate) {
   return names;
 }
 
+// The chain of the first certificate may be in any order, and may repeat a key.
+void require_single_chain(const STACK_OF(X509) & certificates) {
+  std::vector<X509*> others;
+  for (int index = 1; index < sk_X509_num(&certificates); ++index)
+    others.push_back(sk_X509_value(&certificates, index));
+  for (std::vector<X509*> pending{sk_X509_value(&certificates, 0)}; !pending.empty();) {
+    X509* subject = pending.back();
+    pending.pop_back();
+    std::erase_if(others, [&](X509* other) {
+      EVP_PKEY* key = X509_get0_pubkey(other);
+      if (EVP_PKEY_eq(key, X509_get0_pubkey(subject)) != 1 && X509_verify(subject, key) != 1) return false;
+      pending.push_back(other);
+      return true;
+    });
+  }
+  ERR_clear_error();
+  if (others.empty()) return;
+  throw Error(ErrorKind::kCredentials,
+              fmt::format("certificate_pem also has the certificate of {:?}, which is no issuer of its first "
+                          "one; put each certificate in its own file",
+                          read_common_name(*others.front())));
+}
+
 }  // namespace
 
 std::string compute_key_fingerprint(const X509& certificate) {
@@ -165,6 +188,7 @@ std::optional<PeerIdentity> read_identity(X509& certificate) {
 
 PeerIdentity read_certificate_identity(std::string_view certificate_pem) {
   const auto certificates = parse_certificates(certificate_pem, "certificate_pem");
+  require_single_chain(*certificates);
   X509& certificate = *sk_X509_value(certificates.get(), 0);
   if (!read_identity(certificate) && X509_check_ca(&certificate) != 0)
     return {.key_fingerprint = compute_key_fingerprint(certificate)};

@@ -41,9 +41,10 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
                     "then add {2} with an empty directory, and drain and remove {1}",
                     file_system.get_path(), stored_name, node.name));
   }
-  // Earlier releases wrote no such file.
-  const bool has_other_owner =
-      std::ranges::any_of(names, [&](const std::string& name) { return name.starts_with(kPrefix); });
+  // Earlier releases wrote no such file. A longer name is the temporary file of an interrupted write.
+  const bool has_other_owner = std::ranges::any_of(names, [&](const std::string& name) {
+    return name.starts_with(kPrefix) && name.size() == expected_name.size();
+  });
   const LogOrigin origin =
       has_other_owner ? LogOrigin::kForeign : determine_log_origin(file_system, status_secret);
   if (origin == LogOrigin::kForeign || origin == LogOrigin::kCopiesOnly) {

@@ -141,7 +141,8 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
             directory_.apply_change(change, std::move(callback));
           },
       .has_complete_revocations = [this] { return revocation_poller_->is_complete(); },
-      .process_id = static_cast<std::uint64_t>(getpid())};
+      .process_id = static_cast<std::uint64_t>(getpid()),
+      .poll_stored_orders = [this] { return order_search_.poll_result(); }};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
   endpoint.handshake_runner = std::bind_front(&HandshakeWorkers::try_run, &handshake_workers_);

@@ -8,6 +8,7 @@
 #include "runtime/node_credentials.h"
 #include "runtime/node_log.h"
 #include "runtime/node_options.h"
+#include "runtime/order_search.h"
 #include "support/signal_watcher.h"
 
 namespace hst::runtime {
@@ -73,6 +74,7 @@ class NodeProcess final : private Runtime {
   std::unique_ptr<Authenticator> authenticator_;
   std::vector<FileSystemWrapper> file_system_wrappers_;
   std::optional<NodeLog> log_;
+  OrderSearch order_search_{self_.log_directory, configuration_.status_secret};
   HandshakeWorkers handshake_workers_{loop_};
   std::optional<Server> server_;
   std::optional<UdpDriver> driver_;

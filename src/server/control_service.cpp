@@ -74,10 +74,14 @@ DirectoryChange describe_directory(const DirectoryState& state) {
   return change;
 }
 
-bool has_uncopied_logs(const Context& context) {
-  if (context.replicated_log == nullptr)
-    return context.endpoint_config.delivery_store != nullptr && context.self.role == NodeRole::kGateway;
-  return context.directory.has_drain_mark(make_keep_logs_mark(context.self.name));
+// Empty while the node reads its disk.
+std::optional<bool> poll_uncopied_logs(const Context& context, const ServerConfig& config) {
+  const bool keeps_logs = context.directory.has_drain_mark(make_keep_logs_mark(context.self.name));
+  if (context.replicated_log != nullptr) return keeps_logs;
+  if (context.endpoint_config.delivery_store != nullptr && context.self.role == NodeRole::kGateway)
+    return true;
+  if (!config.poll_stored_orders) return false;
+  return keeps_logs ? true : config.poll_stored_orders();
 }
 
 }  // namespace
@@ -255,8 +259,11 @@ ControlReply::Body ControlService::start_operation(const Requester& requester,
 std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (!drainer_.is_draining()) return RequestFailed{"an undrain cancelled the drain"};
   // A connection that the operation lists has left since, or went to another gateway than the policy names.
-  if (get_node_state() == NodeState::kDrained)
-    return MoveProgress{.has_uncopied_logs = has_uncopied_logs(context_)};
+  if (get_node_state() == NodeState::kDrained) {
+    const std::optional<bool> has_uncopied_logs = poll_uncopied_logs(context_, config_);
+    if (!has_uncopied_logs) return std::nullopt;
+    return MoveProgress{.has_uncopied_logs = *has_uncopied_logs};
+  }
   const MoveOperation& operation = drainer_.get_operation();
   if (!operation.is_finished()) return std::nullopt;
   if (MoveProgress progress = list_remaining_connections(operation.get_progress(), context_.sessions);

@@ -21,6 +21,13 @@ void forward_signal(int signal) {
 
 }  // namespace
 
+std::vector<int> get_termination_signals() {
+  struct sigaction hangup_action{};
+  sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler == SIG_IGN) return {SIGINT, SIGTERM};
+  return {SIGHUP, SIGINT, SIGTERM};
+}
+
 SignalPipe::SignalPipe(std::vector<int> signals) : signals_(std::move(signals)) {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) throw_from_errno("cannot create a signal pipe");

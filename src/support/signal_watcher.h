@@ -10,6 +10,9 @@
 
 namespace hst {
 
+// SIGINT, SIGTERM and, unless it is ignored as under nohup, SIGHUP.
+std::vector<int> get_termination_signals();
+
 // Queues each of `signals` in a pipe, whichever thread receives it. At most one may exist for a signal.
 // Destruction restores the default action.
 class SignalPipe {
