@@ -34,10 +34,14 @@ TEST_F(AccountSeparationTest, TerminalThatIsPausedInsideAnOrderDoesNotUndoAMove)
   paused.is_cut_off = true;
   get_gateway(0).server->start_drain({.targets = {"gateway-1"}});
   run_for(1s);
-  for (int index = 0; index < 200; ++index) {
-    ASSERT_THAT(list_owners(), ElementsAre("gateway-1")) << "index=" << index;
-    run_for(100ms);
-  }
+  const auto find_account = [&] {
+    return static_cast<CreditAccount*>(get_gateway(1).server->find_account(account_));
+  };
+  ASSERT_NE(find_account(), nullptr);
+  find_account()->is_new_object = false;
+  run_for(20s);
+  ASSERT_NE(find_account(), nullptr);
+  EXPECT_FALSE(find_account()->is_new_object);
   paused.is_cut_off = false;
   paused.write_text("er\n");
   expect_output(paused, "1\n");
