@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .cluster import Cluster, encode_order
 from .process import require_value, wait_until
-from .registry import register_case
+from .registry import register_case, register_expected_failure
 
 
 @register_case
@@ -50,3 +50,32 @@ def test_init_refuses_a_cluster_file_with_only_new_nodes(cluster: Cluster) -> No
     assert result.wait_for_exit() == 2 and "empty logs and accounts" in result.errors, result.errors
     cluster.names.append(earlier_names[-1])
     cluster.write_files()
+
+
+@register_expected_failure
+def test_only_new_nodes_with_credentials_start_no_empty_account(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2, application="counter")
+    require_value(cluster.check_hst("connect", "--account", "alice", data=b"a\n") == b"1\n", "no first count")
+    cluster.stop_nodes(cluster.names)
+    new_names = ["admission-7", "gateway-7", "gateway-8"]
+    cluster.names += new_names
+    cluster.write_files()
+    cluster.names = new_names
+    cluster.write_files()
+    cluster.start_nodes()
+    assert cluster.start_client("alice").exchange_line("b", 10) != "1", "the count has started again"
+
+
+@register_expected_failure
+def test_recover_releases_an_account_after_two_lost_disks(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2, application="counter")
+    require_value(cluster.check_hst("connect", "--account", "alice", data=b"a\n") == b"1\n", "no first count")
+    owner = cluster.query_json("locate", "alice")["state_owner"]
+    cluster.stop_nodes(cluster.names)
+    for name in ("admission-0", owner):
+        cluster.erase_disk(name)
+    cluster.start_nodes()
+    is_listed = wait_until(lambda: "alice" in str(cluster.query_json("status")["account_blockers"]), 30, 0.3)
+    require_value(is_listed, "account_blockers does not name the account")
+    cluster.run_hst("ctl", "recover", owner)
+    assert cluster.start_client("alice").exchange_line("b", 5), "the account is still blocked"
