@@ -24,6 +24,9 @@ constexpr Duration kReleaseRequestDelay = std::chrono::seconds{2};
 // An owner keeps an account this long against such requests. The rest of the delay above exceeds the interval
 // between claims, so a third node is served before the previous owner asks again.
 constexpr Duration kMinOwnershipDuration = std::chrono::milliseconds{500};
+// After its account has come to a session that could not move. It doubles from the third time on.
+constexpr Duration kConvergenceBackoff = std::chrono::seconds{8};
+constexpr int kMaxBackoffExponent = 7;
 
 bool has_unhandled_input(const SessionHost& session, Endpoint& endpoint) {
   return !session.is_activated() || endpoint.peek(session.handle).size() > session.incomplete_input_size ||
@@ -90,6 +93,11 @@ std::size_t AccountKeeper::get_count() const {
 
 bool AccountKeeper::can_move_accounts() const {
   return !accounts_.empty() && context_.can_commit() && find_target({}) != nullptr;
+}
+
+bool AccountKeeper::defers_convergence(std::string_view account) const {
+  const auto entry = accounts_.find(account);
+  return entry != accounts_.end() && context_.get_time() < entry->second.convergence_time;
 }
 
 bool AccountKeeper::has_due_work() const {
@@ -173,9 +181,13 @@ void AccountKeeper::attach_session(SessionHost& session, AccountHost& host) {
   const SessionHost* partner = context_.sessions.find_first_host(host.get_name());
   session.state.is_pinned |= partner->account == &host && partner->state.is_pinned;
   // Otherwise each convergence would separate it from its account again.
-  if (const auto failure = move_failure_times_.extract(session.handle))
-    session.state.is_pinned |=
-        keeps_sessions() && context_.get_time() >= failure.mapped() + kReleaseRequestDelay;
+  const auto failure = move_failure_times_.extract(session.handle);
+  if (failure && keeps_sessions() && context_.get_time() >= failure.mapped() + kReleaseRequestDelay) {
+    const int exponent = std::clamp(separation_counts_[session.handle]++ - 1, 0, kMaxBackoffExponent);
+    TimePoint& convergence_time = accounts_.at(host.get_name()).convergence_time;
+    convergence_time =
+        std::max(convergence_time, context_.get_time() + kConvergenceBackoff * (1 << exponent));
+  }
   session.account = &host;
   session.flags.awaits_account = false;
 }
@@ -225,6 +237,7 @@ void AccountKeeper::handle_close(const SessionHost& session) {
   const std::string& account = session.state.account;
   origins_.erase(session.handle);
   move_failure_times_.erase(session.handle);
+  separation_counts_.erase(session.handle);
   arrivals_.erase({account, session.handle});
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return update_claim(account, {});
@@ -298,6 +311,9 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
   for (SessionHost* session : context_.sessions.find_hosts(account)) {
     if (!session->is_owned() || !session->session) continue;
     attach_session(*session, host);
+    // A session on its way to the former owner would take the account back, past those that follow it here.
+    if (keeps_sessions() && session->phase == SessionPhase::kActive)
+      scheduler_.cancel_request(session->handle, MoveCause::kAccount);
     if (const auto target = attempt_targets_.find(session->handle); target != attempt_targets_.end()) {
       if (session->phase == SessionPhase::kFrozen) entry->second.next_owner = target->second;
       store_->offer_account(account, target->second);

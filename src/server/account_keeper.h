@@ -33,6 +33,8 @@ class AccountKeeper {
   std::size_t get_count() const;
   // Whether this node has an account, and another gateway may take it.
   bool can_move_accounts() const;
+  // Whether one of the account's sessions has recently failed to follow it to another node.
+  bool defers_convergence(std::string_view account) const;
   bool has_due_work() const;
   ChangeWatcher& get_change_watcher() { return change_watcher_; }
 
@@ -71,6 +73,7 @@ class AccountKeeper {
     std::string next_owner;         // The target of a frozen or departed session, until its claim arrives.
     TimePoint check_time = kNever;  // Its key in `checks_`.
     TimePoint acquisition_time;
+    TimePoint convergence_time = TimePoint::min();  // See defers_convergence().
   };
   struct Origin {
     std::string source_name;
@@ -116,6 +119,7 @@ class AccountKeeper {
   std::map<ConnectionHandle, std::string> attempt_targets_;
   // When the first move failed, for the sessions that wait for their account.
   std::map<ConnectionHandle, TimePoint> move_failure_times_;
+  std::map<ConnectionHandle, int> separation_counts_;  // How often the account has come to such a session.
   std::set<std::string>
       hidden_accounts_;  // find_account() has returned null because the log could not commit.
   std::set<std::pair<TimePoint, std::string>> checks_;

@@ -43,13 +43,18 @@ void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<con
 }
 
 void HandoffScheduler::cancel_requests(MoveCause cause) {
-  for (auto& [handle, request] : requests_) {
-    // A request that another plan has joined continues for that plan alone.
-    if (request.cause == cause) request.cause = request.plan->cause;
-    if (request.plan->cause != cause) continue;
-    request.is_cancelled = true;
-    if (request.stage == Stage::kAttempting) context_.endpoint.cancel_handoff(handle);
-  }
+  for (const ConnectionHandle handle : std::views::keys(requests_)) cancel_request(handle, cause);
+}
+
+void HandoffScheduler::cancel_request(ConnectionHandle handle, MoveCause cause) {
+  const auto entry = requests_.find(handle);
+  if (entry == requests_.end()) return;
+  Request& request = entry->second;
+  // A request that another plan has joined continues for that plan alone.
+  if (request.cause == cause) request.cause = request.plan->cause;
+  if (request.plan->cause != cause) return;
+  request.is_cancelled = true;
+  if (request.stage == Stage::kAttempting) context_.endpoint.cancel_handoff(handle);
 }
 
 bool HandoffScheduler::has_request_scheduled_by(TimePoint time) const {

@@ -48,6 +48,8 @@ class HandoffScheduler {
                     Callback callback = {});
   // Ends the requests whose plan has `cause`. A frozen connection may still move.
   void cancel_requests(MoveCause cause);
+  // The same for one connection.
+  void cancel_request(ConnectionHandle handle, MoveCause cause);
   // Requires has_request(host).
   const MovePlan& get_plan(const SessionHost& host) const { return *requests_.at(host.handle).plan; }
   bool has_available_target(std::string_view account, const MovePlan& plan) const {

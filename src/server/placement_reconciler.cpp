@@ -1,5 +1,7 @@
 #include "server/placement_reconciler.h"
 
+#include "server/account_keeper.h"
+
 namespace hst::server {
 namespace {
 
@@ -54,7 +56,8 @@ void PlacementReconciler::move_due_sessions() {
       return !host->scheduled_operations.empty() || scheduler_.has_request(*host);
     });
     auto& [account, start_time] = *entry++;
-    const bool may_move = !hosts.empty() && !(is_gateway() && drainer_.is_draining());
+    const bool may_move = !hosts.empty() && !(is_gateway() && drainer_.is_draining()) &&
+                          !context_.accounts.defers_convergence(account);
     const ClusterNode* gateway = may_move ? targets_.find_available(account, plan) : nullptr;
     const bool is_due_soon = is_gateway() && now - start_time >= delay - context_.settings.convergence_delay;
     if (gateway == nullptr || (is_due_soon && !probe_gateway(*gateway))) {

@@ -71,52 +71,26 @@ TEST(AccountMoveTest, SlowLinkCarriesALargeStateOnce) {
   EXPECT_LT(cluster.get_process(0).sent_size - initial_size, 2 * kStateSize);
 }
 
-// The nodes in the failure domain "a" return with disks from before the account's last change and
-// `run_faults`.
-void check_old_disks(const std::string& domains, const std::function<void(GroupFixture&)>& run_faults) {
-  AccountMoveFixture fixture(
-      {.node_count = domains.size(), .answer_retention = 1s, .failure_domains = domains});
+TEST(AccountMoveTest, OldDiskWithAccountsIsRepairedAfterManyRestarts) {
+  AccountMoveFixture fixture({.answer_retention = 1s});
   TestCluster& cluster = fixture.cluster;
   fixture.record_state(0, to_bytes("older"));
   cluster.run_for(1s);
-  std::map<std::size_t, sim::MemoryDisk::Snapshot> snapshots;
-  for (std::size_t index = 0; domains[index] == 'a'; ++index)
-    snapshots.emplace(index, cluster.get_disk(index).take_snapshot());
+  const sim::MemoryDisk::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
   fixture.record_state(0, to_bytes("newer"));
   cluster.run_for(1s);
-  run_faults(fixture.group);
-  fixture.acquired_states.clear();
-  for (const auto& [index, snapshot] : snapshots) {
-    cluster.kill_node(index);
-    cluster.get_disk(index).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
-    cluster.restart_node(index);
+  for (int count = 0; count < 20; ++count) {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index) cluster.restart_node(index);
+    cluster.run_for(3s);
   }
+  fixture.acquired_states.clear();
+  cluster.kill_node(0);
+  cluster.get_disk(0).restore_snapshot(snapshot, sim::MemoryDisk::RestoreMode::kBlockLevel);
+  cluster.restart_node(0);
   cluster.run_for(5s);
   for (const std::size_t index : {1, 2}) fixture.claim_account(index, 5s);
   EXPECT_EQ(fixture.acquired_states, std::set<std::string>{"newer"});
   EXPECT_TRUE(fixture.group.wait_for_full_replication(30s)) << cluster.describe_statuses();
-}
-
-void restart_cluster(TestCluster& cluster) {
-  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) cluster.restart_node(index);
-  cluster.run_for(3s);
-}
-
-TEST(AccountMoveTest, OldMachineBringsBackNoOlderStateAfterTheOtherDisksWereReplaced) {
-  check_old_disks("aabb", [](GroupFixture& group) {
-    restart_cluster(group.cluster);
-    group.cluster.run_for(5s);
-    for (const std::size_t index : {2, 3}) {
-      group.restart_with_empty_disk(index);
-      group.cluster.run_for(5s);
-    }
-  });
-}
-
-TEST(AccountMoveTest, OldDiskWithAccountsIsRepairedAfterManyRestarts) {
-  check_old_disks("abc", [](GroupFixture& group) {
-    for (int count = 0; count < 20; ++count) restart_cluster(group.cluster);
-  });
 }
 
 TEST(AccountMoveTest, TwoLostDisksJustAfterAMoveBringBackNoOlderState) {

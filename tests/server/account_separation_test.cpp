@@ -47,6 +47,23 @@ TEST_F(AccountSeparationTest, TerminalThatIsPausedInsideAnOrderDoesNotUndoAMove)
   expect_output(paused, "1\n");
 }
 
+TEST_F(AccountSeparationTest, SessionsReachTheirPlacementOnceAllCanMove) {
+  TestTerminal& unmovable = log_on(account_);
+  get_source_session().state_size = 1;
+  log_on(account_);
+  directory_.overrides[account_] = "gateway-1";
+  publish_directory();
+  run_until([&] { return get_gateway(1).server->get_connection_count() == 1; });
+  CreditSession& session = get_source_session();
+  place_order(unmovable, 1);
+  run_for(5s);
+  ASSERT_THAT(list_owners(), ElementsAre("gateway-0"));
+  session.state_size = 0;
+  run_for(15s);
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 2);
+  place_order(unmovable, 2);
+}
+
 TEST_F(AccountSeparationTest, SessionsTradeOnTwoNodesThatRefuseHandoffs) {
   TestTerminal& first = log_on(account_);
   TestTerminal& second = log_on(account_);
