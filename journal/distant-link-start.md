@@ -11,8 +11,8 @@ In the first second, the median order was 0.9 to 1.6 s late, and 250 to 400 of t
 2. The owner holds its batches for one commit when it closes a generation. At 3.5 MB/s it closed one every 2.2 s, and one of these holds met the staged handoffs.
 3. The default pace spread each class of 100 connections over 100 ms. The scenario's times leave 50 ms.
 
-**Fixes.** A peer link's initial window carries 8 MB/s at its minimum RTT. A generation lasts for at least 32 of its shortest commits, up to 32 MiB. The first 64 moves of an unpaced operation start together.
-The scenario file is unchanged.
+**Fixes.** A peer link's initial window carries 8 MB/s at its minimum RTT. A generation whose shortest commit takes 100 ms closes at 32 MiB. The first 64 moves of an unpaced operation start together.
+The scenario file is unchanged. A first version let every generation last for 32 commits, which also enlarged those of a local bulk sender; `CommitTest` showed that.
 
 **Costs.** A slower link between distant servers can overflow in its first round trips. With distant members, an open generation can take 32 MiB instead of 8 MiB on each.
 

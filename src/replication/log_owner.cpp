@@ -8,10 +8,9 @@ namespace {
 // A generation stays in the memory of each member. A change delays the batches of one commit, which is under
 // 0.1% of them at this size and one order per batch.
 constexpr std::uint64_t kMinGenerationSize = std::uint64_t{8} << 20;
-// Between distant members, it would delay a large share of the batches by their RTT. A generation therefore
-// also lasts for this many commits, up to kMaxGenerationSize.
-constexpr int kMinCommitsPerGeneration = 32;
-constexpr std::uint64_t kMaxGenerationSize = std::uint64_t{32} << 20;
+// If even the shortest commit takes kDistantCommitTime, a change at that size would delay too many batches.
+constexpr Duration kDistantCommitTime = std::chrono::milliseconds{100};
+constexpr std::uint64_t kMinDistantGenerationSize = std::uint64_t{32} << 20;
 // A log that fills slowly closes its generations by age, so that memory follows the load and not the uptime.
 // A gateway of the venue reaches kMinGenerationSize sooner. An idle log stays below kMinOldGenerationSize.
 constexpr Duration kMaxGenerationAge = std::chrono::seconds{20};
@@ -162,11 +161,11 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
 bool LogOwner::is_generation_complete(const Replica& replica, const Leader& leader) const {
   const std::uint64_t size = replica.get_size_from(replica.get_begin_index());
   const std::uint64_t snapshot_size = replica.get_entry(replica.get_begin_index()).data->size();
-  const Duration age = context_.schedule.get_time() - generation_start_time_;
-  const bool is_young = age < kMinCommitsPerGeneration * leader.get_shortest_commit_time();
-  const std::uint64_t size_limit = age >= kMaxGenerationAge ? kMinOldGenerationSize
-                                   : is_young               ? kMaxGenerationSize
-                                                            : kMinGenerationSize;
+  const bool is_old = context_.schedule.get_time() >= generation_start_time_ + kMaxGenerationAge;
+  const bool is_distant = leader.get_shortest_commit_time() >= kDistantCommitTime;
+  const std::uint64_t size_limit = is_old       ? kMinOldGenerationSize
+                                   : is_distant ? kMinDistantGenerationSize
+                                                : kMinGenerationSize;
   return size >= std::max(size_limit, kMinGenerationToSnapshotRatio * snapshot_size) ||
          replica.get_generation().number == obsolete_generation_;
 }
