@@ -6,6 +6,9 @@
 namespace hst::core {
 namespace {
 
+// Less is not worth a commit of its own.
+constexpr std::uint64_t kMinLargeOutputSize = 64 << 10;
+
 EndRecord::Retention get_retention(CloseCause cause) {
   switch (cause) {
     case CloseCause::kHandedOff:
@@ -42,6 +45,15 @@ void OwnershipRecorder::record_output(ByteView data) {
   const StreamOffset offset{unsaved.end.get_value() - data.size()};
   append_record(OutputRecord{unsaved.begin, offset, data, output.is_finished()}, data.size());
   is_state_current_ = false;
+  has_large_output_ = unsaved.get_size() >= kMinLargeOutputSize;
+}
+
+void OwnershipRecorder::record_saved_output() {
+  if (!has_large_output_ || !is_state_current_ ||
+      stream_.get_send_buffer().get_unsaved_range().get_size() > 0)
+    return;
+  record_output({});
+  record_unchanged_state();
 }
 
 void OwnershipRecorder::record_checkpoint(std::uint32_t version, ByteView state) {

@@ -20,6 +20,8 @@ class OwnershipRecorder {
   void record_output(ByteView data);
   void record_checkpoint(std::uint32_t version, ByteView state);
   void record_change(std::uint32_t version, ByteView change);
+  // Lets the members free a large burst of output that the client has saved, although no write follows it.
+  void record_saved_output();
   void record_end(CloseCause cause, ReasonCode reason_code = ReasonCode::kUnspecified);
 
   // `kind` is kStart or kUpdate. An empty `account` means that the session has ended before this ownership.
@@ -54,6 +56,7 @@ class OwnershipRecorder {
   const ConnectionEpoch ownership_;
   const bool is_resumable_;
   bool is_state_current_ = false;
+  bool has_large_output_ = false;  // The members hold at least kMinLargeOutputSize.
   bool has_ended_session_ = false;
   bool has_client_closed_ = false;         // During a handoff.
   std::unique_ptr<Bytes> handoff_target_;  // As in SessionRecord. Null outside a handoff.

@@ -266,6 +266,8 @@ void ServerConnection::handle_datagram(const SocketAddress& address, ByteView da
   if (packet->header.acknowledgement && packet->find_frame<ResumeFrame>() == nullptr) welcome_timer_.stop();
   if (packet->header.has_frames) handle_frames(*packet);
   receive_packet(*packet);
+  if (ownership_recorder_ && std::holds_alternative<Owning>(state_))
+    ownership_recorder_->record_saved_output();
 }
 
 void ServerConnection::handle_kept_segment(const Segment& segment, std::size_t size) {

@@ -17,6 +17,7 @@
 #include "replication/repair_adapter.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
+#include "replication/sync_monitor.h"
 
 namespace hst {
 
@@ -158,14 +159,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
-    // A large snapshot takes long on every disk, and replacing the member would start the next one. This
-    // allows for 2 MB/s.
-    constexpr Duration kMaxSyncDelayPerByte = 500ns;
     const TimePoint now = context.schedule.get_time();
-    const bool is_sync_hanging =
-        context.storage.get_statistics().current_sync_duration >=
-        context.config.member_timeout +
-            kMaxSyncDelayPerByte * static_cast<Duration::rep>(context.sync_queue.get_next_sync_size());
+    const bool is_sync_hanging = sync_monitor_.observe_commit(context.storage.find_running_commit(), now);
     if (is_sync_hanging) hold_down_end_time_ = now + kSlowDiskHoldDownTime;
     context.peers.set_local_health(
         {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
@@ -251,6 +246,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
   }
 
+  SyncMonitor sync_monitor_{context.config.member_timeout};
   TimePoint hold_down_end_time_ = TimePoint::min();
 };
 

@@ -33,15 +33,6 @@ class SyncQueue {
     }
     return durable_count_ != previous_count;
   }
-  // Of the oldest submissions that are not durable, which share one sync.
-  std::uint64_t get_next_sync_size() const {
-    std::uint64_t size = 0;
-    for (const Submission& submission : submissions_) {
-      if (submission.position != submissions_.front().position) break;
-      size += submission.size;
-    }
-    return size;
-  }
   bool is_durable(std::uint64_t submission) const { return submission < durable_count_; }
 
  private:

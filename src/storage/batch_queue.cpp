@@ -26,7 +26,16 @@ BatchQueue::Submission BatchQueue::push_batch(BatchKind kind, BatchBuffer& buffe
     free_buffers_.pop_back();
     ++end_position_;
   }
+  update_backlog_size();
   return raise_urgency(urgency);
+}
+
+// Small batches are merged, so the queue is short.
+void BatchQueue::update_backlog_size() {
+  std::size_t max_body_size = 0;
+  for (const PendingBatch& batch : batches_)
+    max_body_size = std::max(max_body_size, batch.buffer.get_body().size());
+  backlog_size_.store(size_ - max_body_size, std::memory_order_relaxed);
 }
 
 BatchQueue::Submission BatchQueue::expedite_batches() {
@@ -61,6 +70,7 @@ std::variant<PendingBatch, Duration> BatchQueue::pop_batch(std::optional<Pending
   PendingBatch batch = std::move(batches_.front());
   batches_.pop_front();
   size_ -= batch.buffer.get_body().size();
+  update_backlog_size();
   if (batches_.empty()) urgency_ = Urgency::kLazy;
   return batch;
 }

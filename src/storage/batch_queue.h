@@ -29,7 +29,8 @@ class BatchQueue {
   Submission push_batch(BatchKind kind, BatchBuffer& buffer, Urgency urgency);
   // Makes the waiting batches immediate.
   Submission expedite_batches();
-  std::uint64_t get_size() const { return size_.load(std::memory_order_relaxed); }
+  // Of the waiting batches except the largest, which may hold a snapshot of any size.
+  std::uint64_t get_size() const { return backlog_size_.load(std::memory_order_relaxed); }
 
   // The next batch, or the delay after which the worker must ask again. `finished` is the previous batch.
   std::variant<PendingBatch, Duration> pop_batch(std::optional<PendingBatch> finished);
@@ -42,13 +43,15 @@ class BatchQueue {
   };
 
   Submission raise_urgency(Urgency urgency);
+  void update_backlog_size();
 
   const BatchKind data_kind_;
   const Duration lazy_delay_;
   std::mutex mutex_;
   std::deque<PendingBatch> batches_;
   std::vector<BatchBuffer> free_buffers_;
-  std::atomic<std::uint64_t> size_ = 0;  // Of the bodies in `batches_`.
+  std::uint64_t size_ = 0;  // Of the bodies in `batches_`.
+  std::atomic<std::uint64_t> backlog_size_ = 0;
   std::uint64_t end_position_ = 0;
   Urgency urgency_ = Urgency::kLazy;  // The highest in `batches_`.
   WorkerState worker_state_ = WorkerState::kSleeping;

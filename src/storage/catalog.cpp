@@ -14,6 +14,7 @@ constexpr std::size_t kMaxEmptyLogCount = 256;
 }  // namespace
 
 void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
+  snapshot_space_.add_batch(segment, batch);
   const BatchHeader& header = batch.header;
   if (header.kind == BatchKind::kSegmentEnd || header.kind == BatchKind::kEntries) return;
   const std::lock_guard lock(mutex_);
@@ -333,6 +334,7 @@ std::map<GenerationId, Catalog::Generation> Catalog::get_open_generations() cons
 }
 
 void Catalog::apply_item(const EntryItem& item, Location location) {
+  snapshot_space_.add_entry(item);
   const Extent extent{item.generation, item.is_copy, {item.index, item.index + 1}, location};
   if (item.is_copy) {
     ++closing_count_;

@@ -9,6 +9,7 @@
 
 #include "storage/extent_map.h"
 #include "storage/peer_history.h"
+#include "storage/snapshot_space.h"
 
 namespace hst::storage {
 
@@ -122,6 +123,8 @@ class Catalog {
   };
   SegmentExtents list_segment_extents(std::uint64_t number) const;
   bool is_open(GenerationId id) const;
+  SnapshotSpace& get_snapshot_space() { return snapshot_space_; }
+  const SnapshotSpace& get_snapshot_space() const { return snapshot_space_; }
 
   struct Snapshot {
     struct Log {
@@ -195,6 +198,7 @@ class Catalog {
   std::uint64_t expired_segment_number_ = 0;          // A checkpoint in progress may still refer to it.
   std::pair<Incarnation, std::uint64_t> next_batch_;  // The incarnation and position that leave no gap.
   SystemTime last_batch_time_;
+  SnapshotSpace snapshot_space_;
 };
 
 }  // namespace hst::storage

@@ -64,6 +64,9 @@ std::optional<SegmentSummary> Compactor::select_segment() {
   while (const auto segment = retention_.find_next_segment(last_number_, uncompacted_size_)) {
     last_number_ = segment->number;
     if (!segment->is_compacted) return segment;
+    // An earlier process has compacted it while these snapshots were open.
+    if (auto sizes = catalog_.get_snapshot_space().get_sizes(segment->number); !sizes.empty())
+      partial_results_.push_back({*segment, std::move(sizes)});
   }
   const auto result = std::ranges::find_if(partial_results_, [&](const PartialResult& candidate) {
     return sum_sizes(candidate.open_sizes, [&](GenerationId id) { return !catalog_.is_open(id); }) >=
@@ -97,7 +100,8 @@ void Compactor::finish_compaction() {
     remove_catalog_file(file_system_);
     snapshot_number_ = 0;
   }
-  const auto segment = retention_.replace_segment(header.number, SegmentCompaction::kFileName, header.size);
+  const auto segment =
+      retention_.replace_segment(header.number, SegmentCompaction::kFileName, header.size, open_sizes);
   if (!segment) return file_system_.remove_file(SegmentCompaction::kFileName);
   if (sum_sizes(open_sizes, [](GenerationId) { return true; }) >= segment->size / kClosedSizeDivisor)
     partial_results_.push_back({*segment, open_sizes});

@@ -94,6 +94,7 @@ class GroupStorage {
   void flush_changes();
 
   LogStatistics get_statistics() const { return log_.get_statistics(); }
+  std::optional<RunningCommit> find_running_commit() const { return log_.find_running_commit(); }
   // The durations of the syncs since the previous call.
   std::vector<Duration> take_sync_durations() { return log_.take_sync_durations(); }
   // The catalog of the committed ranges that this node holds, and asynchronous reads of them.

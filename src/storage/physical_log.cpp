@@ -210,12 +210,20 @@ LogStatistics PhysicalLog::get_statistics() const {
           .available_size = available_size_};
 }
 
+std::optional<RunningCommit> PhysicalLog::find_running_commit() const {
+  // The size is read first, so that a long commit's position never gets its successor's size.
+  const std::uint64_t write_size = commit_write_size_;
+  if (write_size == 0 || has_failed_) return std::nullopt;
+  return RunningCommit{durable_position_, write_size};
+}
+
 Duration PhysicalLog::run_sync_step() {
   while (true) {
     if (current_batch_) {
       const SegmentWriter::StepResult result = writer_.advance_commit(*current_batch_);
       if (result == SegmentWriter::StepResult::kSyncNeeded) return Duration::zero();
       if (result == SegmentWriter::StepResult::kSpareNeeded) {
+        commit_write_size_ = current_batch_->buffer.get_size() + preparer_.get_spare_size();
         workers_.maintenance->wake();
         return Duration::max();
       }
@@ -225,6 +233,7 @@ Duration PhysicalLog::run_sync_step() {
     if (auto* batch = std::get_if<PendingBatch>(&next)) {
       current_batch_ = std::move(*batch);
       commit_start_time_ = file_system_.get_time();
+      commit_write_size_ = current_batch_->buffer.get_size();
       continue;
     }
     const Duration time_to_rotation = writer_.get_time_to_rotation();
@@ -238,6 +247,7 @@ Duration PhysicalLog::run_sync_step() {
 void PhysicalLog::finish_commit() {
   const Duration duration = file_system_.get_time() - commit_start_time_.exchange(SystemTime::max());
   sync_durations_.add_value(std::max(duration, Duration::zero()));
+  commit_write_size_ = 0;
   if (++durable_position_ == expiry_position_) workers_.maintenance->wake();
   report_progress();
   if (const std::optional<SegmentSummary> segment = writer_.take_finished_segment()) {

@@ -9,6 +9,11 @@
 
 namespace hst::storage {
 
+struct RunningCommit {
+  std::uint64_t position = 0;
+  std::uint64_t write_size = 0;  // Of its batch, and of the spare if it has had to wait for that.
+};
+
 // One thread calls it. The sync worker commits the batches. The maintenance worker prepares segments, applies
 // retention and measures the free space, none of which may delay a commit. The compaction worker rewrites and
 // verifies old segments.
@@ -31,6 +36,7 @@ class PhysicalLog {
   // Waits until all submitted batches are durable, or the log has failed.
   void flush_batches();
   std::uint64_t get_durable_position() const { return durable_position_; }
+  std::optional<RunningCommit> find_running_commit() const;
   std::uint64_t get_queued_size() const { return queue_.get_size(); }
   void set_progress_callback(std::function<void()> callback);
 
@@ -108,6 +114,7 @@ class PhysicalLog {
   // From the workers to the caller.
   std::atomic<std::uint64_t> durable_position_ = 0;
   std::atomic<SystemTime> commit_start_time_ = SystemTime::max();
+  std::atomic<std::uint64_t> commit_write_size_ = 0;  // Zero between commits.
   std::atomic<std::uint64_t> available_size_ = 0;
   Mailbox<Duration> sync_durations_;
   Mailbox<SegmentSummary> expired_segments_;

@@ -61,7 +61,8 @@ std::vector<SegmentSummary> Retention::list_segments(std::uint64_t last_number) 
 
 // Either file is valid, so the rename need not be durable.
 std::optional<SegmentSummary> Retention::replace_segment(std::uint64_t number, const std::string& name,
-                                                         std::uint64_t size) {
+                                                         std::uint64_t size,
+                                                         const SnapshotSpace::Sizes& open_sizes) {
   // Freeing its blocks is slow, so the old file stays open until the lock is released.
   const auto old_file = file_system_.open_file(get_segment_name(number));
   const auto lock = lock_segments();
@@ -69,6 +70,7 @@ std::optional<SegmentSummary> Retention::replace_segment(std::uint64_t number, c
   if (segment == segments_.end() || segment->number != number) return std::nullopt;
   file_system_.rename_file(name, get_segment_name(number));
   finished_size_ += size - std::exchange(segment->size, size);
+  catalog_.get_snapshot_space().handle_compaction(number, open_sizes);
   segment->is_compacted = true;
   return *segment;
 }
@@ -79,10 +81,12 @@ void Retention::set_snapshot_size(GenerationId id, std::uint64_t size) {
 }
 
 // No expiry or rewrite frees the open generations' snapshots, so they count as at most a quarter of the
-// limit.
+// limit. Those of closed generations do not count, because compaction frees them.
 bool Retention::exceeds_max_size() const {
-  const std::uint64_t snapshot_size = total_snapshot_size_;
-  const std::uint64_t exempt_size = snapshot_size - std::min(snapshot_size, max_size_ / 4);
+  const std::uint64_t open_size = total_snapshot_size_;
+  // Recovery does not find the snapshots in the segments beyond recovery_size.
+  const std::uint64_t stored_size = std::max(open_size, catalog_.get_snapshot_space().get_total_size());
+  const std::uint64_t exempt_size = stored_size - std::min(open_size, max_size_ / 4);
   const std::uint64_t retained_size = get_retained_size();
   return retained_size - std::min(retained_size, exempt_size) > max_size_;
 }
@@ -153,6 +157,7 @@ void Retention::remove_segment(const SegmentSummary& segment, std::uint64_t last
     file_system_.expire_file(name);
   file_system_.sync_directory();
   finished_size_ -= segment.size;
+  catalog_.get_snapshot_space().remove_segment(segment.number);
   removed_commit_time_ = segment.last_write_time;
 }
 
@@ -203,6 +208,7 @@ std::vector<GenerationId> Retention::discard_deleted_segments() try {
       return false;
     deleted_numbers_.insert(segment.number);
     finished_size_ -= segment.size;
+    catalog_.get_snapshot_space().remove_segment(segment.number);
     return true;
   });
   if (deleted_numbers_.empty()) return {};

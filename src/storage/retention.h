@@ -36,9 +36,10 @@ class Retention {
   // The first segment after `number`, if the finished ones after it have at least `min_later_size`.
   std::optional<SegmentSummary> find_next_segment(std::uint64_t number, std::uint64_t min_later_size);
   std::vector<SegmentSummary> list_segments(std::uint64_t last_number);
-  // Renames the compacted file `name` to segment `number`. Empty if that has expired.
+  // Renames the compacted file `name` to segment `number`. Empty if that has expired. `open_sizes` is
+  // SegmentCompaction::get_open_sizes().
   std::optional<SegmentSummary> replace_segment(std::uint64_t number, const std::string& name,
-                                                std::uint64_t size);
+                                                std::uint64_t size, const SnapshotSpace::Sizes& open_sizes);
 
   struct Result {
     std::vector<SegmentSummary> expired_segments;

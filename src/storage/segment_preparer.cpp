@@ -41,6 +41,11 @@ void SegmentPreparer::request_spare() {
   state_ = State::kRequested;
 }
 
+std::uint64_t SegmentPreparer::get_spare_size() {
+  const std::lock_guard lock(mutex_);
+  return request_.size;
+}
+
 std::optional<SegmentFile> SegmentPreparer::take_spare(std::uint64_t min_size) {
   const std::lock_guard lock(mutex_);
   if (state_ == State::kFailed || request_.size < min_size) {

@@ -26,6 +26,7 @@ class SegmentPreparer {
   // Requests the successor of the segment that was taken last.
   void request_spare();
   bool is_spare_awaited() const { return is_awaited_; }
+  std::uint64_t get_spare_size();
   // How much of the active segment is used, from 0 to 1. The spare stays ahead of it.
   void set_used_fraction(double fraction) { used_fraction_.store(fraction, std::memory_order_relaxed); }
   // If the result is empty, the worker must be woken, and the caller awaits the spare.

@@ -53,6 +53,10 @@ void SegmentWriter::add_checkpoint(PendingBatch& batch) {
 }
 
 SegmentWriter::StepResult SegmentWriter::start_rotation(PendingBatch& batch) {
+  if (!std::in_range<decltype(BatchHeader::body_size)>(batch.buffer.get_body().size())) {
+    throw Error(ErrorKind::kStorage, fmt::format("delivery log: a commit of {} bytes in {} exceeds 4 GiB",
+                                                 batch.buffer.get_body().size(), file_system_.get_path()));
+  }
   state_ = State::kAwaitingSpare;
   // A checkpoint takes at most about half of its segment. Otherwise each batch would start a segment, and add
   // an extent to the next checkpoint.
