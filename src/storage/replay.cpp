@@ -34,6 +34,11 @@ bool has_unreplicated_prefix(const Batch& batch) {
   return load_value<Predecessor>(batch.body).incarnation != Incarnation{};
 }
 
+bool is_start_on_empty_disk(const Batch& batch) {
+  return is_incarnation_start(batch.header.kind) &&
+         load_value<Predecessor>(batch.body).incarnation == Incarnation{};
+}
+
 class Replay {
  public:
   explicit Replay(const ReplayCallback& callback) : callback_(callback), replayer_(callback, summary_) {}
@@ -83,15 +88,22 @@ class Replay {
     } catch (const Error& error) {
       summary_.warnings.emplace_back(error.what());  // As on some read-only file systems.
     }
-    Catalog& catalog = replayer_.add_directory(file_system);
-    if (expiry_mark) catalog.set_max_expired_number(max_expired_number);
+    Catalog* catalog = nullptr;
+    const auto start_catalog = [&] {
+      if (catalog != nullptr) catalog->remove_missing_segments(numbers);
+      catalog = &replayer_.add_directory(file_system);
+      if (expiry_mark) catalog->set_max_expired_number(max_expired_number);
+    };
+    start_catalog();
     bool is_first_batch = true;
     LogSummary log =
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
-          catalog.apply_batch(segment, batch);
+          // An archive outlives its disk. The next disk's checkpoint would drop the open generations.
+          if (!is_first_batch && is_start_on_empty_disk(batch)) start_catalog();
+          catalog->apply_batch(segment, batch);
           // The first checkpoint refers to segments that have expired.
           if (std::exchange(is_first_batch, false)) {
-            catalog.remove_missing_segments(numbers);
+            catalog->remove_missing_segments(numbers);
             if (segment.number - 1 > max_expired_number && has_unreplicated_prefix(batch)) {
               summary_.damage.push_back(fmt::format("the segments from {} on and before {} are missing in {}",
                                                     get_segment_name(max_expired_number + 1),
@@ -101,10 +113,10 @@ class Replay {
           }
           callback(segment, batch);
         });
-    catalog.remove_missing_segments(numbers);
+    catalog->remove_missing_segments(numbers);
 
     if (is_live && !log.incarnations.empty()) add_live_log(file_system, log.incarnations.back().incarnation);
-    if (const PeerHistory history = catalog.get_peer_history();
+    if (const PeerHistory history = catalog->get_peer_history();
         is_limited_to_own_logs_ && !history.pending_names.empty()) {
       summary_.uncertain_ends.push_back(fmt::format(
           "{} is new or restored and has not heard from {}, so earlier logs may be missing until repair "
