@@ -1,34 +1,12 @@
 """The first release that keeps three copies of each log."""
 
-import asyncio
-import json
 import shutil
 import signal
 
-from upgrade_cluster import CURRENT, FIRST_HALF, RELEASED, SECOND_HALF, TIMEOUT, UpgradeTestCase
-
-NODE_NAMES = FIRST_HALF + SECOND_HALF
+from upgrade_cluster import CURRENT, FIRST_HALF, NODE_NAMES, RELEASED, SECOND_HALF, UpgradeTestCase
 
 
 class UpgradeTest(UpgradeTestCase):
-    async def wait_for_replication(self, program: str = CURRENT) -> None:
-        deadline = asyncio.get_running_loop().time() + TIMEOUT
-        while True:
-            status = json.loads(await self.run_command("ctl --reply-timeout 20s --json status", program))
-            has_quorums = sum(group["has_quorum"] for group in status["log_groups"]) == len(NODE_NAMES)
-            if has_quorums and status["under_replicated_count"] == 0 and not status["failures"]:
-                return
-            self.assertLess(asyncio.get_running_loop().time(), deadline, status)
-            await asyncio.sleep(0.2)
-
-    async def restart_in_turn(self, program: str, *names: str) -> None:
-        for name in names:
-            await self.stop_nodes(signal.SIGTERM, name)
-            self.assertEqual(self.nodes[name].returncode, 0, (self.directory / f"{name}.log").read_text())
-            await self.start_nodes(program, name)
-            await self.wait_for_replication()
-            await self.wait_for_replies()
-
     async def read_new_orders(self, program: str) -> list[bytes]:
         output = await self.run_command(f"log --raw --cursor-file {self.directory / 'cursor'}", program)
         return output.splitlines()

@@ -17,6 +17,7 @@ CURRENT = "hst"
 TIMEOUT = 60
 FIRST_HALF = ("admission-1", "gateway-2", "gateway-3")
 SECOND_HALF = ("admission-0", "gateway-0", "gateway-1")
+NODE_NAMES = FIRST_HALF + SECOND_HALF
 TRADER_COUNT = 24
 ORDER_INTERVAL = 0.01
 
@@ -93,12 +94,14 @@ async def wait_until(condition: Callable[[], bool]) -> None:
 
 
 class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
+    application = "echo"
+
     async def asyncSetUp(self) -> None:
         asyncio.get_running_loop().set_debug(False)
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.cluster_file = self.directory / "cluster.toml"
         self.nodes: dict[str, Process] = {}
-        options = "--admissions 2 --gateways 4 --application echo".split()
+        options = f"--admissions 2 --gateways 4 --application {self.application}".split()
         await self.run_program(RELEASED, "init", "--directory", str(self.directory), *options)
 
     async def run_program(self, *arguments: str) -> bytes:
@@ -134,6 +137,24 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
                 if sum(group["has_quorum"] for group in status["log_groups"]) == node_count:
                     return
                 await asyncio.sleep(0.1)
+
+    async def wait_for_replication(self, program: str = CURRENT) -> None:
+        deadline = asyncio.get_running_loop().time() + TIMEOUT
+        while True:
+            status = json.loads(await self.run_command("ctl --reply-timeout 20s --json status", program))
+            has_quorums = sum(group["has_quorum"] for group in status["log_groups"]) == len(NODE_NAMES)
+            if has_quorums and status["under_replicated_count"] == 0 and not status["failures"]:
+                return
+            self.assertLess(asyncio.get_running_loop().time(), deadline, status)
+            await asyncio.sleep(0.2)
+
+    async def restart_in_turn(self, program: str, *names: str) -> None:
+        for name in names:
+            await self.stop_nodes(signal.SIGTERM, name)
+            self.assertEqual(self.nodes[name].returncode, 0, (self.directory / f"{name}.log").read_text())
+            await self.start_nodes(program, name)
+            await self.wait_for_replication()
+            await self.wait_for_replies()
 
     async def start_traders(self, programs: Sequence[str] = (RELEASED,), options: Sequence[str] = ()) -> None:
         commands = [
