@@ -7,8 +7,8 @@
 namespace exchange {
 namespace {
 
-// A move or a resume reunites a session with its account sooner.
-constexpr hst::Duration kRequeueTimeout = std::chrono::seconds{5};
+// By default, a session that is away from its account for this long has timed out and cannot resume.
+constexpr hst::Duration kRequeueTimeout = std::chrono::seconds{90};
 // A longer interval between two checks means that no session could run.
 constexpr hst::Duration kMaxCheckInterval = std::chrono::milliseconds{500};
 constexpr std::string_view kResentSuffix = " resent";
@@ -34,14 +34,22 @@ void FillOutbox::read_state(hst::StateReader& reader) {
   while (!reader.is_at_end()) reader.read_fields(deliveries_[reader.read_field<hst::ConnectionId>()].fills);
 }
 
-std::size_t FillOutbox::get_size() const {
-  std::size_t size = unsent_fills_.size();
-  for (const auto& [connection, delivery] : deliveries_) size += delivery.fills.size();
-  return size;
+std::size_t FillOutbox::get_unacknowledged_size(hst::ConnectionId connection) const {
+  const auto entry = deliveries_.find(connection);
+  return entry == deliveries_.end() ? 0 : entry->second.fills.size();
+}
+
+bool FillOutbox::has_fills_for(hst::ConnectionId connection) const {
+  return !unsent_fills_.empty() || std::ranges::any_of(deliveries_, [&](const auto& entry) {
+    return entry.first == connection || !entry.second.has_session;
+  });
 }
 
 void FillOutbox::mark_sent(hst::ConnectionId connection) {
-  if (!unsent_fills_.empty()) deliveries_[connection].fills += std::exchange(unsent_fills_, {});
+  if (unsent_fills_.empty()) return;
+  Delivery& delivery = deliveries_[connection];
+  delivery.fills += std::exchange(unsent_fills_, {});
+  delivery.has_session = true;
 }
 
 void FillOutbox::remove_acknowledged_fills(const hst::ConnectionInfo& info) {
@@ -55,17 +63,19 @@ void FillOutbox::remove_acknowledged_fills(const hst::ConnectionInfo& info) {
   if (delivery.fills.empty() || info.saved_offset == info.written_offset) deliveries_.erase(entry);
 }
 
+void FillOutbox::requeue_fills(hst::ConnectionId connection) {
+  if (const auto entry = deliveries_.extract(connection))
+    unsent_fills_.insert(0, mark_resent(entry.mapped().fills));
+}
+
 void FillOutbox::requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now) {
   const hst::Duration interval = std::min(now - std::exchange(check_time_, now), kMaxCheckInterval);
   for (auto entry = deliveries_.begin(); entry != deliveries_.end();) {
-    auto& [connection, delivery] = *entry;
+    auto& [connection, delivery] = *entry++;
     delivery.absence_duration = connection == caller ? hst::Duration{} : delivery.absence_duration + interval;
-    if (delivery.absence_duration < kRequeueTimeout) {
-      ++entry;
-    } else {
-      unsent_fills_.insert(0, mark_resent(delivery.fills));
-      entry = deliveries_.erase(entry);
-    }
+    delivery.has_session =
+        connection == caller || (delivery.has_session && delivery.absence_duration <= 2 * kMaxCheckInterval);
+    if (delivery.absence_duration >= kRequeueTimeout) requeue_fills(connection);
   }
 }
 

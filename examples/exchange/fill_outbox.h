@@ -16,13 +16,17 @@ class FillOutbox {
   // Version 2 of the account's state ends after the unsent fills.
   void read_state(hst::StateReader& reader);
 
-  std::size_t get_size() const;
+  std::size_t get_unacknowledged_size(hst::ConnectionId connection) const;
+  // Whether that connection may still have to send, or to await the acknowledgement of, a fill.
+  bool has_fills_for(hst::ConnectionId connection) const;
   void add_fill(std::string_view line) { unsent_fills_ += line; }
   const std::string& get_unsent_fills() const { return unsent_fills_; }
   bool has_unacknowledged_fills() const { return !deliveries_.empty(); }
   void mark_sent(hst::ConnectionId connection);
   // `info.written_offset` must include every fill that was sent to that connection.
   void remove_acknowledged_fills(const hst::ConnectionInfo& info);
+  // The connection has ended for good.
+  void requeue_fills(hst::ConnectionId connection);
   // Call it periodically, for each session. The fills of a connection without such calls become unsent.
   void requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now);
 
@@ -34,6 +38,7 @@ class FillOutbox {
     std::size_t measured_size = 0;
     hst::StreamOffset measured_offset;
     hst::Duration absence_duration{};
+    bool has_session = false;  // Its session has run on this node recently.
   };
 
   std::string unsent_fills_;

@@ -8,7 +8,8 @@
 namespace exchange {
 
 constexpr std::size_t kMaxLineSize = 256;
-constexpr std::size_t kMaxOutboxSize = 16384;  // The engine keeps the further fills of an offline trader.
+constexpr std::size_t kMaxUnsentSize = 4096;  // The engine keeps the further fills of an offline trader.
+constexpr std::size_t kMaxUnacknowledgedSize = 16384;  // Other sessions take the further fills of a slow one.
 constexpr hst::Duration kOutboxCheckInterval = std::chrono::milliseconds{100};
 
 // The three fields are saved together, so the next owner requests exactly the fills that it lacks.
@@ -22,7 +23,8 @@ struct Portfolio final : hst::Account {
   }
   void handle_activation() override { poll_fills(); }
   void poll_fills() {
-    poller.set_request(get_name(), fill_count, used_credit > 0 && outbox.get_size() < kMaxOutboxSize);
+    poller.set_request(get_name(), fill_count,
+                       used_credit > 0 && outbox.get_unsent_fills().size() < kMaxUnsentSize);
   }
 
   std::uint64_t used_credit = 0;  // The value of the open orders.
@@ -63,11 +65,19 @@ class TraderSession final : public hst::Session {
   void handle_writable() override {
     auto& portfolio = get_account_state<Portfolio>();
     FillOutbox& outbox = portfolio.outbox;
-    if (write(outbox.get_unsent_fills()) == hst::WriteStatus::kAccepted)
-      outbox.mark_sent(get_connection_id());
-    portfolio.poll_fills();
-    if (is_input_finished_ && portfolio.used_credit == 0 && outbox.get_size() == 0) finish();
+    if (outbox.get_unacknowledged_size(get_connection_id()) < kMaxUnacknowledgedSize) send_fills(portfolio);
+    if (is_input_finished_ && portfolio.used_credit == 0 && !outbox.has_fills_for(get_connection_id()))
+      finish();
     schedule_outbox_check(outbox);
+  }
+
+  // After any other cause, the connection may continue on another node.
+  void handle_deactivation(const hst::SessionEnd& end) override {
+    const bool has_ended = end.cause == hst::CloseCause::kTimedOut ||
+                           end.cause == hst::CloseCause::kClosedByPeer ||
+                           end.cause == hst::CloseCause::kClosedLocally;
+    if (has_ended && has_account_state())
+      get_account_state<Portfolio>().outbox.requeue_fills(get_connection_id());
   }
 
   void handle_timer(std::uint64_t) override {
@@ -81,6 +91,13 @@ class TraderSession final : public hst::Session {
   }
 
  private:
+  void send_fills(Portfolio& portfolio) {
+    if (write(portfolio.outbox.get_unsent_fills()) == hst::WriteStatus::kAccepted)
+      portfolio.outbox.mark_sent(get_connection_id());
+    portfolio.poll_fills();
+    schedule_outbox_check(portfolio.outbox);
+  }
+
   void schedule_outbox_check(const FillOutbox& outbox) {
     if (outbox.has_unacknowledged_fills() && !std::exchange(is_check_scheduled_, true))
       set_timer(0, kOutboxCheckInterval);
@@ -91,7 +108,7 @@ class TraderSession final : public hst::Session {
     const bool is_accepted =
         portfolio.used_credit <= credit_limit_ && order.get_value() <= credit_limit_ - portfolio.used_credit;
     if (is_accepted) portfolio.used_credit += order.get_value();
-    handle_writable();  // The fills that have released credit precede the reply.
+    send_fills(portfolio);  // The fills that have released credit precede the reply.
     write(fmt::format("{} {} {}\n", is_accepted ? "accepted" : "rejected", order.id,
                       credit_limit_ - std::min(portfolio.used_credit, credit_limit_)));
     return is_accepted;

@@ -21,8 +21,8 @@ class FillOutboxTest : public testing::Test {
                                        .written_offset = hst::StreamOffset{written_offset}});
   }
 
-  void run_checks(std::initializer_list<hst::ConnectionId> callers) {
-    for (int index = 0; index < 60; ++index) {
+  void run_checks(std::initializer_list<hst::ConnectionId> callers, int count = 1000) {
+    for (int index = 0; index < count; ++index) {
       now_ += std::chrono::milliseconds{100};
       for (const hst::ConnectionId caller : callers) outbox_.requeue_abandoned_fills(caller, now_);
     }
@@ -52,7 +52,15 @@ TEST_F(FillOutboxTest, RunningSessionKeepsItsFillsThroughAStall) {
   run_checks({kSecondConnection, kFirstConnection});
   EXPECT_EQ(outbox_.get_unsent_fills(), "");
   report_offsets(13, 13);
-  EXPECT_EQ(outbox_.get_size(), 0U);
+  EXPECT_FALSE(outbox_.has_unacknowledged_fills());
+}
+
+TEST_F(FillOutboxTest, PausedTerminalDelaysNoLogoffAndKeepsItsFillsThroughAMove) {
+  send_fill("fill 1 1 1 1\n");
+  run_checks({kSecondConnection, kFirstConnection});
+  EXPECT_FALSE(outbox_.has_fills_for(kSecondConnection));
+  run_checks({kSecondConnection}, 300);
+  EXPECT_EQ(outbox_.get_unsent_fills(), "");
 }
 
 TEST_F(FillOutboxTest, ReadsStateVersionTwo) {
