@@ -371,6 +371,7 @@ bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
 void AccountKeeper::prepare_final_handler(SessionHost& session) {
   const std::string& account = session.state.account;
   session.account->set_rollback_enabled(
+      retained_accounts_.contains(account) ||
       std::ranges::any_of(context_.sessions.find_hosts(account), [&](const SessionHost* other) {
         return other != &session && other->is_activated() && !needs_account(*other);
       }));
@@ -440,7 +441,8 @@ void AccountKeeper::run_due_checks() {
     const ClusterNode* placement = context_.directory.find_gateway(account);
     const bool is_placed = keeps_sessions() && placement != nullptr && placement->name == context_.self.name;
     if (is_placed || has_sessions(account)) continue;
-    if (const ClusterNode* target = find_target(account)) store_->offer_account(account, target->name);
+    const ClusterNode* target = retained_accounts_.contains(account) ? nullptr : find_target(account);
+    if (target != nullptr) store_->offer_account(account, target->name);
     queue_check(entry, kAccountCheckInterval);
   }
   if (!checks_.empty()) check_timer_.set_deadline(checks_.begin()->first);

@@ -56,6 +56,12 @@ class AccountKeeper {
   void handle_freeze(const SessionHost& session);
   void handle_outcome(const SessionHost& session, HandoffOutcome outcome);
   void handle_close(const SessionHost& session);
+  // Between these calls a closed session has yet to run its last handlers, so its account does not leave by
+  // itself.
+  void retain_account(const std::string& account) { retained_accounts_.insert(account); }
+  void stop_retaining_account(const std::string& account) {
+    retained_accounts_.erase(retained_accounts_.find(account));
+  }
 
   // Before a handler of a session that has ended, and after its exception. Both require `session.account`,
   // and reset it if the account is reloaded.
@@ -114,6 +120,7 @@ class AccountKeeper {
   Accounts accounts_;
   std::vector<std::string> changed_accounts_;
   std::set<std::string> claimed_accounts_;
+  std::multiset<std::string> retained_accounts_;
   std::map<ConnectionHandle, Origin> origins_;                   // From the offer until the activation.
   std::set<std::pair<std::string, ConnectionHandle>> arrivals_;  // From the validation until then.
   std::map<ConnectionHandle, std::string> attempt_targets_;

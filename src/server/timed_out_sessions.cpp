@@ -11,7 +11,8 @@ constexpr Duration kResumeCheckInterval = std::chrono::milliseconds{250};
 
 void TimedOutSessions::add_session(std::unique_ptr<SessionHost> host) {
   context_.timers.cancel_timer(host->timer);
-  // The account can leave meanwhile.
+  context_.accounts.retain_account(host->state.account);
+  // The account can still leave with another session.
   if (AccountHost* account = std::exchange(host->account, nullptr))
     account->handle_session_end(host->connection_id, CloseCause::kTimedOut);
   const ConnectionId connection = host->connection_id;
@@ -40,6 +41,7 @@ void TimedOutSessions::check_sessions() {
 
 TimedOutSessions::Hosts::iterator TimedOutSessions::end_session(Hosts::iterator entry) {
   SessionHost& host = *entry->second;
+  context_.accounts.stop_retaining_account(host.state.account);
   host.account = context_.accounts.find_host(host.state.account);
   const bool has_expired = get_resume_status(host) == ResumeStatus::kExpired;
   runner_.end_session(host, /*was_frozen=*/false,

@@ -90,6 +90,26 @@ TEST_F(AccountCommitTest, SessionThatClosesWithoutAQuorumKeepsItsAccount) {
   expect_next_total(1002);
 }
 
+TEST_F(AccountCommitTest, TimedOutSessionsKeepTheirAccountThroughADrainAndAnException) {
+  for (int index = 0; index < 3; ++index) log_on(account_);
+  run_for(100ms);
+  int call_count = 0;
+  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
+    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount& account) {
+      account.spent += 1000;
+      if (++call_count == 1) throw std::runtime_error("internal detail");
+    };
+  }
+  terminals_.clear();
+  run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
+  run_for(1s);
+  ASSERT_EQ(call_count, 0);
+  get_gateway(0).server->start_drain();
+  run_for(100s);
+  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
+  expect_next_total(2001);
+}
+
 TEST_F(AccountCommitTest, LogonRepeatsAFailedRestore) {
   TestTerminal& failing = log_on(account_);
   place_order(failing, 1);
