@@ -89,9 +89,9 @@ SessionHost* MoveOperation::take_step() {
 // More moves would not finish sooner, and each of them would freeze its connection for longer.
 bool MoveOperation::should_postpone_step() const {
   const MoveStep& step = steps_[next_step_index_];
-  return plan_->cause == MoveCause::kDrain && context_.get_time() < step.latest_time &&
+  return has_met_overload_ && plan_->cause == MoveCause::kDrain && context_.get_time() < step.latest_time &&
          results_->pending_count >= std::max(kMinWindowSize, steps_.size() / kWindowsPerOperation) &&
-         step.time != steps_[next_step_index_ - 1].time && context_.endpoint.get_queue_delay() > Duration{};
+         step.time != steps_[next_step_index_ - 1].time;
 }
 
 void MoveOperation::request_due_moves() {
@@ -100,6 +100,7 @@ void MoveOperation::request_due_moves() {
     --results->pending_count;
     results->add_result(host, *plan, result);
   };
+  has_met_overload_ |= context_.endpoint.get_queue_delay() > Duration{};
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
     const TimePoint time = steps_[next_step_index_].time;

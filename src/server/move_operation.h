@@ -49,6 +49,8 @@ class MoveOperation {
   // The moves of a burst count as requested at its start, or when its last postponement ended.
   std::optional<TimePoint> burst_time_;
   bool is_postponed_ = false;
+  // It stays set: the postponement ends the overload, and all overdue moves together would renew it.
+  bool has_met_overload_ = false;
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
   Timer timer_{context_.timers, [this] { request_due_moves(); }};
