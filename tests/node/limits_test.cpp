@@ -1,5 +1,7 @@
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "tests/node/node_fixture.h"
 
 namespace hst::node {
@@ -147,7 +149,11 @@ TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
 
   const std::filesystem::path disk =
       "/proc/" + std::to_string(gateway.get_pid()) + "/root" + log_directory.string();
-  write_file_atomically(disk / "other-file", std::string(space(disk).available - (512 << 10), 'x'));
+  // The node may allocate a segment meanwhile, so one measurement of the free space does not suffice.
+  std::ofstream other_file(disk / "other-file");
+  while (other_file && space(disk).available > (512 << 10))
+    other_file << std::string(4096, 'x') << std::flush;
+  ASSERT_LE(space(disk).available, 512U << 10);
   run_loop_until([&] { return fetch_page("gateway-0", "/readyz").body == "drained\n"; });
   exchange_order(terminal);
 }

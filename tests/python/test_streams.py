@@ -95,7 +95,8 @@ class StreamsTest(ClusterTestCase):
         error = raised.exception
         self.assertEqual((error.cause, error.saved_offset, error.sent_offset), ("owner_lost", 16, 24))
         self.assertEqual(await error.resolve_final_offset(), 16)
-        self.assertEqual(len(await self.read_log("gateway-0")), 16)
+        # The final offset can precede the seal on the disk of gateway-0, but the feed waits for it.
+        self.assertEqual(await self.run_command("log", "--account", "alice", "--raw"), b"first\nsecond\nthi")
         self.assertEqual(await reader.readline(), b"second\n")
         for operation in (
             reader.readline(),

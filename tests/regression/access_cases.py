@@ -137,6 +137,7 @@ def test_added_nodes_do_not_take_each_other_for_a_new_cluster(cluster: Cluster) 
 def test_new_large_cluster_serves_without_its_first_node(cluster: Cluster) -> None:
     cluster.create_files(gateway_count=9, admission_count=2, replica_count=1)
     cluster.start_nodes(cluster.names[1:])
+    assert cluster.start_client("alice").exchange_bytes(b"order")
 
 
 @register_case

@@ -126,6 +126,7 @@ TEST(SealedLogTest, ExpiresOnNewMembersAtItsUsualTime) {
   group.cluster.run_for(5s);
   for (const LogMember& member : group.workload.get_histories().at(group.ownership).group.members)
     EXPECT_FALSE(group.holds_table(TestCluster::get_node_index(member.name)));
+  EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kProbe, 15s), make_delivered(100));
 }
 
 TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
@@ -143,6 +144,8 @@ TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
   cluster.run_for(5s);
   EXPECT_EQ(query_after_restart(), kPending);
   EXPECT_FALSE(group.holds_table(0));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_log(0).answer_query(group.ownership, {}, QueryKind::kProbe, {}), make_delivered(100));
 }
 
 TEST(SealedLogTest, KeepsItsMembersWhileAVoterHasStoreVersion1) {
