@@ -104,6 +104,9 @@ int CtlSession::locate_account() {
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
   if (!options_.keeps_logs && cluster_.settings.replica_count > 1) {
+    // This machine's file can lack the marks of another operator.
+    controller_.request_directory_reports(/*lists_directory=*/true);
+    controller_.merge_directory_reports();
     const std::vector<LogNode> log_nodes = list_log_nodes(controller_.get_directory().get_state());
     check_second_domain_remains(log_nodes, nodes);
     check_majority_remains(log_nodes, nodes, cluster_.settings.replica_count);

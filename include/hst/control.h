@@ -165,6 +165,7 @@ struct RevocationList {
   std::vector<std::string> entries;
   bool is_complete = false;   // The node has kept it on its disk, or has copied it from other nodes.
   DirectoryChange directory;  // As in NodeStatus.
+  bool is_applied = false;    // The node serves clients with it, even if it is not complete.
 };
 
 struct ControlReply {

@@ -92,7 +92,8 @@ struct DirectoryState {
   std::set<std::string, std::less<>> drain_marks;
   std::map<std::string, std::string, std::less<>> overrides;
   std::set<std::string, std::less<>> revocations;
-  std::int64_t revision = 0;  // Of the store, if it has revisions. It is not compared.
+  std::int64_t revision = 0;           // Of the store, if it has revisions. It is not compared.
+  bool has_published_members = false;  // `members` has come from etcd, and not from a cluster file.
 
   void apply_change(const DirectoryChange& change);
   bool operator==(const DirectoryState& other) const;

@@ -102,6 +102,8 @@ struct Closed {
   ReasonCode reason_code = ReasonCode::kUnspecified;
   Duration retry_delay{};
   Bytes unread_bytes;  // Client: what had arrived in order, and was neither consumed nor acknowledged.
+  // Client: set if an authenticated server has closed the connection before Connected.
+  std::shared_ptr<const Connected> handshake_result;
 };
 
 // What Endpoint::resume() needs to continue a failed connection, its undelivered bytes included.

@@ -61,6 +61,7 @@ struct ServerConfig {
   std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
   // For RevocationList::is_complete. By default the list is complete.
   std::function<bool()> has_complete_revocations;
+  std::function<bool()> has_applied_revocations;  // For RevocationList::is_applied, which defaults to true.
   LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
   // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
   // and the shutdown. It must outlive the Server.

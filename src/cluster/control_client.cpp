@@ -119,6 +119,7 @@ void ControlClient::read_replies(ConnectionHandle handle) {
 void ControlClient::handle_close(ConnectionHandle handle, const Closed& closed) {
   abort_connection(handle);
   const NodeConnection& connection = connections_.at(handle);
+  if (closed.handshake_result) handshake_results_[connection.name] = *closed.handshake_result;
   const RequestFailed failure{fmt::format("the connection to {} ended: {}", to_string(connection.address),
                                           closed.reason.empty() ? to_string(closed.cause) : closed.reason)};
   while (!connection.request_ids.empty()) deliver_reply({*connection.request_ids.begin(), failure});

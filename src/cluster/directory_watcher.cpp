@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/etcd_cache.h"
+#include "cluster/etcd_store.h"
 #include "cluster/file_store.h"
 #include "cluster/operator_store.h"
 #include "support/files.h"
@@ -60,6 +61,9 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     if (node != nullptr) {
       address_filter_.emplace(*node, cluster.nodes);
       restore_etcd_cache(*node);
+      if (cluster.etcd && stored_state_.has_published_members)
+        store_ =
+            std::make_unique<EtcdStore>(*cluster.etcd, stored_state_.members, /*has_published_members=*/true);
       check_saved_revocations();
     }
     merge_etcd_state();
@@ -146,7 +150,10 @@ void DirectoryWatcher::schedule_expiry(TimePoint earliest_time) {
 void DirectoryWatcher::check_expired_changes() {
   expiry_worker_.post_task([this, start_time = read_clock()] {
     post_to_loop([this, start_time, state = try_load_state(*expiry_store_)]() mutable {
-      if (state) state->members = stored_state_.members;  // Each store has its own default.
+      if (state) {  // Each store has its own default.
+        state->members = stored_state_.members;
+        state->has_published_members = stored_state_.has_published_members;
+      }
       if (state == stored_state_) {
         pending_changes_.remove_expired_changes(start_time);
         merge_etcd_state();
@@ -175,6 +182,7 @@ void DirectoryWatcher::update_etcd_cache() {
   if (view_file_.empty()) return;
   DirectoryState state = directory_.get_state();
   state.members = stored_state_.members;  // The filtered ones may lack addresses.
+  state.has_published_members = stored_state_.has_published_members;
   // The view file carries the revocations from one kind of store to the other.
   start_save([path = view_file_, changes = local_changes_, state = std::move(state)] {
     changes.save_file(path);
@@ -249,7 +257,8 @@ void DirectoryWatcher::update_view() {
   state.apply_change(local_changes_.get_change());
   pending_changes_.apply_changes(state);
   // One change arrives several times, and a copy of a large cluster's members takes a millisecond.
-  const auto& [members, drain_marks, overrides, revocations, revision] = directory_.get_state();
+  const auto& [members, drain_marks, overrides, revocations, revision, has_published_members] =
+      directory_.get_state();
   const auto has_host_name = [](const ClusterNode& node) { return !node.named_addresses.empty(); };
   if (std::tie(drain_marks, overrides, revocations, members) ==
           std::tie(state.drain_marks, state.overrides, state.revocations, stored_state_.members) &&

@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kCachedMembersFile = "etcd-members.toml";
 constexpr const char* kCachedDirectoryFile = "etcd-directory.toml";
+// A comment, so that earlier releases can read the file.
+constexpr const char* kPublishedHeader = "# published\n";
 
 }  // namespace
 
@@ -16,6 +18,7 @@ std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& direc
   if (!exists(directory / kCachedDirectoryFile)) return std::nullopt;
   DirectoryState state = load_directory_file(directory / kCachedDirectoryFile);
   state.members = read_cluster_nodes(TomlValue::load_file(directory / kCachedMembersFile), {});
+  state.has_published_members = read_file(directory / kCachedMembersFile).starts_with(kPublishedHeader);
   return state;
 }
 
@@ -26,7 +29,9 @@ bool is_etcd_cache_newer(const std::filesystem::path& view_file) {
 }
 
 void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state) {
-  write_file_atomically(directory / kCachedMembersFile, format_cluster_nodes(state.members));
+  write_file_atomically(
+      directory / kCachedMembersFile,
+      (state.has_published_members ? kPublishedHeader : "") + format_cluster_nodes(state.members));
   write_directory_file(directory / kCachedDirectoryFile, state);
 }
 

@@ -23,6 +23,7 @@ DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) {
     if (key == kMembersKey) {
       state.members = default_members_ =
           read_cluster_nodes(TomlValue::parse_text(value, "etcd key members"), {});
+      has_published_members_ = true;
     } else if (key.starts_with(kDrainMarkPrefix)) {
       state.drain_marks.insert(key.substr(kDrainMarkPrefix.size()));
     } else if (key.starts_with(kRevocationPrefix)) {
@@ -31,6 +32,7 @@ DirectoryState EtcdStore::decode_state(const EtcdSnapshot& snapshot) {
       state.overrides[escape_account(key.substr(kOverridePrefix.size()))] = value;
     }
   }
+  state.has_published_members = has_published_members_;
   return state;
 }
 

@@ -9,8 +9,10 @@ namespace hst {
 class EtcdStore final : public DirectoryStore {
  public:
   // While etcd has no membership, the last one that it had applies, or else `default_members`.
-  EtcdStore(EtcdConfig config, std::vector<ClusterNode> default_members)
-      : client_(std::move(config)), default_members_(std::move(default_members)) {}
+  EtcdStore(EtcdConfig config, std::vector<ClusterNode> default_members, bool has_published_members = false)
+      : client_(std::move(config)),
+        default_members_(std::move(default_members)),
+        has_published_members_(has_published_members) {}
 
   DirectoryState load_state() override;
   std::int64_t save_change(const DirectoryChange& change) override;
@@ -23,6 +25,7 @@ class EtcdStore final : public DirectoryStore {
 
   EtcdClient client_;
   std::vector<ClusterNode> default_members_;
+  bool has_published_members_;
 };
 
 }  // namespace hst

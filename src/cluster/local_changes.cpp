@@ -52,6 +52,13 @@ std::string format_revision_table(std::string_view key, const RevisionMap& revis
   return text;
 }
 
+std::string format_revision_table(std::string_view key,
+                                  const std::map<std::string, std::int64_t>& revisions) {
+  std::string text = fmt::format("\n[{}]\n", key);
+  for (const auto& [name, revision] : revisions) text += fmt::format("{} = {}\n", quote_toml(name), revision);
+  return text;
+}
+
 // Returns whether the file supersedes the entry `name`, or nothing if the node does not share that file with
 // the `hst ctl` that saved the entry. `is_stored` says whether the file has the entry's value.
 std::optional<bool> check_shared_entry(RevisionMap& revisions, const std::string& name,
@@ -94,6 +101,8 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   changes.override_revisions_ = read_revision_table(root, "override_revisions");
   for (const auto& [name, saved] : read_revision_table(root, "lift_revisions"))
     changes.lift_revisions_[name] = saved.revision;
+  for (const auto& [name, saved] : read_revision_table(root, "unlisted_revisions"))
+    changes.unlisted_revisions_[name] = saved.revision;
   return changes;
 }
 
@@ -109,9 +118,9 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
     text += "]\n";
   }
   text += format_revision_table("mark_revisions", mark_revisions_) +
-          format_revision_table("override_revisions", override_revisions_) + "\n[lift_revisions]\n";
-  for (const auto& [name, revision] : lift_revisions_)
-    text += fmt::format("{} = {}\n", quote_toml(name), revision);
+          format_revision_table("override_revisions", override_revisions_) +
+          format_revision_table("lift_revisions", lift_revisions_) +
+          format_revision_table("unlisted_revisions", unlisted_revisions_);
   write_file_atomically(path, text + format_override_table("overrides", change_.overrides) +
                                   format_override_table("replaced_overrides", replaced_overrides_));
 }
@@ -127,6 +136,7 @@ void LocalChanges::add_change(const DirectoryChange& change) {
   for (const auto* entries : {&change.drain_marks, &change.revocations}) {
     for (const auto& [name, is_set] : *entries) {
       lift_revisions_.erase(name);
+      unlisted_revisions_.erase(name);
       if (!is_set && change.revision > 0) lift_revisions_[name] = change.revision;
     }
   }
@@ -145,10 +155,22 @@ void LocalChanges::add_change(const DirectoryChange& change) {
 void LocalChanges::reapply_lifts(const DirectoryState& stored) {
   // A file without a revision may be handwritten, and ignoring its entries would be the unsafe error.
   if (stored.revision == 0) return;
+  std::erase_if(unlisted_revisions_, [&](const auto& entry) {
+    const auto& [name, revision] = entry;
+    const bool is_edited = stored.revision == revision &&
+                           (stored.drain_marks.contains(name) || stored.revocations.contains(name));
+    if (is_edited) lift_revisions_.erase(name);
+    return is_edited;
+  });
   for (const auto& [name, revision] : lift_revisions_) {
     if (stored.revision >= revision) continue;
-    if (stored.drain_marks.contains(name)) change_.drain_marks[name] = false;
-    if (stored.revocations.contains(name)) change_.revocations[name] = false;
+    if (stored.drain_marks.contains(name)) {
+      change_.drain_marks[name] = false;
+    } else if (stored.revocations.contains(name)) {
+      change_.revocations[name] = false;
+    } else {
+      unlisted_revisions_[name] = stored.revision;
+    }
   }
 }
 

@@ -34,7 +34,8 @@ class LocalChanges {
   void add_change(const DirectoryChange& change);
   // `stored` must have been read after the last add_change().
   void remove_superseded(const DirectoryState& stored);
-  // Overrules the entries of `stored` that a command has lifted at a later revision.
+  // Overrules the entries of `stored` that a command has lifted at a later revision, unless an edit has added
+  // them: the file had the same revision without them.
   void reapply_lifts(const DirectoryState& stored);
   void add_revocations(const DirectoryState& stored);
 
@@ -47,6 +48,8 @@ class LocalChanges {
   std::map<std::string, SavedRevision> mark_revisions_;
   std::map<std::string, SavedRevision> override_revisions_;
   std::map<std::string, std::int64_t> lift_revisions_;  // By drain mark or revocation.
+  // For a lifted entry, the last lower revision at which the file did not list it.
+  std::map<std::string, std::int64_t> unlisted_revisions_;
 };
 
 }  // namespace hst

@@ -8,8 +8,8 @@ namespace hst {
 namespace {
 
 constexpr std::size_t kMaxRequestCount = 8;  // Bounds the handshakes of a round in a large cluster.
-// A sample of empty disks may consist of added nodes. So in a large cluster, only the first members, which
-// ask all others, can find that it is new. The others wait until they get the list from such a member.
+// A sample of empty disks may consist of added nodes. So in a large cluster, only a node that asks all others
+// can find that none has a list. In a new cluster only the first members do so, and supply the others.
 constexpr std::size_t kBootstrapMemberCount = 3;
 constexpr Duration kListReplyTimeout = std::chrono::seconds{5};
 // How long the first result waits for silent nodes. It is below the reply timeout of `hst ctl`, whose
@@ -61,7 +61,8 @@ std::vector<const ClusterNode*> RevocationPoller::select_peers() const {
       is_bootstrap_member = peers.size() < kBootstrapMemberCount;
     }
   }
-  if (peers.size() <= kMaxRequestCount || (needs_list && is_bootstrap_member)) return peers;
+  if (peers.size() <= kMaxRequestCount || (needs_list && (is_bootstrap_member || has_peer_without_list_)))
+    return peers;
   std::mt19937 generator{std::random_device{}()};
   std::shuffle(peers.begin(), peers.begin() + kBootstrapMemberCount, generator);
   std::shuffle(peers.begin() + (needs_list ? 1 : 0), peers.end(), generator);
@@ -95,6 +96,7 @@ void RevocationPoller::handle_reply(const std::string& name, const ControlReply:
   if (list != nullptr &&
       !directory_.get_directory().is_certificate_revoked(client_.get_handshake_result(name).peer)) {
     votes_.add_list(*list);
+    has_peer_without_list_ |= list->is_applied && !list->is_complete;
     if (list->is_complete)
       reports_.add_report(name, {.directory = list->directory, .supports_directory_listing = true});
   }
@@ -164,6 +166,7 @@ void RevocationPoller::apply_votes() {
   if (change != DirectoryChange{}) directory_.apply_change(change);
   is_complete_ |= is_conclusive() && (!peer_names_.empty() || !directory_.has_damaged_file());
   if (is_ready_) return;
+  has_peer_without_list_ |= count_running_peers(/*is_earlier=*/true) > 0;
   is_ready_ = is_complete_ || is_new_cluster() || node_name_.empty();
   // The other members of a new, large cluster wait for this list.
   is_complete_ |=

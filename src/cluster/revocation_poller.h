@@ -21,6 +21,7 @@ class RevocationPoller {
 
   // See RevocationList::is_complete.
   bool is_complete() const { return is_complete_; }
+  bool is_ready() const { return is_ready_; }
   // Call it for each change of an operator, which other nodes may receive later.
   void handle_change(const DirectoryChange& change);
 
@@ -49,6 +50,8 @@ class RevocationPoller {
   Duration retry_interval_;
   bool is_complete_;
   bool is_ready_ = false;
+  // Whether a peer has served clients without a list to supply, so that sampling may never find one.
+  bool has_peer_without_list_ = false;
   const bool copies_placement_;
   std::map<std::string, TimePoint> unrevoke_times_;
   // Of the current round.

@@ -207,6 +207,10 @@ Channel& ClientConnection::get_channel(Epoch epoch) {
   return *channel_;
 }
 
+Connected ClientConnection::get_handshake_result() const {
+  return {handshake_->get_peer(), handshake_->get_server_parameters().capabilities.get_store_version()};
+}
+
 void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
   if (!handshake_) return;
   if (!is_established_) {
@@ -214,8 +218,7 @@ void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
     owner_.emplace(context_, get_route(), ConnectionEpoch{id_, channel_->get_epoch()},
                    channel_->get_peer_address(), welcome.ticket);
   }
-  Connected connected{handshake_->get_peer(),
-                      handshake_->get_server_parameters().capabilities.get_store_version()};
+  Connected connected = get_handshake_result();
   handshake_.reset();
   ++context_.statistics.handshakes_completed;
   emit_event(std::move(connected));
@@ -304,6 +307,7 @@ void ClientConnection::reconcile_candidate() {
 void ClientConnection::handle_owner_close(const CloseFrame& close, const Reason& reason) {
   SendBuffer& buffer = stream_.get_send_buffer();
   buffer.mark_saved(close.saved_offset);
+  if (handshake_) refused_handshake_result_ = std::make_shared<Connected>(get_handshake_result());
   const CloseCause cause = get_close_cause(close, CloseCause::kOwnerLost);
   owner_end_ =
       std::make_unique<OwnerEnd>(OwnerEnd{cause, reason, owner_end_ ? owner_end_->time : context_.now});
@@ -353,6 +357,7 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
 void ClientConnection::report_closed(Closed closed) {
   const ByteView unread_bytes = stream_.get_receive_buffer().peek();
   closed.unread_bytes.assign(unread_bytes.begin(), unread_bytes.end());
+  closed.handshake_result = std::move(refused_handshake_result_);
   emit_event(std::move(closed));
 }
 

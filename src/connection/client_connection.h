@@ -84,6 +84,7 @@ class ClientConnection final : public Connection {
 
   void update_timers();
   void monitor_owner();
+  Connected get_handshake_result() const;
   bool is_awaiting_activation() const { return handshake_ && is_established_; }  // Only in a resume.
   TimePoint get_batch_time() const {
     return is_awaiting_activation() ? failover_->get_batch_time() : kImmediately;
@@ -98,6 +99,7 @@ class ClientConnection final : public Connection {
   std::vector<SocketAddress> lookup_addresses_;  // The first server, and then those of ConnectOptions.
   std::unique_ptr<Failover> failover_;
   std::unique_ptr<ClientHandshake> handshake_;
+  std::shared_ptr<const Connected> refused_handshake_result_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<FinalOffsetResolver> resolver_;
   RetiredChannels retired_channels_;

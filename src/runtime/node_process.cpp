@@ -141,6 +141,7 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
             directory_.apply_change(change, std::move(callback));
           },
       .has_complete_revocations = [this] { return revocation_poller_->is_complete(); },
+      .has_applied_revocations = [this] { return revocation_poller_->is_ready(); },
       .process_id = static_cast<std::uint64_t>(getpid()),
       .poll_stored_orders = [this] { return order_search_.poll_result(); }};
   EndpointConfig& endpoint = config.endpoint;

@@ -339,7 +339,8 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Revoca
   return RevocationList{
       {entries.begin(), entries.end()},
       !config_.has_complete_revocations || config_.has_complete_revocations(),
-      request.lists_directory ? describe_directory(context_.directory.get_state()) : DirectoryChange{}};
+      request.lists_directory ? describe_directory(context_.directory.get_state()) : DirectoryChange{},
+      !config_.has_applied_revocations || config_.has_applied_revocations()};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {

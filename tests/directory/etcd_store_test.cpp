@@ -137,6 +137,27 @@ TEST_F(EtcdStoreTest, PublishedMembersOutlastDataLoss) {
   EXPECT_EQ(view.get_directory().get_state().members.size(), 5);
 }
 
+TEST_F(EtcdStoreTest, OnlyPublishedMembersOutlastARestart) {
+  const auto count_members_after_restart = [&](const std::string& mark) {
+    store.save_change({.drain_marks = {{mark, true}}});
+    DirectoryWatcher view{loop, cluster, directory.get_path() / "view.toml", {}, &cluster.nodes.front()};
+    EXPECT_TRUE(run_until(loop, [&] { return view.get_directory().has_drain_mark(mark); }));
+    bool is_saved = false;
+    view.apply_change({}, [&](const std::string& error) { is_saved = error.empty(); });
+    EXPECT_TRUE(run_until(loop, [&] { return is_saved; }));
+    return view.get_directory().get_state().members.size();
+  };
+  ASSERT_EQ(count_members_after_restart("a"), 2);
+  cluster.nodes = make_gateways(3);
+  EXPECT_EQ(count_members_after_restart("b"), 3);
+  store.save_members(make_gateways(5));
+  ASSERT_EQ(count_members_after_restart("c"), 5);
+  etcd.reset();
+  start_etcd("empty");
+  EXPECT_EQ(count_members_after_restart("d"), 5);
+  EXPECT_EQ(count_members_after_restart("e"), 5);
+}
+
 TEST_F(EtcdStoreTest, NodeStartsInTheRoleOfItsClusterFile) {
   save_etcd_cache(directory.get_path(), {.members = cluster.nodes});
   ClusterNode& node = cluster.nodes.front();

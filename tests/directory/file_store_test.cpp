@@ -235,6 +235,32 @@ TEST_F(FileStoreTest, OlderCopyOfTheFileUndoesNoUndrainOrUnrevoke) {
   EXPECT_EQ(count_entries_after(make_change(true)), 2);
 }
 
+TEST_F(FileStoreTest, EditOfAnOlderCopyRestoresALiftedMarkAndRevocation) {
+  const auto count_entries = [&](const DirectoryChange& change) {
+    DirectoryWatcher restarted_view{loop, cluster, directory.get_path() / "restarted.toml", {}};
+    bool is_saved = false;
+    restarted_view.apply_change(change, [&](const std::string& error) { is_saved = error.empty(); });
+    EXPECT_TRUE(run_until(loop, [&] { return is_saved; }));
+    const DirectoryState& state = restarted_view.get_directory().get_state();
+    return state.drain_marks.size() + state.revocations.size();
+  };
+  const std::string entries = "drained = ['gateway-1']\nrevoked = ['account:alice']";
+  ASSERT_EQ(
+      count_entries(
+          {.drain_marks = {{"gateway-1", false}}, .revocations = {{"account:alice", false}}, .revision = 5}),
+      0);
+  directory.write_file("directory.toml", "\n# revision 1\n");
+  ASSERT_EQ(count_entries({}), 0);
+  directory.write_file("directory.toml", "\n# revision 2\n" + entries);
+  EXPECT_EQ(count_entries({}), 0);  // Another older copy.
+  directory.write_file("directory.toml", "\n# revision 2\n");
+  ASSERT_EQ(count_entries({}), 0);
+  directory.write_file("directory.toml", "\n# revision 2\n" + entries);
+  EXPECT_EQ(count_entries({}), 2);
+  store->save_change({});
+  EXPECT_EQ(count_entries({}), 2);
+}
+
 TEST_F(FileStoreTest, FingerprintsIgnoreCaseAndRangesKeepLeadingZeros) {
   directory.write_file("directory.toml",
                        "drained = ['g-[09-10]', 'g-[0]']\nrevoked = ['key:AB', 'account:AB']");

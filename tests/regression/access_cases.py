@@ -20,6 +20,13 @@ def query_status(cluster: Cluster, cluster_file: str) -> Process:
     return cluster.run_command("hst", "ctl", "--cluster", cluster_file, "--reply-timeout", "5s", "status")
 
 
+def verify_copied_revocation(cluster: Cluster, names: list[str], account: str) -> None:
+    for name in names:
+        assert wait_until(lambda: cluster.is_ready(name)), f"{name} is not ready"
+        view = cluster.get_log_directory(name) / "directory-view.toml"
+        assert wait_until(lambda: view.exists() and account in view.read_text()), f"{name} has no revocation"
+
+
 def issue_certificate(cluster: Cluster, path: str, name: str, issuer_path: str, extension: str) -> None:
     """Both paths are in the credentials directory, and their files have a key and a certificate chain."""
     issuer = cluster.credentials_directory / issuer_path
@@ -125,12 +132,7 @@ def test_added_nodes_do_not_take_each_other_for_a_new_cluster(cluster: Cluster) 
         cluster.start_node(name)
     assert not wait_until(lambda: any(map(cluster.is_ready, added_names)), 8, 0.5)
     cluster.start_nodes(old_names)
-    for name in added_names:
-        assert wait_until(lambda: cluster.is_ready(name)), f"{name} is not ready"
-        view = cluster.get_log_directory(name) / "directory-view.toml"
-        assert wait_until(
-            lambda: view.exists() and "mallory" in view.read_text()
-        ), f"{name} has no revocation"
+    verify_copied_revocation(cluster, added_names, "mallory")
 
 
 @register_case

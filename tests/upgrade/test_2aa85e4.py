@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import re
+import shutil
 import signal
 from asyncio.subprocess import PIPE
 
@@ -20,10 +21,20 @@ from upgrade_cluster import (
     wait_until,
 )
 
-__all__ = ["AccountUpgradeTest", "UpgradeTest"]
+__all__ = ["AccountUpgradeTest", "EmptyDiskUpgradeTest", "UpgradeTest"]
 
 ACCOUNTS_PER_GROUP = 8
 ORDER = b"order\n"
+
+
+class EmptyDiskUpgradeTest(UpgradeTestCase):
+    async def test_node_with_empty_disk_serves_among_released_nodes(self) -> None:
+        await self.start_nodes(RELEASED, *NODE_NAMES)
+        await self.wait_for_replication(RELEASED)
+        await self.stop_nodes(signal.SIGTERM, "gateway-1")
+        shutil.rmtree(self.directory / "logs" / "gateway-1")
+        await self.start_nodes(CURRENT, "gateway-1")
+        await self.wait_for_replication()
 
 
 class AccountUpgradeTest(UpgradeTestCase):
