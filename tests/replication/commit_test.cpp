@@ -142,18 +142,23 @@ TEST(CommitTest, SlowLogClosesItsGenerationsByAgeAndAnIdleLogDoesNot) {
 TEST(CommitTest, IdleCostIsIndependentOfTheClusterSize) {
   const auto count_idle_messages = [](std::size_t node_count) {
     GroupFixture group({.node_count = node_count});
+    const auto measure_process = [&](std::size_t max_link_count) {
+      const Process& process = group.cluster.get_process(0);
+      group.cluster.run_for(1s);
+      const std::size_t initial_count = process.sent_message_count;
+      group.cluster.run_for(10s);
+      EXPECT_LE(process.opened_link_count, max_link_count);
+      return process.sent_message_count - initial_count;
+    };
     // Only the first process of a disk contacts all its partners.
-    group.cluster.run_for(1s);
-    EXPECT_LE(group.cluster.get_process(0).opened_link_count, 32U);
+    const std::size_t first_count = measure_process(32);
     group.cluster.restart_node(0);
-    const Process& process = group.cluster.get_process(0);
-    group.cluster.run_for(1s);
-    const std::size_t initial_count = process.sent_message_count;
-    group.cluster.run_for(10s);
-    EXPECT_LE(process.opened_link_count, 4U);
-    return process.sent_message_count - initial_count;
+    return std::pair{first_count, measure_process(4)};
   };
-  EXPECT_LE(count_idle_messages(64), count_idle_messages(8) * 11 / 10);
+  const auto large_counts = count_idle_messages(64);
+  const auto small_counts = count_idle_messages(8);
+  EXPECT_LE(large_counts.first, small_counts.first * 11 / 10);
+  EXPECT_LE(large_counts.second, small_counts.second * 11 / 10);
 }
 
 }  // namespace

@@ -90,9 +90,7 @@ TEST_F(PacingTest, IdleReplicationDoesNotGrowWithTheCluster) {
     directory_ = {};
     start_cluster(gateway_count);
     // The first process of each disk keeps links to all its partners for a minute.
-    run_for(1s);
-    for (auto& node : nodes_) start_node(node);
-    run_for(3s);
+    run_for(70s);
     counts.push_back(count_idle_datagrams(20s));
   }
   EXPECT_GT(counts[0], 0);
