@@ -113,8 +113,8 @@ void LogOwner::run_tick() {
 
   // A new log would have a quorum, but this one needs its old members to change them.
   const TimePoint now = context_.schedule.get_time();
-  const bool is_restart_useful =
-      !has_quorum_ && next_members_ && !is_seal_requested_ && !is_needed_by_another_owner();
+  const bool is_restart_useful = !has_quorum_ && next_members_ && !is_seal_requested_ &&
+                                 !is_needed_by_another_owner() && selector_.select_members({}, true);
   restart_time_ = is_restart_useful ? std::min(restart_time_, now + context_.config.seal_timeout) : kNever;
   if (now >= restart_time_) failure_ = "this process's log has been without a quorum for seal_timeout";
 }

@@ -21,6 +21,7 @@ struct CompletenessCase {
   std::set<int> never_started;
   std::set<int> erased;  // While the unreachable nodes were down.
   bool has_older_nodes = false;
+  bool has_node_reports = true;
   bool keeps_logs = false;
   std::size_t expected_count = 0;
 };
@@ -67,7 +68,7 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
   auto confirmations = list_confirmations(test_case, log_nodes);
   for (int index = 0; index < test_case.node_count; ++index) {
     if (test_case.unreachable.contains(index)) continue;
-    if (inventory.extension)
+    if (inventory.extension && test_case.has_node_reports)
       inventory.extension->extension = NodeReport{.confirmed_names = confirmations[nodes[index].name]};
     view.record_reply(nodes[index].name, now);
     view.handle_inventory(nodes[index].name, inventory);
@@ -89,6 +90,19 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .keeps_logs = true,
        .expected_count = 2},
       {.name = "a drained node is erased", .unreachable = {0}, .drained = {5}, .erased = {5}},
+      {.name = "a drained node that new logs need is erased",
+       .node_count = 3,
+       .unreachable = {0},
+       .drained = {1},
+       .erased = {1},
+       .expected_count = 1},
+      {.name = "a drained domain that new logs need is erased",
+       .node_count = 5,
+       .domain_count = 3,
+       .unreachable = {0, 3},
+       .drained = {2},
+       .erased = {2},
+       .expected_count = 2},
       {.name = "one is down among older nodes",
        .unreachable = {0},
        .has_older_nodes = true,
@@ -108,6 +122,15 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .domain_count = 3,
        .unreachable = {0, 3, 6, 9},
        .has_older_nodes = true,
+       .expected_count = 4},
+      {.name = "one is down without node reports",
+       .unreachable = {0},
+       .has_node_reports = false,
+       .expected_count = 1},
+      {.name = "a domain is down without node reports",
+       .domain_count = 3,
+       .unreachable = {0, 3, 6, 9},
+       .has_node_reports = false,
        .expected_count = 4},
       {.name = "two domains are affected", .domain_count = 3, .unreachable = {0, 1}, .expected_count = 2},
       {.name = "a domain of 96 nodes is down",
