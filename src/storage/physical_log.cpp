@@ -129,10 +129,12 @@ void PhysicalLog::start_incarnation() {
 void PhysicalLog::free_space_for_start() {
   // With one copy, retention waits for nothing. An archive is on the same disk.
   if (data_kind_ != BatchKind::kItems || file_system_.has_archive()) return;
-  // The first segment, its spare of four times that size, and small files.
-  if (file_system_.get_available_size() >= 8 * preparer_.get_first_segment_size()) return;
   // The active segment, its spare and a compaction, with which retention can continue in its usual order.
-  for (const SegmentSummary& segment : retention_.free_space(3 * max_segment_size_))
+  const std::uint64_t required_size = 3 * max_segment_size_;
+  // The first segment, its spare of four times that size, and small files.
+  const std::uint64_t start_size = 8 * preparer_.get_first_segment_size();
+  if (file_system_.get_available_size() >= std::max(required_size, start_size)) return;
+  for (const SegmentSummary& segment : retention_.free_space(required_size))
     expired_segments_.add_value(segment);
 }
 

@@ -1,5 +1,7 @@
 #include "storage/retention.h"
 
+#include <fmt/core.h>
+
 #include "hst/error.h"
 #include "storage/entry_reader.h"
 
@@ -10,6 +12,11 @@ namespace {
 constexpr Duration kListingInterval = std::chrono::seconds{5};
 // A quarter of a default segment, which compaction writes again to free this space.
 constexpr std::uint64_t kMinShrinkSize = 4 << 20;
+
+// An empty file that marks a segment which was due, but which free_space() had to keep.
+std::string get_overdue_file_name(std::uint64_t segment_number) {
+  return fmt::format("overdue-{}", segment_number);
+}
 
 }  // namespace
 
@@ -130,6 +137,7 @@ std::vector<SegmentSummary> Retention::free_space(std::uint64_t size) {
   for (auto segment = segments_.begin();
        size > 0 && segment != segments_.end() && (exceeds_max_size() || is_too_old(*segment));) {
     if (!catalog_.expire_unneeded_segment(segment->number)) {
+      file_system_.create_file(get_overdue_file_name(segment->number));
       size += (segment++)->size;  // Its entries must be written again.
       continue;
     }
@@ -143,9 +151,10 @@ std::vector<SegmentSummary> Retention::free_space(std::uint64_t size) {
   return expired_segments;
 }
 
-// free_space() has removed a later segment.
+// free_space() has removed a later segment. A segment that was moved back from an archive is not overdue.
 bool Retention::is_overdue(const SegmentSummary& segment) const {
-  return is_replicated_ && segment.number < mark_.segment_number;
+  return is_replicated_ && segment.number < mark_.segment_number &&
+         file_system_.find_inode(get_overdue_file_name(segment.number));
 }
 
 void Retention::remove_segment(const SegmentSummary& segment, std::uint64_t last_expired_number) {
@@ -156,6 +165,8 @@ void Retention::remove_segment(const SegmentSummary& segment, std::uint64_t last
   if (const std::string name = get_segment_name(segment.number); file_system_.find_inode(name))
     file_system_.expire_file(name);
   file_system_.sync_directory();
+  if (const std::string name = get_overdue_file_name(segment.number); file_system_.find_inode(name))
+    file_system_.remove_file(name);
   finished_size_ -= segment.size;
   catalog_.get_snapshot_space().remove_segment(segment.number);
   removed_commit_time_ = segment.last_write_time;

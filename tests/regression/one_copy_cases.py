@@ -47,8 +47,7 @@ def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
     assert feed.wait_for_exit() == 1, f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"
 
 
-@register_case
-def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
+def skip_and_restart_first_gateway(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster)
     cluster.move_account("alice", "gateway-1")
     client.commit_bytes(b"2")
@@ -56,7 +55,20 @@ def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
     first_read = cluster.run_hst("log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "45s")
     require_value(first_read.output == b"2", f"the feed has {first_read.output!r}: {first_read.errors}")
     cluster.start_nodes(["gateway-0"])
+
+
+@register_case
+def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
+    skip_and_restart_first_gateway(cluster)
     output = bytes(cluster.run_hst("log", *CURSOR_OPTIONS).output)
+    assert not output, f"{output!r} follows b'2'"
+
+
+@register_expected_failure
+def test_skipped_log_stays_in_order_while_its_successor_is_down(cluster: Cluster) -> None:
+    skip_and_restart_first_gateway(cluster)
+    cluster.stop_nodes(["gateway-1"], signal.SIGTERM)
+    output = bytes(cluster.run_hst("log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "8s").output)
     assert not output, f"{output!r} follows b'2'"
 
 
