@@ -80,7 +80,7 @@ struct HandoffFixture : GroupFixture {
   std::size_t target = 1;
   std::vector<std::size_t> target_members;
   core::Recorder recorder{{.delivery_store = &cluster.get_log(0)}};
-  core::BufferBudget budget{1 << 20};
+  core::BufferBudget budget{{1 << 20}};
   core::Stream stream{core::StreamRole::kServer, {1, 1, budget}};
   core::OwnershipRecorder source{recorder, {kSessionConnection, Epoch{1}}, stream, {}, {}};
 };
