@@ -26,6 +26,8 @@ class PeerSender {
   virtual OffsetRange get_bulk_backlog() = 0;
   // What overload has recently added to an exchange with the other server.
   virtual Duration get_overload_delay() const = 0;
+  // Of the control link. Zero once it has failed.
+  virtual Duration get_rtt() const = 0;
   // Whether the target has accepted offers ahead of this attempt's since the last call.
   virtual bool poll_offer_progress() = 0;
   // Whether the other server writes SessionRecords. It is known once that server has answered.

@@ -7,6 +7,9 @@ constexpr std::size_t kMaxControlTransferSize = std::size_t{32} << 10;
 constexpr std::size_t kChunkSize = std::size_t{64} << 10;
 // Bounds the memory of the bulk link, and the time for which one transfer delays another or the event loop.
 constexpr std::size_t kMaxBulkBacklog = std::size_t{1} << 20;
+// A link carries one backlog in each RTT, so a longer link gets this one for each whole kBulkBacklogInterval.
+constexpr Duration kBulkBacklogInterval = 50ms;
+constexpr Duration kMaxBulkBacklogRtt = 400ms;
 
 }  // namespace
 
@@ -61,7 +64,10 @@ void StateSender::add_segment(const Segment& segment, std::size_t size) {
 }
 
 bool StateSender::is_link_full() {
-  return link_kind_ == LinkKind::kBulk && peer_.get_bulk_backlog().get_size() >= kMaxBulkBacklog;
+  if (link_kind_ != LinkKind::kBulk) return false;
+  const Duration rtt = std::clamp(peer_.get_rtt(), kBulkBacklogInterval, kMaxBulkBacklogRtt);
+  return peer_.get_bulk_backlog().get_size() / kMaxBulkBacklog >=
+         static_cast<std::uint64_t>(rtt / kBulkBacklogInterval);
 }
 
 void StateSender::start_copying(LinkKind link_kind) {

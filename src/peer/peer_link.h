@@ -31,6 +31,7 @@ class PeerLink {
   void watch_backlog() { use_connection().request_writable(); }
   Capabilities get_peer_capabilities() const { return connection_.get_peer_capabilities(); }
   bool is_established() const { return connection_.is_established(); }
+  Duration get_rtt() const { return connection_.get_stream().get_rtt(); }
   Duration get_peer_queue_delay() const { return connection_.get_stream().get_peer_queue_delay(); }
   // As in FailureDetector, for the link's own oldest request or for another.
   Duration get_silence() const { return get_silence(connection_.get_request_age()); }

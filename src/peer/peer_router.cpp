@@ -69,6 +69,8 @@ class PeerRouter::Sender final : public PeerSender {
     return link->get_backlog();
   }
 
+  Duration get_rtt() const override { return peer_->control_link ? peer_->control_link->get_rtt() : 0s; }
+
   Duration get_overload_delay() const override {
     return router_.context_.scheduling_delay +
            (peer_->control_link ? peer_->control_link->get_peer_queue_delay() : 0s);
