@@ -7,7 +7,7 @@
 **Cause.** The segment's time and the entries' times came from the same clock.
 
 **Fix.** An inventory reply names the first entry of each log that the holder's group stored within `retention_age`. A node keeps those entries, unless a holder in another failure domain has them and does not object.
-One such holder suffices, so that a single wrong clock cannot fill the other disks. A copy from repair is no evidence of age: objecting with it would double the retained size after disk replacements. Nor does it [overrule an objection](repaired-copy-age.md).
+One such holder suffices, so that a single wrong clock cannot fill the other disks. A fresh copy from repair is [no evidence of age](repaired-copy-age.md).
 
 **Cost.** Expiry by age waits for a repair round, up to 10 s, or for `repair_delay` if the holders are silent. Replies gain a trailer, which earlier releases ignore.
 

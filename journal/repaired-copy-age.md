@@ -8,6 +8,11 @@
 
 **Fix.** A holder reports two indexes: before which it has stored everything for `log_retention`, and from which its group has stored entries since. Only the first overrules. A holder of an earlier release reports neither.
 
-**Limit.** If all other holders have fresh copies, only the wrong clock has ever dated the entries. Waiting for those copies to age would double the retained size after any replacement of two disks, so the owner still expires its copy. The others keep theirs.
+**Second fix.** If all other holders had fresh copies, or none yet, nobody objected, and the owner still expired entries that only its wrong clock had dated. While a holder in another domain serves, an entry now needs such a holder's
+statement that it is old, or another holder's expiry. A holder of an earlier release gives only the latter.
 
-**Test.** `RepairTest.CopyFromRepairDoesNotOverruleAHolderThatCallsEntriesRecent`.
+**Cost.** After the replacement of all disks in the other domains, or a change from one copy to several, a node keeps entries for up to twice `log_retention`. The first fix had avoided that, but the receivers of those copies already kept them as long.
+
+**Limit.** A node whose other holders have all been silent for `repair_delay` follows its own clock, because otherwise their absence would fill its disk.
+
+**Tests.** `RepairTest.CopyFromRepairDoesNotOverruleAHolderThatCallsEntriesRecent` and `EntriesThatOnlyOneClockHasDatedStayUntilTheirCopiesAreOld`.

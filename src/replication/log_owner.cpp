@@ -32,11 +32,23 @@ void LogOwner::append_record(const OwnershipRecord& record) {
 }
 
 void LogOwner::request_new_generation() {
-  if (const HeldLog* log = find_log()) obsolete_generation_ = log->get_generation().number;
+  const HeldLog* log = find_log();
+  if (!log) return;
+  obsolete_generation_ = log->get_generation().number;
+  rewrite_time_ = context_.schedule.get_time() + context_.config.member_timeout;
+}
+
+// Retention asks only once, and the group may have lost its quorum since. Other logs still fill the disk.
+void LogOwner::rewrite_obsolete_generation() {
+  if (rewrite_time_ == kNever || (can_commit() && context_.schedule.get_time() < rewrite_time_)) return;
+  rewrite_time_ = kNever;
+  HeldLog* log = registry_.find_log(context_.incarnation);
+  if (log && log->get_generation().number == obsolete_generation_) log->rewrite_entries();
 }
 
 void LogOwner::run_update(bool is_tick) {
   observe_commits();
+  if (is_tick) rewrite_obsolete_generation();
   if (is_sealed_) return;
   if (is_tick) run_tick();
   if (should_vote() != was_vote_requested_) context_.schedule.request_tick();

@@ -30,6 +30,7 @@ class LogOwner {
   std::size_t take_own_record_size() { return std::exchange(own_record_size_, 0); }
   bool has_own_records() const { return own_record_size_ > 0; }
   std::uint64_t submit_batch() { return batches_.submit_batch(); }
+  // For retention. If the generation cannot end within member_timeout, its entries are written again.
   void request_new_generation();
   // Seals the log behind the batches that have been submitted by the time that it can be appended.
   void request_seal() { is_seal_requested_ = true; }
@@ -68,6 +69,7 @@ class LogOwner {
 
   bool should_vote() const;
   void run_tick();
+  void rewrite_obsolete_generation();
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
@@ -88,6 +90,7 @@ class LogOwner {
   std::deque<ExpiryMark> expiry_marks_;
   std::vector<OwnershipKey> unsettled_rows_;
   TimePoint generation_start_time_;
+  TimePoint rewrite_time_ = kNever;  // Of `obsolete_generation_`.
   TimePoint restart_time_ = kNever;
   bool is_established_ = false;
   bool has_quorum_ = false;

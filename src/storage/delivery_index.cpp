@@ -63,7 +63,13 @@ void DeliveryIndex::start_eviction() {
   });
   idle_entries.erase(remainder, idle_entries.end());
   if (idle_entries.empty()) return finish_eviction({});
+  size_at_write_start_ = deliveries_.size();
   file_->start_write(std::move(idle_entries));
+}
+
+bool DeliveryIndex::is_write_stalled() const {
+  return deliveries_.size() >= size_at_write_start_ + kMaxBacklogCount &&
+         file_->get_write_duration() >= kWriteTimeout;
 }
 
 void DeliveryIndex::finish_eviction(const std::vector<IndexFile::Entry>& written_entries) {

@@ -10,6 +10,9 @@ namespace hst::storage {
 // The last delivery of each ownership in one incarnation's retained batches.
 class DeliveryIndex {
  public:
+  static constexpr std::chrono::seconds kWriteTimeout{60};
+  static constexpr std::size_t kMaxBacklogCount = 1 << 20;  // About 80 MiB.
+
   // Keeps every entry in memory: for an earlier incarnation, which does not grow.
   DeliveryIndex() = default;
   explicit DeliveryIndex(LogFileSystem& file_system) : file_(std::make_unique<IndexFile>(file_system)) {}
@@ -28,6 +31,8 @@ class DeliveryIndex {
   // Once memory has grown enough, moves the entries that were idle since the previous eviction to the file.
   // They leave memory in the first call after they are written.
   void evict_idle_entries();
+  // Whether a write has run for kWriteTimeout, while memory has gained kMaxBacklogCount entries.
+  bool is_write_stalled() const;
   void wait_for_write() { file_->wait_for_write(); }
   // The most that the file can have after the next eviction, in bytes.
   std::uint64_t get_max_file_size() const;
@@ -54,6 +59,7 @@ class DeliveryIndex {
   std::unique_ptr<IndexFile> file_;
   std::uint64_t first_position_ = 0;
   std::uint64_t end_position_ = 0;
+  std::size_t size_at_write_start_ = 0;
   std::size_t size_after_eviction_ = 0;
 };
 

@@ -12,7 +12,8 @@ namespace hst {
 class DeliveryLog::Implementation {
  public:
   Implementation(LogFileSystem& file_system, const DeliveryLogConfig& config)
-      : log_(file_system, config, /*cache=*/nullptr),
+      : file_system_(file_system),
+        log_(file_system, config, /*cache=*/nullptr),
         index_(log_.update_indexes().try_emplace(log_.get_incarnation(), file_system).first->second) {
     log_.take_recovered_generations();
   }
@@ -43,6 +44,12 @@ class DeliveryLog::Implementation {
     const bool has_space = log_.reserve_index_space(index_.get_max_file_size());
     log_.update_indexes();
     if (has_space) index_.evict_idle_entries();
+    if (index_.is_write_stalled()) {
+      log_.record_failure(fmt::format(
+          "delivery log: a write to {}/{} has taken over {} s, and {} ownerships are waiting in memory",
+          file_system_.get_path(), storage::IndexFile::kFileName,
+          storage::DeliveryIndex::kWriteTimeout.count(), storage::DeliveryIndex::kMaxBacklogCount));
+    }
     return submitted_position_;
   }
 
@@ -84,6 +91,7 @@ class DeliveryLog::Implementation {
     if (is_closed_) throw Error(ErrorKind::kStorage, "delivery log: close() was called");
   }
 
+  const LogFileSystem& file_system_;
   storage::PhysicalLog log_;
   storage::DeliveryIndex& index_;
   storage::BatchBuffer open_batch_;

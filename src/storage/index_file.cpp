@@ -9,13 +9,13 @@
 namespace hst::storage {
 namespace {
 
-constexpr const char* kFileName = "index";
 constexpr std::size_t kBlockSize = IndexFile::kBlockEntryCount * sizeof(IndexFile::Entry);
 
 }  // namespace
 
 IndexFile::IndexFile(LogFileSystem& file_system)
-    : file_(file_system.create_file(kFileName)),
+    : file_system_(file_system),
+      file_(file_system.create_file(kFileName)),
       worker_(file_system.create_worker([this] { return run_jobs(); })) {}
 
 void IndexFile::start_write(std::vector<Entry> entries) {
@@ -27,8 +27,13 @@ void IndexFile::start_write(std::vector<Entry> entries) {
     block.offset = free_offsets_.back();
     free_offsets_.pop_back();
   }
+  write_start_time_ = file_system_.get_time();
   write_state_ = JobState::kRunning;
   worker_->wake();
+}
+
+Duration IndexFile::get_write_duration() const {
+  return write_state_ == JobState::kRunning ? file_system_.get_time() - write_start_time_ : Duration::zero();
 }
 
 std::optional<std::vector<IndexFile::Entry>> IndexFile::take_written_entries() {
@@ -74,15 +79,18 @@ std::optional<IndexFile::Search> IndexFile::take_finished_search() {
 }
 
 Duration IndexFile::run_jobs() {
-  if (write_state_ == JobState::kRunning) {
-    write_blocks();
-    write_state_ = JobState::kFinished;
-  }
+  run_write_job();
   if (search_state_ == JobState::kRunning) {
     search_blocks();
     search_state_ = JobState::kFinished;
   }
   return Duration::max();
+}
+
+void IndexFile::run_write_job() {
+  if (write_state_ != JobState::kRunning) return;
+  write_blocks();
+  write_state_ = JobState::kFinished;
 }
 
 void IndexFile::write_blocks() {
@@ -116,6 +124,7 @@ bool IndexFile::read_block(const Block& block, MutableByteView buffer) const {
 void IndexFile::search_blocks() {
   Bytes buffer(kBlockSize);
   for (const Block& block : search_blocks_) {
+    run_write_job();  // Memory grows while a write waits, and a search can take minutes.
     if (!read_block(block, buffer)) {
       search_.damage_end_position = block.end_position;
       continue;

@@ -28,6 +28,7 @@ class IndexFile {
     std::vector<Entry> entries;                 // Any number for each key.
     std::uint64_t damage_end_position = 0;      // Unreadable entries are before this position.
   };
+  static constexpr const char* kFileName = "index";
   static constexpr std::size_t kBlockEntryCount = 1024;
 
   explicit IndexFile(LogFileSystem& file_system);
@@ -35,6 +36,8 @@ class IndexFile {
   // A worker makes all disk calls. One write runs at a time; `entries` fill whole blocks.
   void start_write(std::vector<Entry> entries);
   bool is_writing() const { return write_state_ != JobState::kIdle; }
+  // Of the running write, or zero.
+  Duration get_write_duration() const;
   void wait_for_write() {
     if (write_state_ == JobState::kRunning) worker_->wait_until_idle();
   }
@@ -63,16 +66,19 @@ class IndexFile {
   enum class JobState : std::uint8_t { kIdle, kRunning, kFinished };
 
   Duration run_jobs();
+  void run_write_job();
   void write_blocks();
   bool read_block(const Block& block, MutableByteView buffer) const;
   void search_blocks();
 
+  const LogFileSystem& file_system_;
   const std::unique_ptr<LogFile> file_;
   std::deque<Block> blocks_;  // Oldest first.
   std::vector<std::uint64_t> free_offsets_;
   std::uint64_t allocated_size_ = 0;
 
   std::atomic<JobState> write_state_ = JobState::kIdle;
+  SystemTime write_start_time_;
   std::vector<Entry> write_entries_;
   std::vector<Block> write_blocks_;
 

@@ -87,8 +87,10 @@ std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t 
   IndexSet recent_indexes;
   recent_indexes.insert({own.indexes.empty() ? 0 : own.indexes.rbegin()->end, UINT64_MAX});
   for (const Holder& holder : holders.subspan(1)) {
-    holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX},
-                                      [&](const auto& range) { recent_indexes.insert(range); });
+    const auto mark_recent = [&](const auto& range) { recent_indexes.insert(range); };
+    holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX}, mark_recent);
+    if (holder.state == Holder::State::kServing && !domains.share_domain(own.name, holder.name))
+      std::ranges::for_each(own.indexes, mark_recent);
   }
   for (const Holder& holder : holders.subspan(1)) {
     if (domains.share_domain(own.name, holder.name)) continue;

@@ -41,7 +41,8 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
                        const FailureDomains& domains);
 
 // The index before which this node may expire entries for their age. Its own clock may have been wrong, so an
-// entry stays while another holder calls it recent or is absent, unless one in another domain calls it old.
+// entry stays until a holder in another domain calls it old. If no such holder serves, it stays only while
+// another holder calls it recent or is absent.
 std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
                                  const FailureDomains& domains);
 

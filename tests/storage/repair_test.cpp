@@ -11,6 +11,8 @@ using storage::Membership;
 struct RepairTest : testing::Test {
   static constexpr std::string_view kText = "abcdefgh";
   static constexpr Duration kRepairDelay = 60s;
+  static constexpr std::chrono::days kRetentionAge{7};
+  static constexpr Duration kCorrectClockOffset = kRetentionAge + 24h;
 
   struct Node final : GroupHarness, storage::RepairHost {
     Node(RepairTest& parent, const std::string& node_name)
@@ -82,6 +84,21 @@ struct RepairTest : testing::Test {
   void restart_with_empty_disk(const std::string& name) {
     nodes.at(name).kill_process();
     nodes.at(name).disk.erase_files();
+    nodes.at(name).start_process();
+  }
+
+  // All nodes get an empty disk and kRetentionAge.
+  void restart_with_clock_behind(const std::string& behind_name) {
+    for (auto& [name, node] : nodes) {
+      node.disk.set_clock_offset(name == behind_name ? Duration{} : kCorrectClockOffset);
+      node.config.retention_age = kRetentionAge;
+      restart_with_empty_disk(name);
+    }
+  }
+
+  void restart_with_clock_offset(const std::string& name, Duration offset) {
+    nodes.at(name).kill_process();
+    nodes.at(name).disk.set_clock_offset(offset);
     nodes.at(name).start_process();
   }
 
@@ -415,7 +432,6 @@ TEST_F(RepairTest, ExpiredRangeIsNotCopiedAgain) {
 }
 
 TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
-  constexpr std::chrono::days kRetentionAge{7};
   for (const bool is_clock_corrected : {true, false}) {
     SCOPED_TRACE(is_clock_corrected);
     for (auto& [name, node] : nodes) {
@@ -445,7 +461,6 @@ TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
 }
 
 TEST_F(RepairTest, CopyStoredWhileTheClockWasBehindExpiresByTheTimeOfItsEntries) {
-  constexpr std::chrono::days kRetentionAge{7};
   for (const char* name : {"b", "c"}) {
     storage::GroupStorage& group = *nodes.at(name).group;
     storage::Entry entry = make_entry("x");
@@ -480,45 +495,46 @@ TEST_F(RepairTest, CopyStoredWhileTheClockWasBehindExpiresByTheTimeOfItsEntries)
 
 // The entries' own times are old too, as if a were their owner.
 TEST_F(RepairTest, EntriesStoredWhileTheClockWasBehindStayUntilAnotherHolderCallsThemOld) {
-  constexpr std::chrono::days kRetentionAge{7};
-  for (auto& [name, node] : nodes) {
-    if (name != "a") node.disk.set_clock_offset(kRetentionAge + 24h);
-    node.config.retention_age = kRetentionAge;
-    restart_with_empty_disk(name);
-  }
+  restart_with_clock_behind("a");
   for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
-  Node& node = nodes.at("a");
-  node.kill_process();
-  node.disk.set_clock_offset(kRetentionAge + 24h);
-  node.start_process();
+  restart_with_clock_offset("a", kCorrectClockOffset);
   run_for(25s);
   EXPECT_EQ(list_holders(), "abc");
   EXPECT_EQ(recover_expired_index("b"), 0);
 
-  nodes.at("b").disk.set_clock_offset(2 * kRetentionAge + 48h);
-  node.disk.set_clock_offset(2 * kRetentionAge + 48h);
+  for (const char* name : {"a", "b"}) nodes.at(name).disk.set_clock_offset(2 * kCorrectClockOffset);
   nodes.at("c").kill_process();
   run_for(25s);
   EXPECT_EQ(list_holders(), "");
 }
 
 TEST_F(RepairTest, CopyFromRepairDoesNotOverruleAHolderThatCallsEntriesRecent) {
-  constexpr std::chrono::days kRetentionAge{7};
-  for (auto& [name, node] : nodes) {
-    if (name != "a") node.disk.set_clock_offset(kRetentionAge + 24h);
-    node.config.retention_age = kRetentionAge;
-    restart_with_empty_disk(name);
-  }
+  restart_with_clock_behind("a");
   for (const char* name : {"a", "b"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
   run_for(5s);
   ASSERT_EQ(list_holders(), "abc");
-  Node& node = nodes.at("a");
-  node.kill_process();
-  node.disk.set_clock_offset(kRetentionAge + 24h);
-  node.start_process();
+  restart_with_clock_offset("a", kCorrectClockOffset);
   run_for(25s);
   EXPECT_EQ(list_holders(), "abc");
   EXPECT_EQ(recover_expired_index("b"), 0);
+}
+
+TEST_F(RepairTest, EntriesThatOnlyOneClockHasDatedStayUntilTheirCopiesAreOld) {
+  for (const bool is_repair_finished : {true, false}) {
+    SCOPED_TRACE(is_repair_finished);
+    restart_with_clock_behind("a");
+    nodes.at("a").write_closed_generation({kLog, 1}, 0, kText);
+    if (is_repair_finished) run_for(5s);
+    ASSERT_EQ(list_holders(), is_repair_finished ? "abc" : "a");
+    restart_with_clock_offset("a", kCorrectClockOffset);
+    run_for(25s);
+    EXPECT_EQ(list_holders(), "abc");
+    EXPECT_EQ(recover_expired_index("b"), 0);
+
+    for (const auto& [name, node] : nodes) restart_with_clock_offset(name, 2 * kCorrectClockOffset);
+    run_for(25s);
+    EXPECT_EQ(list_holders(), "");
+  }
 }
 
 TEST_F(RepairTest, OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent) {

@@ -1,10 +1,11 @@
 // The log's memory and disk usage while ownerships accumulate.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <thread>
 
 #include "storage/forwarding_file_system.h"
-#include "tests/storage/log_harness.h"
+#include "tests/storage/group_harness.h"
 #include "tests/support/temporary_directory.h"
 
 namespace hst {
@@ -102,6 +103,43 @@ TEST_F(IndexFileTest, RetentionSizeIncludesIndexFile) {
   EXPECT_GT(get_index_size(), 0);
   EXPECT_EQ(wait_for_answer(*log, 1), kUnknownAnswer);
   EXPECT_EQ(wait_for_answer(*log, 96'000), make_delivered_answer(96'000));
+}
+
+// With a sync delay, the workers of a MemoryDisk run only in advance_time() and in blocking calls.
+TEST_F(IndexFileTest, StalledWriteFailsTheLogOnlyAfterBothItsTimeoutAndItsBacklogLimit) {
+  config.segment_size = 16 << 20;
+  restart_log();
+  disk.set_sync_delay([] { return 1ms; });
+  std::uint64_t connection = 0;
+  const auto submit_ownerships = [&](std::uint64_t count) {
+    for (; count > 0; --count) {
+      log->append_record({ConnectionId{++connection}, Epoch{1}, StreamOffset{}, StreamOffset{1}});
+      if (connection % 1024 == 0) log->submit_batch();
+    }
+  };
+  submit_ownerships(4096);
+  disk.set_clock_offset(61s);
+  EXPECT_NO_THROW(submit_ownerships(4096));
+  disk.set_clock_offset(59s);
+  EXPECT_NO_THROW(submit_ownerships(1 << 20));
+  disk.set_clock_offset(61s);
+  EXPECT_THAT([&] { submit_ownerships(2048); }, match_error("memory/index"));
+  EXPECT_THAT([&] { log->poll_committed_position(); }, match_error("memory/index"));
+}
+
+// It shows an open defect, and fails once that is fixed.
+TEST(ExpectedFailureTest, CatalogDoesNotGrowWithTheRetainedLog) {
+  GroupHarness node;
+  node.restart_storage();
+  const auto count_extents = [&] {
+    return node.group->get_catalog().take_snapshot(UINT64_MAX).logs.at(0).closed_extents.size();
+  };
+  std::size_t early_count = 0;
+  for (std::uint64_t number = 1; number <= 200; ++number) {
+    node.write_closed_generation({kLog, number}, number - 1, "x");
+    if (number == 100) early_count = count_extents();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_extents(), early_count), "count_extents");
 }
 
 struct ResourceBoundTest : testing::Test {
