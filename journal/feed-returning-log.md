@@ -11,4 +11,6 @@ An offset for each connection would have made the cursor unbounded. Dropping the
 
 **Cost.** That second read. If retention has removed the range, the consumer blocks until another skip, which can then reorder. Earlier releases reject a cursor while it has such a range.
 
+[Offsets in the cursor](feed-unreadable-successor.md) have since replaced the second read.
+
 **Tests.** `ReturningLogTest` and `test_skipped_log_does_not_return_out_of_order`.

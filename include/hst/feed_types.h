@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "hst/events.h"
@@ -62,9 +63,9 @@ struct FeedCursor {
   std::uint32_t share_index = 0;
   std::uint32_t share_count = 1;
   std::uint64_t account_hash = 0;  // Zero for all accounts.
-  // By log, the begin and end index of the delivered entries whose predecessors may be on a node that a skip
-  // has not waited for. Empty again once all nodes have returned.
-  std::map<Incarnation, std::pair<std::uint64_t, std::uint64_t>> overtaking_ranges{};
+  // Set from a skip that has not waited for a node until all nodes have returned. It has each connection that
+  // was continued without its previous record meanwhile: the records before that offset are skipped.
+  std::optional<std::map<ConnectionId, StreamOffset>> overtaking_offsets{};
 
   bool operator==(const FeedCursor&) const = default;
 };

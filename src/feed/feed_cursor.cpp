@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kCursorPrefix = "hst-feed-1";
 constexpr std::string_view kAbandonedFlag = ".abandoned";
 constexpr std::string_view kSkippedLinksFlag = ".skipped-links";
+constexpr std::string_view kOvertakingFlag = ".overtaking";
 constexpr std::string_view kStartedFlag = ".started";
 
 bool consume_flag(std::string_view& text, std::string_view flag) {
@@ -52,8 +53,11 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
     if (position.skipped_position > 0) text += fmt::format("@{}", position.skipped_position);
     for (const auto& [begin, end] : position.skipped_ranges) text += fmt::format("+{}-{}", begin, end);
   }
-  for (const auto& [log, range] : cursor.overtaking_ranges)
-    text += fmt::format("^{:016x}:{}-{}", log.get_value(), range.first, range.second);
+  if (cursor.overtaking_offsets) {
+    text += kOvertakingFlag;
+    for (const auto& [connection, offset] : *cursor.overtaking_offsets)
+      text += fmt::format("^{:016x}:{}", connection.get_value(), offset.get_value());
+  }
   if (cursor.has_skipped_links) text += kSkippedLinksFlag;
   if (cursor.precedes_all_logs) text += kStartedFlag;
   if (cursor.share_count != 1) text += fmt::format("%{}:{}", cursor.share_count, cursor.share_index);
@@ -77,10 +81,10 @@ FeedCursor parse_feed_cursor(std::string_view text) {
     while (const std::optional<std::uint64_t> begin = parse_cursor_field(rest, '+', 10))
       position.skipped_ranges[*begin] = parse_cursor_field(rest, '-', 10).value_or(0);
   }
-  while (const std::optional<std::uint64_t> log = parse_cursor_field(rest, '^', 16)) {
-    auto& [begin, end] = cursor.overtaking_ranges[Incarnation{*log}];
-    begin = parse_cursor_field(rest, ':', 10).value_or(0);
-    end = parse_cursor_field(rest, '-', 10).value_or(0);
+  if (consume_flag(rest, kOvertakingFlag)) {
+    auto& offsets = cursor.overtaking_offsets.emplace();
+    while (const std::optional<std::uint64_t> connection = parse_cursor_field(rest, '^', 16))
+      offsets[ConnectionId{*connection}] = StreamOffset{parse_cursor_field(rest, ':', 10).value_or(0)};
   }
   cursor.has_skipped_links = consume_flag(rest, kSkippedLinksFlag);
   cursor.precedes_all_logs = consume_flag(rest, kStartedFlag);

@@ -77,8 +77,7 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
     }
     if (!position.is_complete) activate_log(id).was_abandoned = position.is_abandoned;
   }
-  if (cursor_.has_skipped_links) enable_stream_tracker();
-  start_rereading();
+  if (cursor_.has_skipped_links || cursor_.overtaking_offsets) enable_stream_tracker();
 }
 
 const FeedCursor& FeedReader::get_cursor() const {
@@ -93,7 +92,6 @@ void FeedReader::open_channel(const std::string& node_name) {
     log.scanner.handle_reconnection(node_name);
     log.prober.handle_reconnection(node_name);
   }
-  for (auto& [id, rereader] : rereaders_) rereader.handle_reconnection(node_name);
 }
 
 bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
@@ -127,12 +125,11 @@ bool FeedReader::advance_time(TimePoint now) {
     if (has_start_ || (has_inventories && !is_searching_start())) deliver_ready_entries();
     if (get_state() == previous_state) break;
   }
-  if (is_poll && streams_ && !cursor_.has_skipped_links && cursor_.overtaking_ranges.empty() &&
+  if (is_poll && streams_ && !cursor_.has_skipped_links && !cursor_.overtaking_offsets &&
       are_logs_replicated()) {
     streams_.reset();
     requested_round_ = resolution_round_ = scanned_round_ = 0;
   }
-  advance_rereading(now);
   for (const auto& [id, log] : due_logs_) request_entries(id, *log, now);
   std::erase_if(due_logs_, [](const auto& entry) { return !entry.second->fetcher.get_first_entry(); });
   const bool was_caught_up = status_.is_caught_up;
@@ -146,7 +143,6 @@ bool FeedReader::advance_time(TimePoint now) {
 }
 
 void FeedReader::request_entries(Incarnation id, ActiveLog& log, TimePoint now) {
-  if (!rereaders_.empty()) return;
   request_scan(id, log, now);
   if (is_searching_start()) return;
   log.fetcher.request_entries(cluster_, now);
@@ -187,7 +183,6 @@ void FeedReader::handle_inventory(const std::string& node_name, const Inventory&
 }
 
 void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply, TimePoint now) {
-  if (!rereaders_.empty()) return handle_reread_reply(node_name, reply, now);
   const Incarnation id = reply.log;
   // An older node omits the events, so the request times out and goes to the next holder.
   if (!logs_.contains(id) || reply.entries.empty() || (event_callback_ && !reply.extension)) return;
@@ -253,14 +248,10 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   FeedCursor::Position& position = cursor_.positions.at(id);
   const bool is_skipped = position.skipped_position > 0 && entry.position <= position.skipped_position;
   position.is_abandoned = false;
-  const bool may_be_overtaken =
-      skips_missing_records_ || log.was_abandoned || !cursor_.overtaking_ranges.empty();
   for (const SelectedRecord& record : entry.records) {
     if (record.record_index < position.record_index) continue;  // The callback has thrown before.
     position.record_index = record.record_index + 1;
-    // The record was missing when a skip let a later one of its connection pass.
-    const bool is_overtaken = is_skipped || (streams_ && may_be_overtaken && streams_->is_overtaken(record));
-    if (streams_) streams_->add_delivered_record(record, cursor_.has_skipped_links);
+    const bool is_overtaken = (streams_ && track_record(log, record)) || is_skipped;
     if (!is_selected(record, subscription_)) continue;
     status_.has_skipped_records |= is_overtaken;
     if (is_overtaken) continue;
@@ -274,6 +265,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
     position.record_index = event.record_index + 1;
     status_.has_skipped_records |= is_skipped;
     if (is_skipped) continue;
+    if (streams_ && event.is_end) track_session_end(event);
     fix_start();
     event_callback_({event.is_end ? SessionEvent::Kind::kEnd : SessionEvent::Kind::kStart, event.account,
                      event.connection, event.offset, event.is_end ? event.cause : CloseCause::kCompleted,

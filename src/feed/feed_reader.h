@@ -113,13 +113,15 @@ class FeedReader {
   bool are_logs_replicated() const;
 
   // feed_reader_overtakes.cpp: the order of records whose node returns after a skip.
-  void start_rereading();
-  void advance_rereading(TimePoint now);
-  void handle_reread_reply(const std::string& node_name, const ReadReply& reply, TimePoint now);
-  void add_overtaking_range(Incarnation id, storage::IndexRange range);
+  // Adds `record` to the stream tracker and the cursor. Returns whether a later record has overtaken it.
+  bool track_record(const ActiveLog& log, const SelectedRecord& record);
+  void track_session_end(const SelectedEvent& event);
+  // Creates cursor_.overtaking_offsets if it is absent.
+  std::map<ConnectionId, StreamOffset>& enable_overtaking_offsets();
+  void add_overtaking_offset(ConnectionId connection, StreamOffset offset);
   // Whether the consumer may pass records that exist only on unreachable nodes.
   bool may_miss_predecessors() const;
-  void update_overtaking_ranges();
+  void update_overtaking_offsets();
 
   // feed_reader_status.cpp: completeness, lag and blockers.
   void update_read_time(Incarnation id, ActiveLog& log) const;
@@ -150,8 +152,6 @@ class FeedReader {
   std::uint64_t link_round_ = 0;        // It starts after the commit of every skipped link. Zero if unset.
   // Until the start is fixed, by the target of each scanned link: the log and the index of one such link.
   std::map<Incarnation, std::pair<Incarnation, std::uint64_t>> linked_logs_;
-  // For the initial cursor's overtaking ranges. No other entry is requested until they are read.
-  std::map<Incarnation, LogFetcher> rereaders_;
   bool is_scan_partial_ = false;    // may_miss_predecessors() has held since the start of the last scan.
   std::uint64_t return_round_ = 1;  // It starts after that has ended.
   std::optional<std::map<Incarnation, std::uint64_t>> return_indexes_;  // The logs' ends after that round.

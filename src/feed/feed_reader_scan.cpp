@@ -44,7 +44,7 @@ bool FeedReader::are_logs_replicated() const {
 }
 
 void FeedReader::advance_scan() {
-  update_overtaking_ranges();
+  update_overtaking_offsets();
   if (cursor_.has_skipped_links && link_round_ == 0 && cluster_.has_current_inventories()) {
     requested_round_ = link_round_ = cluster_.get_next_round();
     for (auto& [id, log] : logs_) log.link_source_index = cluster_.get_log(id).get_committed_index();
@@ -119,20 +119,16 @@ std::uint64_t FeedReader::get_scanned_index(Incarnation id, const ActiveLog& log
 }
 
 bool FeedReader::check_stream_order(Incarnation id, const ActiveLog& log) {
-  const bool has_links = log.is_replicated && !cursor_.has_skipped_links;
-  if (has_links && cursor_.overtaking_ranges.empty()) return true;
+  if (log.is_replicated && !cursor_.has_skipped_links) return true;
   const FetchedEntry& entry = *log.fetcher.get_first_entry();
   const Continuity continuity = streams_->get_continuity(id, entry);
-  if (!has_links && continuity == Continuity::kPredecessorBuffered) return false;
-  if (!has_links && log.is_replicated && !has_scanned_links()) return false;
+  if (continuity == Continuity::kPredecessorBuffered) return false;
+  if (log.is_replicated) return has_scanned_links();
   if (continuity == Continuity::kContiguous) return true;
-  if (!log.is_replicated) {
-    requested_round_ = std::max(requested_round_, entry.next_round);
-    if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
-      return false;
-    status_.has_skipped_records |= continuity == Continuity::kGap;
-  }
-  if (is_scan_partial_) add_overtaking_range(id, {entry.index, entry.index + 1});
+  requested_round_ = std::max(requested_round_, entry.next_round);
+  if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
+    return false;
+  status_.has_skipped_records |= continuity == Continuity::kGap;
   return true;
 }
 

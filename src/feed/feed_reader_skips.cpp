@@ -110,9 +110,9 @@ bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t
   if (log.fetcher.get_first_entry() || !may_skip_remainder(dependency.log, position.entry_index))
     return false;
   position.skipped_position = dependency.position;
-  // That log's own links are unknown. The empty range makes the cursor record the later entries.
+  // That log's own links are unknown, so any later record may overtake one.
   if (!cluster_.list_unreachable_nodes().empty()) {
-    add_overtaking_range(dependency.log, {});
+    enable_overtaking_offsets();
     is_scan_partial_ = true;
   }
   mark_skipped_links();

@@ -80,12 +80,6 @@ FeedStatus FeedReader::get_status() const {
   if (const std::vector<std::string> names = cluster_.list_older_nodes(); event_callback_ && !names.empty())
     status.blockers.push_back(
         fmt::format("the nodes {} need an upgrade to serve session events", fmt::join(names, ", ")));
-  for (const auto& [id, rereader] : rereaders_) {
-    if (!cluster_.get_log(id).list_holders(rereader.get_end_index()).empty()) continue;
-    status.blockers.push_back(fmt::format(
-        "log {:016x}: no reachable node holds entry {}, which orders the records of an earlier skip",
-        id.get_value(), rereader.get_end_index()));
-  }
   for (const auto& [id, log] : logs_) {
     if (const auto blocker = describe_blocker(id, log))
       status.blockers.push_back(fmt::format("log {:016x}: {}", id.get_value(), *blocker));

@@ -30,10 +30,21 @@ void StreamTracker::add_span(ConnectionId connection, const Span& span) {
   existing->last_index = std::max(existing->last_index, span.last_index);
 }
 
-void StreamTracker::add_delivered_record(const SelectedRecord& record, bool may_precede_gap) {
+bool StreamTracker::add_delivered_record(const SelectedRecord& record, bool may_precede_gap,
+                                         bool may_follow_gap) {
+  const StreamEnd* known_end = find_stream_end(record.connection);
+  const StreamEnd previous = known_end != nullptr ? *known_end : StreamEnd{};
+  const bool follows_gap = previous.follows_gap || (may_follow_gap && record.begin_offset > previous.offset);
+  const bool is_first_selected = follows_gap && is_selected(record, subscription_);
   if (recent_.size() >= kMaxRecentCount) older_ = std::exchange(recent_, {});
-  StreamEnd& end = recent_[record.connection];
-  end = {std::max(end.offset, record.end_offset), may_precede_gap};
+  recent_[record.connection] = {std::max(previous.offset, record.end_offset), may_precede_gap,
+                                follows_gap && !is_first_selected};
+  return is_first_selected;
+}
+
+bool StreamTracker::has_delivered_prefix(ConnectionId connection, StreamOffset offset) const {
+  const StreamEnd* end = find_stream_end(connection);
+  return end != nullptr && end->offset >= offset && !end->follows_gap;
 }
 
 void StreamTracker::remove_entry(const SelectedEntry& entry) {

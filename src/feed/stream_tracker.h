@@ -28,7 +28,11 @@ class StreamTracker {
   // An entry may be added more than once.
   void add_scanned_entry(Incarnation log, const SelectedEntry& entry);
   // `may_precede_gap`: the next record of its connection may be in a skipped range.
-  void add_delivered_record(const SelectedRecord& record, bool may_precede_gap);
+  // `may_follow_gap`: the previous one may be on an unreachable node. Returns whether `record` is the first
+  // selected one after such a gap.
+  bool add_delivered_record(const SelectedRecord& record, bool may_precede_gap, bool may_follow_gap);
+  // Whether the delivered records reach `offset`, and a selected one has followed each such gap.
+  bool has_delivered_prefix(ConnectionId connection, StreamOffset offset) const;
   // Call it once `entry` is no longer pending.
   void remove_entry(const SelectedEntry& entry);
   // For the first undelivered entry of `log`: the worst of its records and events.
@@ -49,6 +53,7 @@ class StreamTracker {
   struct StreamEnd {
     StreamOffset offset;
     bool may_precede_gap = false;
+    bool follows_gap = false;  // Only records outside the subscription have been delivered since that gap.
   };
   using EndOffsets = absl::flat_hash_map<ConnectionId, StreamEnd>;
 

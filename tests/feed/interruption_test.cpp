@@ -150,5 +150,34 @@ TEST_P(FeedInterruptionTest, RetentionLeavesNoGapUntilAnExplicitSkip) {
   EXPECT_GT(blocked_count, 10);
 }
 
+// Each run decides anew whether it skips, so skipped logs return while other nodes are down.
+TEST_P(FeedInterruptionTest, SkipsDuringOutagesCauseNoRepeatOrReordering) {
+  for (std::uint64_t seed = 1; seed <= kInterruptionSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    InterruptedFeed feed(GetParam(), seed);
+    if (seed % 2 == 0) feed.disable_retention();
+    feed.start_consumer();
+    feed.run_for(50ms);
+    for (int run = 0; run < 5; ++run) {
+      for (auto& [name, node] : feed.nodes) node.is_paused = feed.random() % 3 == 0;
+      feed.commit_bursts(4);
+      feed.options.skip_missing_records = feed.random() % 4 > 0;
+      feed.restart_consumer(feed.options);
+      feed.run_with_stops(3s);
+    }
+    for (auto& [name, node] : feed.nodes) node.is_paused = false;
+    feed.options.skip_missing_records = true;
+    ASSERT_TRUE(feed.finish_backlog()) << testing::PrintToString(feed.reader->get_status().blockers);
+    for (const auto& [account, offsets] : feed.delivered_offsets) {
+      ASSERT_TRUE(std::ranges::adjacent_find(offsets, std::greater_equal{}) == offsets.end())
+          << testing::PrintToString(offsets);
+    }
+    feed.options.skip_missing_records = false;
+    for (const std::string& name : feed.names) feed.commit_orders(name, "0", "x", /*is_copied=*/false);
+    ASSERT_TRUE(feed.finish_backlog()) << testing::PrintToString(feed.reader->get_status().blockers);
+    ASSERT_EQ(feed.delivered_offsets["0"].back(), feed.streams["0"].text.size() - 1);
+  }
+}
+
 }  // namespace
 }  // namespace hst

@@ -35,21 +35,34 @@ TEST_P(ReturningLogTest, OnlyTheOvertakenRecordsAreDropped) {
   EXPECT_THAT(format_feed_cursor(reader->get_cursor()), testing::Not(testing::HasSubstr("^")));
 }
 
-TEST_P(ReturningLogTest, ExpiryOfTheOvertakingRecordsBlocksUnlessSkipped) {
+TEST_P(ReturningLogTest, OrderHoldsAfterTheExpiryOfTheOvertakingRecords) {
   for (int index = 0; index < 50; ++index) {
     commit_orders("c", "carol", "y", /*is_copied=*/false);
     run_for(200ms);
   }
   set_paused(false);
-  restart_consumer();
-  run_for(2s);
-  EXPECT_EQ(received["alice"], "c");
-  EXPECT_FALSE(reader->is_caught_up());
-  EXPECT_THAT(reader->get_status().blockers, testing::Contains(testing::HasSubstr("an earlier skip")));
   restart_consumer({.skip_missing_records = true});
   run_for(2s);
+  EXPECT_EQ(received["alice"], "c");
   EXPECT_EQ(received["bob"], "x");
   EXPECT_TRUE(reader->is_caught_up());
+}
+
+TEST_P(ReturningLogTest, OrderHoldsWhileTheNodeOfTheOvertakingRecordsIsDown) {
+  set_paused(false);
+  nodes.at("c").is_paused = true;
+  restart_consumer({.skip_missing_records = true});
+  run_for(5s);
+  EXPECT_EQ(received["alice"], "c");
+  EXPECT_EQ(received["bob"], "x");
+}
+
+TEST_P(ReturningLogTest, ConnectionsWithoutAMissingPredecessorDoNotEnlargeTheCursor) {
+  for (int index = 0; index < 10; ++index)
+    commit_orders("c", std::to_string(index), "yz", /*is_copied=*/false);
+  run_for(2s);
+  EXPECT_EQ(received["9"], "yz");
+  EXPECT_EQ(std::ranges::count(format_feed_cursor(reader->get_cursor()), '^'), 1);
 }
 
 }  // namespace

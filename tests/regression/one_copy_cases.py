@@ -64,7 +64,7 @@ def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
     assert not output, f"{output!r} follows b'2'"
 
 
-@register_expected_failure
+@register_case
 def test_skipped_log_stays_in_order_while_its_successor_is_down(cluster: Cluster) -> None:
     skip_and_restart_first_gateway(cluster)
     cluster.stop_nodes(["gateway-1"], signal.SIGTERM)
