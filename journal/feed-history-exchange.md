@@ -15,6 +15,7 @@ We first required the answer from drained nodes too, which failed the audit's `s
 An independent model testing the feed then got status 0 without acknowledged orders: a drained node had voted in a log that began after its drain, the owner crashed, and that node's disk was replaced.
 No reachable node can tell that from the audit's case, so member selection and the feed now share one rule. If three failure domains, and `replica_count`, remain without the drained nodes, no first generation includes one, and the feed exempts them. Otherwise they vote, and are not exempt.
 In the first case, a node that starts while only drained nodes are reachable waits. The rule assumes that the owner knew of the drain, from its directory or a heartbeat, and that no undrain has raised the number of domains to that limit since the log began.
+That assumption failed, and [the exemption and the rule are gone](feed-drained-disk.md).
 
 **Cost.** About 32 links, once for each disk; they close after a minute. A partner that is down gets a request every 4 s. A node that is down gives status 1 until both have run this release together. Above 17 nodes, a change of the directory can give a dead node a new partner, with the same result. A block-level snapshot of a disk still looks intact.
 

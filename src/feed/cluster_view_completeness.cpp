@@ -35,14 +35,11 @@ std::vector<std::string> ClusterView::list_required_nodes() const {
       nodes_, [&](const auto& entry) { return is_unreachable(entry.second) || entry.second.has_extension; });
   std::erase_if(names, [&](const std::string& name) {
     // A reachable node knows every log that it has shared with a node whose history it has received.
-    // Otherwise its previous disk may have held one, unless a drain has copied those and no new log can start
-    // on it.
+    // Otherwise its previous disk may have held one, even after a drain: a drained node can still vote.
     const auto may_hide_log = [&](const std::string& owner_name, const std::string& holder_name) {
       const Node& holder = nodes_.at(holder_name);
       const std::string& witness_name = is_unreachable(nodes_.at(owner_name)) ? owner_name : name;
-      const bool is_exempt =
-          drained_names.contains(holder_name) && topology_.starts_logs_without_drained_nodes();
-      return is_unreachable(holder) || !(holder.confirmed_names.contains(witness_name) || is_exempt);
+      return is_unreachable(holder) || !holder.confirmed_names.contains(witness_name);
     };
     return !topology_.can_commit(may_hide_log, drained_names, name, requires_two_domains);
   });

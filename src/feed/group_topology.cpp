@@ -9,16 +9,12 @@ namespace hst::feed {
 GroupTopology::GroupTopology(const std::vector<FeedNode>& nodes, std::size_t replica_count)
     : quorum_size_(std::min(replica_count, nodes.size()) / 2 + 1) {
   for (const FeedNode& node : nodes) {
-    nodes_.push_back({.name = node.name,
-                      .failure_domain = node.failure_domain,
-                      .is_draining = node.has_drain_mark,
-                      .keeps_logs = node.keeps_logs});
+    nodes_.push_back(
+        {.name = node.name, .failure_domain = node.failure_domain, .is_draining = node.has_drain_mark});
     names_.push_back(node.name);
     has_unknown_domain_ |= node.failure_domain.empty();
   }
   domains_ = storage::FailureDomains(nodes_, replica_count);
-  starts_logs_without_drained_nodes_ =
-      !has_unknown_domain_ && replication::can_start_logs_without_drained_nodes(nodes_, replica_count);
 }
 
 bool GroupTopology::can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,

@@ -22,8 +22,6 @@ class GroupTopology {
   // `requires_two_domains` is false for older nodes, which also commit within one failure domain.
   bool can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,
                   const std::string& member_name, bool requires_two_domains) const;
-  // Whether no log starts with a drained member, so that other nodes know each log in which it votes.
-  bool starts_logs_without_drained_nodes() const { return starts_logs_without_drained_nodes_; }
 
  private:
   // By the name of each owner that can select `member_name`: that owner and its candidates.
@@ -35,7 +33,6 @@ class GroupTopology {
   std::size_t quorum_size_ = 1;
   storage::FailureDomains domains_;
   bool has_unknown_domain_ = false;
-  bool starts_logs_without_drained_nodes_ = false;
   mutable std::map<std::string, Groups> possible_groups_;  // A cache, by member.
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
 #include <tuple>
 
 #include "storage/format.h"
@@ -123,22 +122,6 @@ std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes,
   return names;
 }
 
-bool can_start_logs_without_drained_nodes(const std::vector<LogNode>& nodes, std::size_t replica_count) {
-  constexpr std::size_t kMinDomainCount = 3;  // An owner's, a second voter's and a lost one.
-  std::set<std::string_view> domains;
-  std::multiset<std::string_view> serving_domains;
-  for (const LogNode& node : nodes) {
-    domains.insert(node.failure_domain);
-    if (node.is_draining && !node.keeps_logs) continue;
-    serving_domains.insert(node.failure_domain);
-  }
-  // In a cluster with one domain, each node counts as a domain.
-  const std::size_t domain_count = domains.size() == 1
-                                       ? serving_domains.size()
-                                       : std::set(serving_domains.begin(), serving_domains.end()).size();
-  return domain_count >= std::max(kMinDomainCount, replica_count);
-}
-
 void MemberSelector::handle_node_change() {
   const ReplicatedLogConfig& config = context_.config;
   const auto local_node = std::ranges::find(config.nodes, config.node_name, &LogNode::name);
@@ -178,26 +161,7 @@ std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>
     const auto node = std::ranges::find(nodes, member.name, &LogNode::name);
     if (node != nodes.end()) add_option(*node);
   }
-  if (current_members.empty()) remove_drained_options(options);
   return options;
-}
-
-// A candidate's heartbeat also counts, because this node may have been down when that one got its mark.
-void MemberSelector::remove_drained_options(std::vector<MemberOption>& options) const {
-  std::vector<LogNode> nodes = context_.config.nodes;
-  for (const LogNode& candidate : candidates_) {
-    const auto option = std::ranges::find(options, candidate.name,
-                                          [](const MemberOption& entry) { return entry.member.name; });
-    if (candidate.keeps_logs || (!candidate.is_draining && option->suitability != Suitability::kDraining))
-      continue;
-    LogNode& node = *std::ranges::find(nodes, candidate.name, &LogNode::name);
-    node.is_draining = true;
-    if (can_start_logs_without_drained_nodes(nodes, context_.config.replica_count)) {
-      options.erase(option);
-    } else {
-      node.is_draining = candidate.is_draining;
-    }
-  }
 }
 
 void MemberSelector::monitor_options(const std::vector<MemberOption>& options,

@@ -13,10 +13,6 @@ namespace hst::replication {
 std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const std::string& owner_name);
 // The nodes that have `name` among their candidates.
 std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes, const std::string& name);
-// Whether the nodes that are not drained can start logs on their own, also after the loss of a failure
-// domain. A drained node is then in no first generation, so the feed need not ask it for logs that no other
-// node knows.
-bool can_start_logs_without_drained_nodes(const std::vector<LogNode>& nodes, std::size_t replica_count);
 
 class MemberSelector {
  public:
@@ -39,7 +35,6 @@ class MemberSelector {
   Suitability get_suitability(const LogNode& node, const Peer& peer, bool is_member) const;
   // This node is the first.
   std::vector<MemberOption> list_options(const std::vector<Member>& current_members) const;
-  void remove_drained_options(std::vector<MemberOption>& options) const;
   void monitor_options(const std::vector<MemberOption>& options, const std::vector<Member>& members);
 
   Context& context_;

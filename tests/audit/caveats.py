@@ -333,7 +333,12 @@ CASES = {
         partial(replace_group_during_suspension, delay_s=0, returns_empty=True), node_count=6
     ),
     **{
-        f"silent_owner_{name}": Case(apply_faults, node_count=6)
+        f"silent_owner_{name}": Case(
+            apply_faults,
+            node_count=6,
+            # The owner could have started another log with one of the erased disks.
+            blocker_pattern=r"only on the unreachable nodes [\w-]+\"" if name == "drained_voters" else None,
+        )
         for name, apply_faults in silent_owner_cases.FAULTS.items()
     },
     "returned_owner_one_empty_disk": Case(
