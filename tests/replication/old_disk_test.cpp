@@ -56,23 +56,26 @@ TEST(OldDiskTest, CandidateRelaysTheEvidenceToAVoterThatTheThirdMemberDoesNotRea
   EXPECT_EQ(group.wait_for_answer(0), kUnknown);
 }
 
-TEST(OldDiskTest, ForcedRecoveryWithAnOldDiskGivesNoOffset) {
+void run_with_each_old_disk(void (*test_body)(OldDiskFixture& group, std::size_t old_index)) {
   for (const std::size_t old_index : {0, 1}) {
     SCOPED_TRACE(old_index);
     OldDiskFixture group;
     group.restart_with_old_disk(old_index, group.snapshots[old_index]);
+    test_body(group, old_index);
+  }
+}
+
+TEST(OldDiskTest, ForcedRecoveryWithAnOldDiskGivesNoOffset) {
+  run_with_each_old_disk([](OldDiskFixture& group, std::size_t old_index) {
     ASSERT_EQ(group.wait_for_answer(2), kPending);
     for (const std::size_t index : {old_index, std::size_t{2}})
       group.cluster.get_log(index).force_recovery("0");
     EXPECT_EQ(group.wait_for_answer(2), kUnknown);
-  }
+  });
 }
 
 TEST(OldDiskTest, OneOldDiskLeavesTheOffsetExact) {
-  for (const std::size_t old_index : {0, 1}) {
-    SCOPED_TRACE(old_index);
-    OldDiskFixture group;
-    group.restart_with_old_disk(old_index, group.snapshots[old_index]);
+  run_with_each_old_disk([](OldDiskFixture& group, std::size_t old_index) {
     group.cluster.restart_node(1 - old_index);
     EXPECT_EQ(group.wait_for_answer(2), make_delivered(300));
     ASSERT_TRUE(group.wait_for_full_replication());
@@ -83,7 +86,7 @@ TEST(OldDiskTest, OneOldDiskLeavesTheOffsetExact) {
     ASSERT_TRUE(group.wait_for_full_replication());
     const OwnershipId successor = group.workload.start_resume(group.cluster.get_process(2), group.ownership);
     EXPECT_TRUE(std::holds_alternative<ResumeGranted>(group.workload.wait_for_resume(successor)));
-  }
+  });
 }
 
 TEST(OldDiskTest, IdleClusterStopsWriting) {
