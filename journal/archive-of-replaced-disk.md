@@ -9,6 +9,6 @@ so the new disk's first checkpoint dropped those generations with their committe
 
 **Fix.** Replay starts another catalog at each start on an empty disk, as if the disks were separate directories. No cost.
 
-**Limit.** An archived entry is returned only if some archived segment records its commit. Replay keeps reporting the old disk's missing segments as damage.
+**Limit.** An archived entry is returned only if some archived segment records its commit. The old disk's missing segments are [not always damage](archive-false-damage.md).
 
 **Test.** `ArchiveReplayTest.HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk`.

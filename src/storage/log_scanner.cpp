@@ -106,6 +106,10 @@ class LogScanner {
     Predecessor predecessor;
     if (first_batch && is_incarnation_start(first_batch->header.kind)) {
       predecessor = load_value<Predecessor>(first_batch->body);
+      if (predecessor.incarnation == Incarnation{} && current_ && current_->expects_next_segment) {
+        report_missing_segment();
+        ++summary_.replaced_disk_damage_count;
+      }
     }
     if (current_) apply_verdict(predecessor);
     summary_.history.add_process(segment.header.incarnation);

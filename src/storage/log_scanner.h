@@ -31,6 +31,8 @@ struct LogSummary {
   std::vector<std::uint64_t> unused_segment_numbers;
   bool is_prefix_removed = false;
   std::vector<std::string> damage;
+  // How many elements of `damage` only say that an archive lacks the last segments of a replaced disk.
+  std::size_t replaced_disk_damage_count = 0;
   DiskHistory history;
   // Readable incarnations that may have continued elsewhere.
   std::vector<std::pair<Incarnation, std::string>> staleness_warnings;

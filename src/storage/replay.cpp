@@ -125,6 +125,10 @@ class Replay {
     }
     summary_.is_prefix_removed |= log.is_prefix_removed && max_expired_number > 0;
     std::ranges::move(log.damage, std::back_inserter(summary_.damage));
+    replaced_disk_damage_count_ += log.replaced_disk_damage_count;
+    for (const IncarnationSummary& incarnation : log.incarnations) {
+      if (incarnation.is_complete) complete_incarnations_.insert(incarnation.incarnation);
+    }
     stale_ends_.insert(log.staleness_warnings.begin(), log.staleness_warnings.end());
     if (log.is_copy) {
       summary_.warnings.push_back(
@@ -152,12 +156,21 @@ class Replay {
   ReplaySummary finish_logs() {
     summary_.has_own_log = std::ranges::any_of(replayer_.list_logs(), &LogDescription::is_own);
     const bool is_intact = is_limited_to_own_logs_ && summary_.damage.empty();
+    bool has_all_ends = true;
     for (const LogDescription& log : list_logs()) {
       if (replayer_.replay_remainder(log, is_intact)) {
         stale_ends_.erase(log.log);
-      } else if (log.is_replicated() && !live_logs_.contains(log.log)) {
-        report_open_end(log);
+        continue;
       }
+      if (log.is_replicated() && !live_logs_.contains(log.log)) report_open_end(log);
+      has_all_ends = has_all_ends && complete_incarnations_.contains(log.log);
+    }
+    // Other disks can supply every entry of a replaced one. A node's own directory cannot show that, because
+    // one of its logs may have expired whole.
+    if (!is_limited_to_own_logs_ && has_all_ends && !summary_.is_prefix_removed &&
+        summary_.damage.size() == replaced_disk_damage_count_) {
+      for (const std::string& message : std::exchange(summary_.damage, {}))
+        summary_.warnings.push_back("a disk was replaced, but no known log lacks an entry: " + message);
     }
     for (auto& [log, message] : stale_ends_) summary_.uncertain_ends.push_back(std::move(message));
     return std::move(summary_);
@@ -181,6 +194,8 @@ class Replay {
   bool is_limited_to_own_logs_ = false;
   std::set<Incarnation> scanned_logs_;  // Without replication. The scan itself passes their records on.
   std::set<Incarnation> live_logs_;
+  std::set<Incarnation> complete_incarnations_;  // Their own segments are all present.
+  std::size_t replaced_disk_damage_count_ = 0;
   std::map<Incarnation, std::string> stale_ends_;
 };
 

@@ -41,5 +41,52 @@ TEST(ArchiveReplayTest, HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk
   EXPECT_EQ(count_records(), archived_count + 1);
 }
 
+// A sealed log's entries fill several segments. Only the first is archived when the disk is replaced.
+ReplaySummary replay_replaced_disk(std::uint64_t first_repaired_index) {
+  constexpr std::uint64_t kEntryCount = 60;
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "log";
+  const std::string archive_path = directory.get_path() / "archive";
+  const storage::GenerationId id{kLog, 1};
+  const storage::Entry entry = make_entry(std::string(1000, 'x'));
+  auto file_system = make_posix_file_system(path, archive_path);
+  GroupHarness node;
+  node.config = {.segment_size = 16 << 10};
+  node.group.emplace(*file_system, node.config, node.name, node);
+  node.group->open_generation(id, 0, {"b", "a", "c"});
+  for (std::uint64_t index = 0; index < kEntryCount; ++index) {
+    node.group->append_entry(id, index, view_entry(entry));
+    node.group->mark_committed(id, index + 1);
+    node.group->flush_changes();
+  }
+  node.group.reset();
+  file_system->archive_file(
+      storage::get_segment_name(storage::parse_segment_numbers(file_system->list_files()).front()));
+
+  std::filesystem::remove_all(path);
+  std::filesystem::create_directory(path);
+  file_system = make_posix_file_system(path, archive_path);
+  node.group.emplace(*file_system, node.config, node.name, node);
+  node.group->add_log_facts(kLog, {"b", "a", "c"}, kEntryCount, /*expired_index=*/first_repaired_index);
+  for (std::uint64_t index = first_repaired_index; index < kEntryCount; ++index)
+    node.group->append_copy(id, index, view_entry(entry));
+  node.group->flush_changes();
+  node.group.reset();
+  return replay_cluster_logs({file_system.get()}, [](const ReplayedRecord&) {});
+}
+
+TEST(ArchiveReplayTest, ReplacedDiskIsNoDamageIfNoEntryIsMissing) {
+  const ReplaySummary summary = replay_replaced_disk(/*first_repaired_index=*/1);
+  EXPECT_EQ(summary.record_count, 60);
+  EXPECT_THAT(summary.damage, testing::IsEmpty());
+  EXPECT_THAT(summary.warnings, testing::Contains(testing::HasSubstr("was replaced")));
+}
+
+TEST(ArchiveReplayTest, ReplacedDiskIsDamageIfItsEntriesHadExpiredElsewhere) {
+  const ReplaySummary summary = replay_replaced_disk(/*first_repaired_index=*/50);
+  EXPECT_LT(summary.record_count, 60);
+  EXPECT_THAT(summary.damage, testing::Contains(testing::HasSubstr("are missing")));
+}
+
 }  // namespace
 }  // namespace hst
