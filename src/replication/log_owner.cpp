@@ -1,5 +1,7 @@
 #include "replication/log_owner.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace hst::replication {
@@ -19,6 +21,10 @@ constexpr std::uint64_t kMinOldGenerationSize = std::uint64_t{64} << 10;
 constexpr std::uint64_t kMinGenerationToSnapshotRatio = 4;
 // Each expiry scans the table, and an ownership is kept for up to one interval more than answer_retention.
 constexpr int kExpiriesPerRetention = 4;
+
+std::uint64_t get_snapshot_size(const Replica& replica) {
+  return replica.get_entry(replica.get_begin_index()).data->size();
+}
 
 }  // namespace
 
@@ -76,6 +82,13 @@ void LogOwner::observe_commits() {
       batches_.advance_committed_position(log->get_table().get_position());
     is_established_ = is_established_ || log->get_replica().is_established();
     commit_probe_.observe_commits(log->get_replica());
+    if (const std::uint64_t size = get_snapshot_size(log->get_replica());
+        size > context_.config.max_snapshot_size && !is_seal_requested_ && !failure_) {
+      failure_ = fmt::format(
+          "the sessions and accounts of this process have {} bytes of state, above max_snapshot_size={}; "
+          "spread them over more nodes",
+          size, context_.config.max_snapshot_size);
+    }
   }
   // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
   is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
@@ -125,8 +138,8 @@ void LogOwner::run_tick() {
 
   // A new log would have a quorum, but this one needs its old members to change them.
   const TimePoint now = context_.schedule.get_time();
-  const bool is_restart_useful = !has_quorum_ && next_members_ && !is_seal_requested_ &&
-                                 !is_needed_by_another_owner() && selector_.select_members({}, true);
+  const bool is_restart_useful =
+      !has_quorum_ && next_members_ && !is_seal_requested_ && !is_needed_by_another_owner();
   restart_time_ = is_restart_useful ? std::min(restart_time_, now + context_.config.seal_timeout) : kNever;
   if (now >= restart_time_) failure_ = "this process's log has been without a quorum for seal_timeout";
 }
@@ -172,13 +185,15 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
 
 bool LogOwner::is_generation_complete(const Replica& replica, const Leader& leader) const {
   const std::uint64_t size = replica.get_size_from(replica.get_begin_index());
-  const std::uint64_t snapshot_size = replica.get_entry(replica.get_begin_index()).data->size();
+  // A member may write the whole generation in one commit, and the next snapshot can be about as large.
+  const std::uint64_t max_size = context_.config.max_snapshot_size / 6 * 7;
   const bool is_old = context_.schedule.get_time() >= generation_start_time_ + kMaxGenerationAge;
   const bool is_distant = leader.get_shortest_commit_time() >= kDistantCommitTime;
   const std::uint64_t size_limit = is_old       ? kMinOldGenerationSize
                                    : is_distant ? kMinDistantGenerationSize
                                                 : kMinGenerationSize;
-  return size >= std::max(size_limit, kMinGenerationToSnapshotRatio * snapshot_size) ||
+  return size >= max_size ||
+         size >= std::max(size_limit, kMinGenerationToSnapshotRatio * get_snapshot_size(replica)) ||
          replica.get_generation().number == obsolete_generation_;
 }
 

@@ -36,6 +36,8 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
           "member_timeout, seal_timeout and answer_retention must be positive");
+  require(config.max_snapshot_size > 0 && config.max_snapshot_size <= ReplicatedLogConfig{}.max_snapshot_size,
+          fmt::format("max_snapshot_size={} must be positive and at most 3 GiB", config.max_snapshot_size));
   return config;
 }
 

@@ -55,6 +55,7 @@ struct ClusterOptions {
   std::uint64_t uncompacted_size = DeliveryLogConfig{}.uncompacted_size;
   std::uint64_t retention_size = DeliveryLogConfig{}.retention_size;
   Duration resume_timeout = ReplicatedLogConfig{}.resume_timeout;
+  std::uint64_t max_snapshot_size = ReplicatedLogConfig{}.max_snapshot_size;
 };
 
 class TestCluster {
