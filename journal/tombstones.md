@@ -10,4 +10,4 @@
 
 **Cost.** About 300 bytes, by calculation, for each log that a node has ever held, in memory and in every segment. A ping every 8 to 16 s to otherwise unused former holders. Old disks on both of two machines remain undetectable.
 
-**Test.** `TombstoneTest` with 2 to 5 voters, and `FormerMemberTest`. Two membership tests had required that a tombstone is lost; they now require that the stale copy is retired.
+**Test.** `TombstoneTest` with 2 to 5 voters, `FormerMemberTest`, and `AccountMoveTest.OldDisksOnOneOfTwoMachinesBringBackNoOlderState`. Two membership tests had required that a tombstone is lost; they now require that the stale copy is retired.

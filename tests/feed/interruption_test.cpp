@@ -152,7 +152,7 @@ TEST_P(FeedInterruptionTest, RetentionLeavesNoGapUntilAnExplicitSkip) {
 
 // Each run decides anew whether it skips, so skipped logs return while other nodes are down.
 TEST_P(FeedInterruptionTest, SkipsDuringOutagesCauseNoRepeatOrReordering) {
-  for (std::uint64_t seed = 1; seed <= kInterruptionSeedCount; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     InterruptedFeed feed(GetParam(), seed);
     if (seed % 2 == 0) feed.disable_retention();

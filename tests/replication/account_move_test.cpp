@@ -93,6 +93,37 @@ TEST(AccountMoveTest, OldDiskWithAccountsIsRepairedAfterManyRestarts) {
   EXPECT_TRUE(fixture.group.wait_for_full_replication(30s)) << cluster.describe_statuses();
 }
 
+// The old disks have half of the voters of a sealed log with the account. Only tombstones show that it has
+// left.
+TEST(AccountMoveTest, OldDisksOnOneOfTwoMachinesBringBackNoOlderState) {
+  constexpr std::size_t kNodesPerMachine = 4;
+  AccountMoveFixture fixture(
+      {.node_count = 8, .answer_retention = 1s, .segment_size = 64 << 10, .failure_domains = "aaaabbbb"});
+  TestCluster& cluster = fixture.cluster;
+  const auto restart_all_nodes = [&] {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index) cluster.restart_node(index);
+    cluster.run_for(2s);
+  };
+  fixture.record_state(0, to_bytes("older"));
+  cluster.run_for(1s);
+  restart_all_nodes();
+  std::vector<sim::MemoryDisk::Snapshot> snapshots;
+  for (std::size_t index = 0; index < kNodesPerMachine; ++index)
+    snapshots.push_back(cluster.get_disk(index).take_snapshot());
+  ASSERT_TRUE(fixture.claim_account(kNodesPerMachine, 10s));
+  fixture.record_state(kNodesPerMachine, to_bytes("newer"));
+  cluster.run_for(5s);
+  for (int count = 0; count < 18; ++count) restart_all_nodes();
+  ASSERT_TRUE(fixture.group.wait_for_full_replication(30s)) << cluster.describe_statuses();
+
+  fixture.acquired_states.clear();
+  for (std::size_t index = 0; index < kNodesPerMachine; ++index)
+    fixture.group.restart_with_old_disk(index, snapshots[index]);
+  cluster.run_for(5s);
+  for (const std::size_t index : {std::size_t{0}, kNodesPerMachine}) fixture.claim_account(index, 5s);
+  EXPECT_EQ(fixture.acquired_states, std::set<std::string>{"newer"});
+}
+
 TEST(AccountMoveTest, TwoLostDisksJustAfterAMoveBringBackNoOlderState) {
   AccountMoveFixture fixture({.node_count = 6, .answer_retention = 10s});
   TestCluster& cluster = fixture.cluster;
