@@ -8,7 +8,7 @@
 and is removed after the copied list is saved. Every start waits for the first poll, which is decided as soon as most voters agree. Nodes of earlier releases count as
 running, or a cluster with `log = false` could not be upgraded. Requiring all nodes was rejected by reasoning: one dead machine would block a first start.
 
-A new cluster now serves only when most of its nodes run, and a restart without most of the others takes 1 s longer. Most nodes with empty disks, cut off from
-the rest, are still indistinguishable from a new cluster. A waiting node accepts peer links, because the holder of a revoked node's key could answer its poll anyway.
+A new cluster now serves only when most of its nodes run, and a restart without most of the others takes 1 s longer.
+[Later changes](empty-majority.md) cover a majority of empty disks, nodes of earlier releases and peer links.
 
 **Test.** `test_isolated_node_with_empty_disk_rejects_revoked_operator` and `test_new_cluster_serves_without_a_minority_of_its_nodes`.

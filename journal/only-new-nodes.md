@@ -10,6 +10,10 @@
 
 **Cost.** To rename all nodes before their first start, delete `credentials/nodes`.
 
-**Limit.** Credentials that were issued while the earlier nodes were still listed pass the check, and so do earlier names with empty disks. No node or tool then has evidence of the accounts.
+**Existing credentials.** Credentials that were issued while the earlier nodes were still listed pass that check. So each node creates `credentials/nodes/NAME.started`, and a node with an empty disk
+does not take the cluster for new if that directory has such files, but none of a member. Unlisted status secrets alone prove nothing, since tables may be deleted before a first start.
 
-**Test.** `test_init_refuses_a_cluster_file_with_only_new_nodes`.
+**Limit.** New machines that share no credentials directory with an earlier node have every input of a new cluster, and so have earlier names when all disks are empty. Only an explicit command
+for a first start could tell them apart, and no cluster that is set up as for 2aa85e4 would then start.
+
+**Test.** `test_init_refuses_a_cluster_file_with_only_new_nodes` and `test_only_new_nodes_with_credentials_start_no_empty_account`.

@@ -5,6 +5,6 @@
 **Cause.** A node kept the revision of a mark that a command had set, but not of an entry that one had lifted.
 
 **Fix.** It saves those revisions too, and overrules the entry in a file with a lower one. A file without a revision may be handwritten, so its marks and revocations apply.
-A cleared override is not remembered, because the list would grow with the accounts.
+[A later change](older-file-remainders.md) covers cleared overrides and replaced disks.
 
 **Test.** `FileStoreTest.OlderCopyOfTheFileUndoesNoUndrainOrUnrevoke`.

@@ -14,6 +14,6 @@ which may be fewer than a quorum needs.
 
 **Cost.** A node whose cluster file spells its own `peer_address` as another address than the published one no longer learns addresses from etcd, and logs a warning.
 
-**Limit.** `hst ctl` and the feed have no address of their own to compare, so they follow the restored etcd until `publish`.
+**Tools** have no address of their own, and use [another rule](tools-follow-restored-etcd.md).
 
 **Test.** `test_restored_copy_does_not_contact_the_original_cluster`.

@@ -4,6 +4,6 @@
 
 **Cause.** The check read only the operator's own directory file.
 
-**Fix.** Without etcd, `drain` first takes the marks that most nodes have. An unreachable node delays its start by the reply timeout. Two drains at the same moment can still both pass.
+**Fix.** Without etcd, `drain` first takes the marks that most nodes have. An unreachable node delays its start by the reply timeout. [Simultaneous drains](simultaneous-drains.md) need a second check.
 
 **Test.** `test_drain_counts_the_marks_of_another_operator`.

@@ -38,8 +38,8 @@ DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<st
 }
 
 // Every quorum needs a node of a second failure domain, even a drained one, so that node cannot be removed.
-void check_second_domain_remains(const std::vector<LogNode>& nodes,
-                                 const std::vector<std::string>& drained_names) {
+std::string check_second_domain_remains(const std::vector<LogNode>& nodes,
+                                        const std::vector<std::string>& drained_names) {
   std::set<std::string> remaining_domains;
   std::set<std::string> drained_domains;
   for (const LogNode& node : nodes) {
@@ -50,28 +50,33 @@ void check_second_domain_remains(const std::vector<LogNode>& nodes,
     }
   }
   if (remaining_domains.size() != 1 || drained_domains.empty() || drained_domains == remaining_domains)
-    return;
-  throw Error(
-      ErrorKind::kSystem,
-      fmt::format("only failure_domain={:?} would remain, which cannot commit without the drained nodes; use "
-                  "--keep-logs if they will return, or first give all nodes that failure_domain",
-                  *remaining_domains.begin()));
+    return {};
+  return fmt::format(
+      "only failure_domain={:?} would remain, which cannot commit without the drained nodes; use "
+      "--keep-logs if they will return, or first give all nodes that failure_domain",
+      *remaining_domains.begin());
 }
 
 // A drained node stays a voter where no other node can replace it. One node alone is no cluster to preserve.
-void check_majority_remains(const std::vector<LogNode>& nodes, const std::vector<std::string>& drained_names,
-                            std::size_t replica_count) {
+std::string check_majority_remains(const std::vector<LogNode>& nodes,
+                                   const std::vector<std::string>& drained_names, std::size_t replica_count) {
   const std::size_t remaining_count = std::ranges::count_if(nodes, [&](const LogNode& node) {
     return std::ranges::count(drained_names, node.name) == 0 && (!node.is_draining || node.keeps_logs);
   });
   const std::size_t member_count = std::min(replica_count, nodes.size());
-  if (remaining_count < 2 || 2 * remaining_count > member_count) return;
-  throw Error(
-      ErrorKind::kSystem,
-      fmt::format(
-          "only {} of the {} members of each log group would remain, which cannot commit without "
-          "the drained nodes; use --keep-logs if they will return, or drain and remove fewer nodes at a time",
-          remaining_count, member_count));
+  if (remaining_count < 2 || 2 * remaining_count > member_count) return {};
+  return fmt::format(
+      "only {} of the {} members of each log group would remain, which cannot commit without "
+      "the drained nodes; use --keep-logs if they will return, or drain and remove fewer nodes at a time",
+      remaining_count, member_count);
+}
+
+// Returns why the other nodes could not commit after the removal of `drained_names`, or an empty string.
+std::string find_quorum_problem(const Directory& directory, const std::vector<std::string>& drained_names,
+                                std::size_t replica_count) {
+  const std::vector<LogNode> nodes = list_log_nodes(directory.get_state());
+  const std::string problem = check_second_domain_remains(nodes, drained_names);
+  return problem.empty() ? check_majority_remains(nodes, drained_names, replica_count) : problem;
 }
 
 }  // namespace
@@ -103,18 +108,26 @@ int CtlSession::locate_account() {
 
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
-  if (!options_.keeps_logs && cluster_.settings.replica_count > 1) {
+  const std::size_t replica_count = cluster_.settings.replica_count;
+  const bool needs_quorum = !options_.keeps_logs && replica_count > 1;
+  if (needs_quorum) {
     // This machine's file can lack the marks of another operator.
     controller_.request_directory_reports(/*lists_directory=*/true);
     controller_.merge_directory_reports();
-    const std::vector<LogNode> log_nodes = list_log_nodes(controller_.get_directory().get_state());
-    check_second_domain_remains(log_nodes, nodes);
-    check_majority_remains(log_nodes, nodes, cluster_.settings.replica_count);
+    const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
+    if (!problem.empty()) throw Error(ErrorKind::kSystem, problem);
   }
-  return finish_moves(run_operation([&](const Callback& callback) {
-                        controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
-                      }),
-                      nodes);
+  OperationResult result = run_operation([&](const Callback& callback) {
+    controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
+  });
+  if (needs_quorum && result.failures.empty() && !controller_.has_unsaved_change()) {
+    // A concurrent drain can have passed the same check.
+    controller_.reload_drain_marks();
+    const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
+    if (!problem.empty())
+      result.failures[nodes.front()] = "undrain this command's nodes, because after another drain " + problem;
+  }
+  return finish_moves(result, nodes);
 }
 
 int CtlSession::undrain_nodes() {

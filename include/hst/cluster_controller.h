@@ -56,6 +56,9 @@ class ClusterController {
   // Runs the loop until those reports are decisive, and merges them into get_directory(). Call it outside the
   // loop's callbacks.
   void merge_directory_reports();
+  // Runs the loop until the nodes have answered all changes, and then reads the drain marks again, from etcd
+  // or from the nodes. Of two controllers that each set marks and then call this, at least one sees both.
+  void reload_drain_marks();
   // The accounts that have an override in get_directory() or in any of the reports.
   std::set<std::string> list_overridden_accounts() const;
   // Replaces the replies of the nodes whose certificates are revoked by failures.

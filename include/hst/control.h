@@ -82,6 +82,8 @@ struct RecoverRequest {
 // Answered with RevocationList. It is the only request that a member's or a consumer's certificate may issue.
 struct RevocationsRequest {
   bool lists_directory = false;
+  // A node's digest of its OverrideVersions, or zero. A node with another digest lists its own versions.
+  std::uint64_t override_digest = 0;
 };
 
 struct ControlRequest {
@@ -161,11 +163,25 @@ struct RecoveredLogs {
   std::vector<Incarnation> logs;  // Their seals are in progress.
 };
 
+// The override of an account that a command has changed.
+struct OverrideVersion {
+  std::string gateway;         // Empty if the account has none.
+  std::int64_t timestamp = 0;  // See DirectoryChange.
+};
+
+// The revisions of the directory file that may list an entry which a command has lifted since.
+struct RevisionRange {
+  std::int64_t begin = 0;
+  std::int64_t end = 0;
+};
+
 struct RevocationList {
   std::vector<std::string> entries;
   bool is_complete = false;   // The node has kept it on its disk, or has copied it from other nodes.
   DirectoryChange directory;  // As in NodeStatus.
   bool is_applied = false;    // The node serves clients with it, even if it is not complete.
+  std::map<std::string, OverrideVersion> override_versions;  // By the keys of DirectoryChange::overrides.
+  std::map<std::string, RevisionRange> lifted_entries;       // With `directory` or `override_versions`.
 };
 
 struct ControlReply {

@@ -83,6 +83,8 @@ struct DirectoryChange {
   std::map<std::string, std::string> overrides;
   std::map<std::string, bool> revocations;  // Entry to whether it is in the revocation list.
   std::int64_t revision = 0;  // At which the store saved the change. Zero if it has not, or has no revisions.
+  // Of the command, in microseconds of Unix time, or zero. It orders the overrides that nodes exchange.
+  std::int64_t timestamp = 0;
 
   bool operator==(const DirectoryChange&) const = default;
 };

@@ -16,6 +16,9 @@
 
 namespace hst {
 
+struct RevocationList;
+struct RevocationsRequest;
+
 // The name in the operator's certificate that `hst init` issues.
 inline constexpr std::string_view kOperatorName = "operator";
 // And that in the consumer's.
@@ -47,7 +50,8 @@ struct ServerConfig {
   std::string name;  // Must be a member of `directory`, which gives the node's role.
   DirectoryState directory;
   ServerSettings settings;
-  // The Server sets application_protocol, state_version, state_validator and the filters.
+  // The Server sets application_protocol, state_version, state_validator and the filters. A peer must also
+  // pass the peer_key_filter that is set here.
   EndpointConfig endpoint;
   // Required on an admission node. It must outlive the Server.
   Authenticator* authenticator = nullptr;
@@ -59,9 +63,8 @@ struct ServerConfig {
   // Receives an operator's change. It must call Server::set_directory() and, once the change is durable, the
   // SaveCallback. By default the change is applied in memory.
   std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
-  // For RevocationList::is_complete. By default the list is complete.
-  std::function<bool()> has_complete_revocations;
-  std::function<bool()> has_applied_revocations;  // For RevocationList::is_applied, which defaults to true.
+  // Amends a reply with what the node's disk knows. Without it, the list is complete and applied.
+  std::function<void(const RevocationsRequest&, RevocationList&)> revocation_list_callback;
   LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
   // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
   // and the shutdown. It must outlive the Server.

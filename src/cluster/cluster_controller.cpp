@@ -5,6 +5,7 @@
 #include "cluster/control_client.h"
 #include "cluster/directory_reports.h"
 #include "cluster/etcd_store.h"
+#include "cluster/local_changes.h"
 #include "cluster/operator_store.h"
 #include "cluster/pending_changes.h"
 #include "cluster/revocation_votes.h"
@@ -152,6 +153,21 @@ void ClusterController::merge_directory_reports() {
     if (is_node_revoked(name)) reports_->remove_report(name);
   }
   directory_ = Directory{reports_->select_state(directory_.get_state())};
+}
+
+void ClusterController::reload_drain_marks() {
+  while (client_->has_pending_requests()) loop_.run_once(kNever);
+  if (!uses_etcd_) {
+    reports_.reset();
+    request_directory_reports(/*lists_directory=*/true);
+    return merge_directory_reports();
+  }
+  const DirectoryState stored_state = store_->load_state();
+  has_stored_directory_ = stored_state.revision > 0;
+  require_stored_directory();
+  DirectoryState state = directory_.get_state();
+  state.drain_marks = stored_state.drain_marks;
+  directory_ = Directory{std::move(state)};
 }
 
 std::set<std::string> ClusterController::list_overridden_accounts() const {
@@ -312,6 +328,7 @@ void ClusterController::send_change(const std::string& name, const DirectoryChan
 
 DirectoryChange ClusterController::update_directory(const DirectoryChange& change) {
   DirectoryChange saved_change = change;
+  saved_change.timestamp = read_command_timestamp();
   try {
     saved_change.revision = store_->save_change(change);
   } catch (const std::exception& error) {

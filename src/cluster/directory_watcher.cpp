@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kExpiryRetryInterval = std::chrono::seconds{2};
 // Beside the view file. While it exists, the other files are no evidence that the node knows the revocations.
 constexpr const char* kUnknownRevocationsFile = "revocations-unknown";
+// While it exists, the node serves with a list that may lack the entries of a node that it has never reached.
+constexpr const char* kIncompleteRevocationsFile = "revocations-incomplete";
 
 // The store's watcher logs an outage.
 std::optional<DirectoryState> try_load_state(DirectoryStore& store) try {
@@ -47,6 +49,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     : loop_(loop),
       directory_file_(cluster.etcd ? "" : cluster.directory_file),
       view_file_(std::move(view_file)),
+      has_log_(cluster.settings.is_log_enabled),
       stored_state_{.members = cluster.nodes},
       store_(view_file_.empty() ? std::make_unique<OperatorStore>(cluster) : open_directory_store(cluster)),
       expiry_store_(open_directory_store(cluster)) {
@@ -109,6 +112,8 @@ void DirectoryWatcher::check_saved_revocations() {
   has_saved_revocations_ =
       !has_damaged_file_ &&
       std::ranges::any_of(std::filesystem::directory_iterator{directory, error}, is_file);
+  has_complete_revocations_ =
+      has_saved_revocations_ && !exists(directory / kIncompleteRevocationsFile, error);
   if (has_saved_revocations_) return;
   try_save([&] {
     using std::filesystem::perms;
@@ -119,13 +124,32 @@ void DirectoryWatcher::check_saved_revocations() {
   });
 }
 
-void DirectoryWatcher::confirm_revocations() {
-  worker_.post_task([path = view_file_, changes = local_changes_] {
+void DirectoryWatcher::confirm_revocations(bool is_complete) {
+  worker_.post_task([path = view_file_, changes = local_changes_, has_log = has_log_, is_complete] {
     try_save([&] {
-      changes.save_file(path);
+      changes.save_file(path, /*must_exist=*/!has_log);  // Otherwise the disk would look empty.
+      if (is_complete) {
+        remove(path.parent_path() / kIncompleteRevocationsFile);
+      } else {
+        write_file_atomically(path.parent_path() / kIncompleteRevocationsFile, "");
+      }
       remove(path.parent_path() / kUnknownRevocationsFile);
     });
   });
+}
+
+void DirectoryWatcher::add_lifted_entries(const std::map<std::string, RevisionRange>& entries) {
+  if (entries.empty()) return;
+  for (const auto& [key, revisions] : entries) local_changes_.add_lifted_entry(key, revisions);
+  local_changes_.reapply_lifts(stored_state_);
+  apply_change({});
+}
+
+void DirectoryWatcher::add_newer_overrides(const RevocationList& list) {
+  const std::size_t count = local_changes_.add_newer_overrides(list, directory_.get_state());
+  if (count == 0) return;
+  log_info("overrides copied from another node", {{"account_count", count}});
+  apply_change({});
 }
 
 void DirectoryWatcher::merge_etcd_state() {

@@ -41,8 +41,14 @@ class DirectoryWatcher {
   // Whether the node's disk had its revocations at the start: it was neither empty nor damaged, and no
   // earlier process ended between such a start and confirm_revocations().
   bool has_saved_revocations() const { return has_saved_revocations_; }
+  // Whether they were also confirmed as complete.
+  bool has_complete_revocations() const { return has_complete_revocations_; }
   // Makes the current revocations count as saved at the next start.
-  void confirm_revocations();
+  void confirm_revocations(bool is_complete);
+  const LocalChanges& get_local_changes() const { return local_changes_; }
+  // Both are as in LocalChanges, and only for a directory file.
+  void add_lifted_entries(const std::map<std::string, RevisionRange>& entries);
+  void add_newer_overrides(const RevocationList& list);
   // Adds a local change. With etcd, which every node shares, only a revocation outlasts the PendingChanges.
   // `callback` runs later, on the loop, when the view file is synced or has failed.
   void apply_change(const DirectoryChange& change, SaveCallback callback = {});
@@ -74,6 +80,7 @@ class DirectoryWatcher {
   EventLoop& loop_;
   const std::filesystem::path directory_file_;  // Empty with etcd.
   const std::filesystem::path view_file_;
+  const bool has_log_;
   std::function<void()> change_callback_;
   DirectoryState stored_state_;
   std::optional<MemberAddressFilter> address_filter_;  // Only for a node with etcd.
@@ -82,6 +89,7 @@ class DirectoryWatcher {
   LocalChanges saved_changes_;
   bool has_damaged_file_ = false;
   bool has_saved_revocations_ = false;
+  bool has_complete_revocations_ = false;
   PendingChanges pending_changes_;
   TimerId expiry_timer_;
   bool is_expiry_scheduled_ = false;

@@ -11,6 +11,10 @@ namespace {
 using OverrideMap = std::map<std::string, std::string>;
 using RevisionMap = std::map<std::string, SavedRevision>;
 
+using IntegerMap = std::map<std::string, std::int64_t>;
+
+constexpr std::string_view kOverrideKeyPrefix = "override:";
+
 struct MarkList {
   const char* key;
   std::map<std::string, bool> DirectoryChange::* marks;
@@ -52,8 +56,13 @@ std::string format_revision_table(std::string_view key, const RevisionMap& revis
   return text;
 }
 
-std::string format_revision_table(std::string_view key,
-                                  const std::map<std::string, std::int64_t>& revisions) {
+IntegerMap read_integer_table(const TomlValue& root, std::string_view key) {
+  IntegerMap values;
+  for (const auto& [name, saved] : read_revision_table(root, key)) values[name] = saved.revision;
+  return values;
+}
+
+std::string format_revision_table(std::string_view key, const IntegerMap& revisions) {
   std::string text = fmt::format("\n[{}]\n", key);
   for (const auto& [name, revision] : revisions) text += fmt::format("{} = {}\n", quote_toml(name), revision);
   return text;
@@ -76,7 +85,31 @@ void set_revision(RevisionMap& revisions, const std::string& name, std::int64_t 
   if (revision > 0) revisions[name] = {revision};
 }
 
+// Zero if `key` is absent.
+std::int64_t get_integer(const IntegerMap& values, const std::string& key) {
+  const auto entry = values.find(key);
+  return entry == values.end() ? 0 : entry->second;
+}
+
+void lower_revision(IntegerMap& revisions, const std::string& key, std::int64_t revision) {
+  if (revision <= 0) return;
+  std::int64_t& lowest_revision = revisions.try_emplace(key, revision).first->second;
+  lowest_revision = std::min(lowest_revision, revision);
+}
+
+std::string make_override_key(const std::string& account) {
+  return std::string{kOverrideKeyPrefix} + account;
+}
+
+std::string get_override(const DirectoryState& state, const std::string& account) {
+  return state.overrides.contains(account) ? state.overrides.at(account) : "";
+}
+
 }  // namespace
+
+std::int64_t read_command_timestamp() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds{1};
+}
 
 LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
                                      const std::filesystem::path& directory_file,
@@ -99,16 +132,16 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   read_override_table(root, "replaced_overrides", changes.replaced_overrides_);
   changes.mark_revisions_ = read_revision_table(root, "mark_revisions");
   changes.override_revisions_ = read_revision_table(root, "override_revisions");
-  for (const auto& [name, saved] : read_revision_table(root, "lift_revisions"))
-    changes.lift_revisions_[name] = saved.revision;
-  for (const auto& [name, saved] : read_revision_table(root, "unlisted_revisions"))
-    changes.unlisted_revisions_[name] = saved.revision;
+  changes.override_timestamps_ = read_integer_table(root, "override_timestamps");
+  changes.lift_revisions_ = read_integer_table(root, "lift_revisions");
+  changes.first_revisions_ = read_integer_table(root, "first_revisions");
+  changes.unlisted_revisions_ = read_integer_table(root, "unlisted_revisions");
   return changes;
 }
 
 // Empty changes are written too, because the removal of the file would not be durable.
-void LocalChanges::save_file(const std::filesystem::path& path) const {
-  if (path.empty() || (*this == LocalChanges{} && !exists(path))) return;
+void LocalChanges::save_file(const std::filesystem::path& path, bool must_exist) const {
+  if (path.empty() || (!must_exist && *this == LocalChanges{} && !exists(path))) return;
   std::string text;
   for (const auto& [key, marks, is_listed_if_marked] : kMarkLists) {
     text += fmt::format("{} = [\n", key);
@@ -119,7 +152,9 @@ void LocalChanges::save_file(const std::filesystem::path& path) const {
   }
   text += format_revision_table("mark_revisions", mark_revisions_) +
           format_revision_table("override_revisions", override_revisions_) +
+          format_revision_table("override_timestamps", override_timestamps_) +
           format_revision_table("lift_revisions", lift_revisions_) +
+          format_revision_table("first_revisions", first_revisions_) +
           format_revision_table("unlisted_revisions", unlisted_revisions_);
   write_file_atomically(path, text + format_override_table("overrides", change_.overrides) +
                                   format_override_table("replaced_overrides", replaced_overrides_));
@@ -132,13 +167,16 @@ bool LocalChanges::is_redundant() const {
          std::ranges::count_if(override_revisions_, is_shared) == std::ssize(change_.overrides);
 }
 
+void LocalChanges::record_command(const std::string& key, bool is_set, std::int64_t revision) {
+  lift_revisions_.erase(key);
+  unlisted_revisions_.erase(key);
+  if (is_set) return lower_revision(first_revisions_, key, revision);
+  if (revision > 0) lift_revisions_[key] = revision;
+}
+
 void LocalChanges::add_change(const DirectoryChange& change) {
   for (const auto* entries : {&change.drain_marks, &change.revocations}) {
-    for (const auto& [name, is_set] : *entries) {
-      lift_revisions_.erase(name);
-      unlisted_revisions_.erase(name);
-      if (!is_set && change.revision > 0) lift_revisions_[name] = change.revision;
-    }
+    for (const auto& [name, is_set] : *entries) record_command(name, is_set, change.revision);
   }
   for (const auto& [name, is_marked] : change.drain_marks) {
     change_.drain_marks[name] = is_marked;
@@ -149,29 +187,89 @@ void LocalChanges::add_change(const DirectoryChange& change) {
     change_.overrides[account] = gateway;
     set_revision(override_revisions_, account, gateway.empty() ? 0 : change.revision);
     replaced_overrides_.erase(account);
+    record_command(make_override_key(account), !gateway.empty(), change.revision);
+    if (change.timestamp <= 0) continue;
+    // The clock of this command's operator may be behind that of the last one.
+    std::int64_t& timestamp = override_timestamps_[account];
+    timestamp = change.timestamp >= timestamp ? change.timestamp : std::min(timestamp, INT64_MAX - 1) + 1;
   }
+}
+
+// `stored` lists the lifted entry `key`.
+bool LocalChanges::is_added_by_edit(const std::string& key, const DirectoryState& stored) const {
+  if (get_integer(unlisted_revisions_, key) == stored.revision ||
+      stored.revision < get_integer(first_revisions_, key))
+    return true;
+  if (!key.starts_with(kOverrideKeyPrefix)) return false;
+  const auto replaced = replaced_overrides_.find(key.substr(kOverrideKeyPrefix.size()));
+  return replaced != replaced_overrides_.end() && replaced->second != stored.overrides.at(replaced->first);
 }
 
 void LocalChanges::reapply_lifts(const DirectoryState& stored) {
   // A file without a revision may be handwritten, and ignoring its entries would be the unsafe error.
   if (stored.revision == 0) return;
-  std::erase_if(unlisted_revisions_, [&](const auto& entry) {
-    const auto& [name, revision] = entry;
-    const bool is_edited = stored.revision == revision &&
-                           (stored.drain_marks.contains(name) || stored.revocations.contains(name));
-    if (is_edited) lift_revisions_.erase(name);
-    return is_edited;
-  });
-  for (const auto& [name, revision] : lift_revisions_) {
-    if (stored.revision >= revision) continue;
-    if (stored.drain_marks.contains(name)) {
-      change_.drain_marks[name] = false;
-    } else if (stored.revocations.contains(name)) {
-      change_.revocations[name] = false;
-    } else {
-      unlisted_revisions_[name] = stored.revision;
+  std::set<std::string> listed_keys;
+  const auto check_entry = [&](const std::string& key, auto& changes, const std::string& name) {
+    listed_keys.insert(key);
+    if (stored.revision < get_integer(lift_revisions_, key)) {
+      if (!is_added_by_edit(key, stored)) {
+        changes[name] = {};
+        return;
+      }
+      changes.erase(name);
+      lift_revisions_.erase(key);
+      unlisted_revisions_.erase(key);
     }
+    lower_revision(first_revisions_, key, stored.revision);
+  };
+  for (const std::string& name : stored.drain_marks) check_entry(name, change_.drain_marks, name);
+  for (const std::string& entry : stored.revocations) check_entry(entry, change_.revocations, entry);
+  for (const auto& [account, gateway] : stored.overrides)
+    check_entry(make_override_key(account), change_.overrides, account);
+  for (const auto& [key, revision] : lift_revisions_) {
+    if (stored.revision < revision && !listed_keys.contains(key)) unlisted_revisions_[key] = stored.revision;
   }
+}
+
+std::map<std::string, RevisionRange> LocalChanges::list_lifted_entries() const {
+  std::map<std::string, RevisionRange> entries;
+  for (const auto& [key, revision] : lift_revisions_)
+    entries[key] = {get_integer(first_revisions_, key), revision};
+  return entries;
+}
+
+void LocalChanges::add_lifted_entry(const std::string& key, const RevisionRange& revisions) {
+  record_command(key, /*is_set=*/false, revisions.end);
+  first_revisions_.erase(key);
+  lower_revision(first_revisions_, key, revisions.begin);
+}
+
+std::uint64_t LocalChanges::compute_override_digest() const {
+  std::uint64_t sum = 0;
+  for (const auto& [account, timestamp] : override_timestamps_) sum += timestamp;
+  return 2 * sum + 1;
+}
+
+std::map<std::string, OverrideVersion> LocalChanges::list_override_versions(
+    const DirectoryState& view) const {
+  std::map<std::string, OverrideVersion> versions;
+  for (const auto& [account, timestamp] : override_timestamps_)
+    versions[account] = {get_override(view, account), timestamp};
+  return versions;
+}
+
+std::size_t LocalChanges::add_newer_overrides(const RevocationList& list, const DirectoryState& view) {
+  std::size_t count = 0;
+  for (const auto& [account, version] : list.override_versions) {
+    if (version.timestamp <= get_integer(override_timestamps_, account)) continue;
+    override_timestamps_[account] = version.timestamp;
+    if (version.gateway != get_override(view, account))
+      add_change({.overrides = {{account, version.gateway}}});
+    const auto lifted = list.lifted_entries.find(make_override_key(account));
+    if (lifted != list.lifted_entries.end()) add_lifted_entry(lifted->first, lifted->second);
+    ++count;
+  }
+  return count;
 }
 
 void LocalChanges::add_revocations(const DirectoryState& stored) {
@@ -187,7 +285,7 @@ void LocalChanges::remove_superseded(const DirectoryState& stored) {
   });
   std::erase_if(change_.overrides, [&](const auto& entry) {
     const auto& [account, gateway] = entry;
-    const std::string stored_gateway = stored.overrides.contains(account) ? stored.overrides.at(account) : "";
+    const std::string stored_gateway = get_override(stored, account);
     if (const auto is_superseded =
             check_shared_entry(override_revisions_, account, stored.revision, stored_gateway == gateway)) {
       replaced_overrides_.erase(account);

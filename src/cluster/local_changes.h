@@ -1,8 +1,12 @@
 #pragma once
 
+#include "hst/control.h"
 #include "hst/directory.h"
 
 namespace hst {
+
+// The value for DirectoryChange::timestamp of a command that is issued now.
+std::int64_t read_command_timestamp();
 
 // The revision at which `hst ctl` wrote a drain mark or override to its directory file.
 struct SavedRevision {
@@ -16,7 +20,7 @@ struct SavedRevision {
 // `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
 // mark or override, so rewriting the store, or changing something else in it, never undoes a command.
 // A mark or override that the file has is kept too, in case a copy with a lower revision replaces the file.
-// Such a copy does not restore a mark or revocation that a command has lifted either.
+// Such a copy does not restore an entry that a command has lifted either.
 // It also keeps every revocation that it has seen until a command lifts it, because a store that lacks one
 // may have been lost or restored from an old copy.
 class LocalChanges {
@@ -25,8 +29,8 @@ class LocalChanges {
   // `directory_file`. Both throw Error.
   static LocalChanges load_file(const std::filesystem::path& path,
                                 const std::filesystem::path& directory_file, const DirectoryState& stored);
-  // Does nothing if `path` is empty.
-  void save_file(const std::filesystem::path& path) const;
+  // Does nothing if `path` is empty. Empty changes create a file only if `must_exist`.
+  void save_file(const std::filesystem::path& path, bool must_exist = false) const;
 
   const DirectoryChange& get_change() const { return change_; }
   // Whether the directory file had all of the changes at the last remove_superseded().
@@ -35,19 +39,39 @@ class LocalChanges {
   // `stored` must have been read after the last add_change().
   void remove_superseded(const DirectoryState& stored);
   // Overrules the entries of `stored` that a command has lifted at a later revision, unless an edit has added
-  // them: the file had the same revision without them.
+  // them: the file had the same revision without them, or its revision precedes their first one.
   void reapply_lifts(const DirectoryState& stored);
   void add_revocations(const DirectoryState& stored);
+
+  std::map<std::string, RevisionRange> list_lifted_entries() const;
+  // Takes over an entry of another node's list_lifted_entries().
+  void add_lifted_entry(const std::string& key, const RevisionRange& revisions);
+  bool has_override_command(const std::string& account) const {
+    return override_timestamps_.contains(account);
+  }
+  // Never zero.
+  std::uint64_t compute_override_digest() const;
+  // The gateways are those of `view`, so a node passes on a later edit of its file too.
+  std::map<std::string, OverrideVersion> list_override_versions(const DirectoryState& view) const;
+  // Takes over the overrides of `list` whose commands are newer than this node's. Returns the number of
+  // those commands.
+  std::size_t add_newer_overrides(const RevocationList& list, const DirectoryState& view);
 
   bool operator==(const LocalChanges&) const = default;
 
  private:
+  void record_command(const std::string& key, bool is_set, std::int64_t revision);
+  bool is_added_by_edit(const std::string& key, const DirectoryState& stored) const;
+
   DirectoryChange change_;
   std::map<std::string, std::string> replaced_overrides_;  // The store's values when the changes were made.
   // By drain mark and by account.
   std::map<std::string, SavedRevision> mark_revisions_;
   std::map<std::string, SavedRevision> override_revisions_;
-  std::map<std::string, std::int64_t> lift_revisions_;  // By drain mark or revocation.
+  std::map<std::string, std::int64_t> override_timestamps_;  // By account, of the last command.
+  // The rest is by drain mark, by revocation, and by account with the prefix "override:".
+  std::map<std::string, std::int64_t> lift_revisions_;
+  std::map<std::string, std::int64_t> first_revisions_;  // The lowest at which the entry was set.
   // For a lifted entry, the last lower revision at which the file did not list it.
   std::map<std::string, std::int64_t> unlisted_revisions_;
 };

@@ -38,7 +38,14 @@ RevocationReports query_key_revocations(const ClusterConfig& cluster, Duration r
 
 }  // namespace
 
-DirectoryState OperatorStore::load_state() try { return store_->load_state(); } catch (const Error& error) {
+DirectoryState OperatorStore::filter_addresses(DirectoryState state) {
+  if (cluster_.etcd) address_filter_.filter_members(state.members);
+  return state;
+}
+
+DirectoryState OperatorStore::load_state() try {
+  return filter_addresses(store_->load_state());
+} catch (const Error& error) {
   if (error.get_kind() == ErrorKind::kInvalidArgument) throw;
   const RevocationReports reports = query_key_revocations(cluster_, reply_timeout_);
   if (2 * reports.count_reports() <= cluster_.nodes.size()) {
@@ -61,7 +68,8 @@ void OperatorStore::watch_state(const std::stop_token& stop, const StateCallback
   do {
     try {
       callback(load_state());
-      return store_->watch_state(stop, callback);
+      return store_->watch_state(stop,
+                                 [&](DirectoryState state) { callback(filter_addresses(std::move(state))); });
     } catch (const std::exception& error) {
       if (!std::exchange(has_failed, true))
         log_warning("waiting for the directory", {{"error", error.what()}});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/member_address_filter.h"
 #include "hst/cluster_controller.h"
 #include "hst/directory_store.h"
 
@@ -8,6 +9,7 @@ namespace hst {
 // The directory store for `hst ctl` and the feed, which keep no copy of it and must not trust a revoked node.
 // If the store is unavailable at the start, the first state is the cluster file's membership with the revoked
 // keys that the nodes report. Without a majority of the nodes there is no state.
+// The members in etcd pass a MemberAddressFilter.
 class OperatorStore final : public DirectoryStore {
  public:
   explicit OperatorStore(const ClusterConfig& cluster, Duration reply_timeout = kDefaultReplyTimeout)
@@ -18,9 +20,12 @@ class OperatorStore final : public DirectoryStore {
   void watch_state(const std::stop_token& stop, const StateCallback& callback) override;
 
  private:
+  DirectoryState filter_addresses(DirectoryState state);
+
   const ClusterConfig cluster_;
   const Duration reply_timeout_;
   const std::unique_ptr<DirectoryStore> store_;
+  MemberAddressFilter address_filter_{cluster_.nodes};
 };
 
 }  // namespace hst

@@ -41,8 +41,33 @@ RevocationPoller::RevocationPoller(EventLoop& loop, const ClusterConfig& cluster
               credentials),
       timer_(loop.add_timer(read_clock(), [this] { start_round(); })),
       retry_interval_(kMinRoundInterval),
-      is_complete_(directory.has_saved_revocations()),
-      copies_placement_(!is_complete_ && !node_name_.empty() && !cluster.etcd) {}
+      history_(node_name_.empty() || directory.has_saved_revocations() ? StartHistory{}
+                                                                       : load_start_history(cluster)),
+      may_ignore_earlier_release_(!cluster.settings.is_log_enabled || cluster.etcd),
+      copies_overrides_(!node_name_.empty() && !cluster.etcd),
+      is_complete_(directory.has_complete_revocations()),
+      copies_placement_(copies_overrides_ && !directory.has_saved_revocations()) {}
+
+void RevocationPoller::amend_list(const RevocationsRequest& request, RevocationList& list) const {
+  list.is_complete = is_complete_;
+  list.is_applied = is_ready_ || directory_.has_saved_revocations();
+  const LocalChanges& changes = directory_.get_local_changes();
+  const bool lists_overrides =
+      request.override_digest != 0 && request.override_digest != changes.compute_override_digest();
+  if (lists_overrides)
+    list.override_versions = changes.list_override_versions(directory_.get_directory().get_state());
+  if (lists_overrides || request.lists_directory) list.lifted_entries = changes.list_lifted_entries();
+}
+
+std::string_view RevocationPoller::describe_wait() const {
+  if (const std::string_view problem = find_empty_list_problem(); !problem.empty()) return problem;
+  if (waits_for_earlier_release()) {
+    return "nodes of an earlier release cannot supply the list; upgrade one that has its disk, or start "
+           "with only a copy of its directory-view.toml in log_directory";
+  }
+  return may_be_new() ? "a new cluster needs most of its nodes"
+                      : "the cluster may have run before, so it counts as new only if all nodes answer";
+}
 
 void RevocationPoller::handle_change(const DirectoryChange& change) {
   for (const auto& [entry, is_revoked] : change.revocations) {
@@ -51,7 +76,7 @@ void RevocationPoller::handle_change(const DirectoryChange& change) {
 }
 
 std::vector<const ClusterNode*> RevocationPoller::select_peers() const {
-  const bool needs_list = !is_complete_ && !is_ready_ && !node_name_.empty();
+  const bool needs_list = !directory_.has_saved_revocations() && !is_ready_ && !node_name_.empty();
   bool is_bootstrap_member = false;
   std::vector<const ClusterNode*> peers;
   for (const ClusterNode& node : directory_.get_directory().get_state().members) {
@@ -82,11 +107,13 @@ void RevocationPoller::start_round() {
   if (peers.empty()) return finish_round();
   if (!is_ready_) timer_ = loop_.add_timer(start_time_ + kMaxStartDelay, [this] { apply_votes(); });
   client_.set_credentials(credentials_);
+  const RevocationsRequest request{
+      .lists_directory = copies_placement_ && !is_ready_,
+      .override_digest = copies_overrides_ ? directory_.get_local_changes().compute_override_digest() : 0};
   for (const ClusterNode* peer : peers) {
     peer_names_.push_back(peer->name);
     const SocketAddress address = node_name_.empty() ? peer->control_address : peer->peer_address;
-    client_.send_request({.name = peer->name, .control_address = address},
-                         RevocationsRequest{.lists_directory = copies_placement_ && !is_ready_},
+    client_.send_request({.name = peer->name, .control_address = address}, request,
                          std::bind_front(&RevocationPoller::handle_reply, this, peer->name));
   }
 }
@@ -97,7 +124,9 @@ void RevocationPoller::handle_reply(const std::string& name, const ControlReply:
       !directory_.get_directory().is_certificate_revoked(client_.get_handshake_result(name).peer)) {
     votes_.add_list(*list);
     has_peer_without_list_ |= list->is_applied && !list->is_complete;
-    if (list->is_complete)
+    has_serving_peer_ |= list->is_applied;
+    if (copies_overrides_) directory_.add_newer_overrides(*list);
+    if (list->is_complete || list->is_applied)
       reports_.add_report(name, {.directory = list->directory, .supports_directory_listing = true});
   }
   client_.disconnect_node(name);
@@ -108,7 +137,26 @@ void RevocationPoller::handle_reply(const std::string& name, const ControlReply:
 
 bool RevocationPoller::is_conclusive() const {
   return votes_.count_complete_lists() > 0 ||
-         (asks_all_members_ && votes_.count_lists() == peer_names_.size());
+         (asks_all_members_ && votes_.count_lists() == peer_names_.size() &&
+          find_empty_list_problem().empty());
+}
+
+std::string_view RevocationPoller::find_empty_list_problem() const {
+  if (node_name_.empty() || is_ready_ || directory_.has_saved_revocations()) return {};
+  if (!directory_.has_revocation_list()) return "the directory is unavailable or invalid";
+  if (!has_serving_peer_ && history_.has_only_unlisted_nodes(directory_.get_directory())) {
+    return "no member has served before, but other nodes have, whose accounts would start empty; list those "
+           "until they are drained, or delete credentials/nodes/*.started to create a new cluster";
+  }
+  return {};
+}
+
+bool RevocationPoller::may_be_new() const {
+  return !directory_.has_damaged_file() && (history_.is_first_start_likely() || has_serving_peer_);
+}
+
+bool RevocationPoller::waits_for_earlier_release() const {
+  return !may_ignore_earlier_release_ && !may_be_new() && count_running_peers(/*is_earlier=*/true) > 0;
 }
 
 std::size_t RevocationPoller::count_running_peers(bool is_earlier) const {
@@ -125,7 +173,9 @@ bool RevocationPoller::is_new_cluster() const {
   // A node that runs without answering may have a list, and not know this member yet.
   if (directory_.has_damaged_file() || count_running_peers(/*is_earlier=*/false) > votes_.count_lists())
     return false;
-  // Earlier releases never answer, so waiting for them would block an upgrade.
+  if (waits_for_earlier_release() || !find_empty_list_problem().empty()) return false;
+  // The absent nodes may have the list, and these empty disks may have replaced others.
+  if (!may_be_new() && count_running_peers(/*is_earlier=*/true) == 0) return false;
   const std::size_t running_count =
       count_running_peers(/*is_earlier=*/true) + (asks_all_members_ ? votes_.count_lists() : 0);
   return 2 * (running_count + 1) > peer_names_.size() + 1;
@@ -139,8 +189,30 @@ void RevocationPoller::add_missing_placement(DirectoryChange& change) const {
   }
   for (const auto& [account, gateway] : state.overrides) {
     const auto entry = own_state.overrides.find(account);
+    if (directory_.get_local_changes().has_override_command(account)) continue;
     if (entry == own_state.overrides.end() || entry->second != gateway) change.overrides[account] = gateway;
   }
+}
+
+void RevocationPoller::update_readiness() {
+  const bool was_complete = is_complete_;
+  is_complete_ |= is_conclusive() && (!peer_names_.empty() || !directory_.has_damaged_file());
+  if (is_ready_) {
+    if (is_complete_ && !was_complete && !node_name_.empty()) directory_.confirm_revocations(is_complete_);
+    return;
+  }
+  has_peer_without_list_ |= count_running_peers(/*is_earlier=*/true) > 0;
+  is_ready_ = is_complete_ || directory_.has_saved_revocations() || node_name_.empty() || is_new_cluster();
+  // The other members of a new, large cluster wait for this list.
+  is_complete_ |=
+      is_ready_ && peer_names_.size() > kMaxRequestCount && count_running_peers(/*is_earlier=*/true) == 0;
+  if (is_ready_) loop_.cancel_timer(timer_);
+  if (is_ready_ && !node_name_.empty() && !directory_.has_complete_revocations())
+    directory_.confirm_revocations(is_complete_);
+  // Refusing them from the start would delay the repair of every replaced disk.
+  refuses_peers_ =
+      !is_ready_ && (refuses_peers_ || (!may_be_new() && read_clock() >= creation_time_ + kListReplyTimeout));
+  start_callback_(is_ready_);
 }
 
 bool RevocationPoller::has_majority(const std::vector<std::string>& entries) const {
@@ -153,6 +225,7 @@ bool RevocationPoller::has_majority(const std::vector<std::string>& entries) con
 void RevocationPoller::apply_votes() {
   std::erase_if(unrevoke_times_,
                 [this](const auto& entry) { return entry.second + kMaxUnrevokeDelay < start_time_; });
+  if (copies_placement_ && !is_ready_) directory_.add_lifted_entries(votes_.select_lifted_entries());
   DirectoryChange change;
   for (const std::string& entry : votes_.select_entries(has_own_list())) {
     if (node_name_.empty() && !entry.starts_with(make_key_revocation(""))) continue;
@@ -164,15 +237,7 @@ void RevocationPoller::apply_votes() {
     log_info("revocations copied from other nodes", {{"entry_count", change.revocations.size()}});
   if (copies_placement_ && !is_ready_) add_missing_placement(change);
   if (change != DirectoryChange{}) directory_.apply_change(change);
-  is_complete_ |= is_conclusive() && (!peer_names_.empty() || !directory_.has_damaged_file());
-  if (is_ready_) return;
-  has_peer_without_list_ |= count_running_peers(/*is_earlier=*/true) > 0;
-  is_ready_ = is_complete_ || is_new_cluster() || node_name_.empty();
-  // The other members of a new, large cluster wait for this list.
-  is_complete_ |=
-      is_ready_ && peer_names_.size() > kMaxRequestCount && count_running_peers(/*is_earlier=*/true) == 0;
-  if (is_ready_) loop_.cancel_timer(timer_);
-  start_callback_(is_ready_);
+  update_readiness();
 }
 
 void RevocationPoller::finish_round() {

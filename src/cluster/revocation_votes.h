@@ -44,6 +44,20 @@ class RevocationVotes {
     return entries;
   }
 
+  // The entries that most of the complete lists report as lifted.
+  std::map<std::string, RevisionRange> select_lifted_entries() const {
+    const std::size_t voter_count = count_complete_lists();
+    std::map<std::string, std::size_t> vote_counts;
+    std::map<std::string, RevisionRange> entries;
+    for (const RevocationList& list : lists_) {
+      if (!list.is_complete) continue;
+      for (const auto& [key, revisions] : list.lifted_entries) {
+        if (2 * ++vote_counts[key] > voter_count) entries[key] = revisions;
+      }
+    }
+    return entries;
+  }
+
  private:
   std::vector<RevocationList> lists_;
 };

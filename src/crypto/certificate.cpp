@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "hst/certificate_age.h"
 #include "hst/error.h"
 
 namespace hst {
@@ -205,6 +206,16 @@ void read_verified_chain(const X509_STORE_CTX& context, PeerIdentity& identity) 
     identity.expiry =
         std::min(identity.expiry, std::chrono::sys_seconds{std::chrono::seconds{timegm(&time)}});
   }
+}
+
+std::chrono::seconds compute_certificate_age(std::string_view certificate_pem) {
+  const auto certificates = parse_certificates(certificate_pem, "certificate_pem");
+  int day_count = 0;
+  int second_count = 0;
+  const ASN1_TIME* start_time = X509_get0_notBefore(sk_X509_value(certificates.get(), 0));
+  require_success(ASN1_TIME_diff(&day_count, &second_count, start_time, nullptr) == 1,
+                  "certificate_pem has a malformed notBefore time");
+  return std::chrono::days{day_count} + std::chrono::seconds{second_count} - kClockSkewAllowance;
 }
 
 bool is_authority_certificate(std::string_view certificate_pem) {

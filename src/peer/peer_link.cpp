@@ -37,7 +37,8 @@ void PeerLink::verify_peer(const std::string& name, const PeerIdentity& identity
     abort({ReasonCode::kUnauthorized, fmt::format("{} is not a member of the cluster", name)});
   } else if (key_filter && !identity.key_fingerprint.empty() &&
              !std::ranges::all_of(identity.list_chain_fingerprints(), std::cref(key_filter))) {
-    abort({ReasonCode::kUnauthorized, fmt::format("the certificate of {} is revoked", name)});
+    abort({ReasonCode::kUnauthorized,
+           fmt::format("the certificate of {} is revoked, or the revocation list is unknown", name)});
   } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
     abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});
   }

@@ -19,6 +19,8 @@ namespace {
 
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 constexpr Duration kCertificateCheckInterval = std::chrono::seconds{1};
+// A terminal tries no other admission node while this one keeps its connection.
+constexpr Duration kMaxLogonDelay = std::chrono::seconds{2};
 // Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
 constexpr double kHeapTrimCpuShare = 0.0002;
 constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
@@ -136,17 +138,24 @@ ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
       .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
       .handler_clock = read_clock,
       .directory_change_callback =
-          [this](const DirectoryChange& change, ServerConfig::SaveCallback callback) {
+          [this](DirectoryChange change, ServerConfig::SaveCallback callback) {
+            if (change.timestamp == 0)
+              change.timestamp = read_command_timestamp();  // From an earlier release.
             revocation_poller_->handle_change(change);
             directory_.apply_change(change, std::move(callback));
           },
-      .has_complete_revocations = [this] { return revocation_poller_->is_complete(); },
-      .has_applied_revocations = [this] { return revocation_poller_->is_ready(); },
+      .revocation_list_callback =
+          [this](const RevocationsRequest& request, RevocationList& list) {
+            revocation_poller_->amend_list(request, list);
+          },
       .process_id = static_cast<std::uint64_t>(getpid()),
       .poll_stored_orders = [this] { return order_search_.poll_result(); }};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
   endpoint.handshake_runner = std::bind_front(&HandshakeWorkers::try_run, &handshake_workers_);
+  endpoint.peer_key_filter = [this](const std::string&) {
+    return !revocation_poller_ || !revocation_poller_->refuses_peers();
+  };
   endpoint.status_secret = configuration_.status_secret;
   if (!options.trace_file.empty()) endpoint.trace_callback = open_trace_file(options.trace_file, self_.name);
   if (!options.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options.key_log_file);
@@ -160,8 +169,7 @@ void NodeProcess::bind_sockets() {
       .buffer_size = cluster_.settings.socket_buffer_size,
       .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)};
-  driver_.emplace(loop_, server_->get_endpoint(), config,
-                  [this](Event& event) { client_gate_.handle_event(event); });
+  driver_.emplace(loop_, server_->get_endpoint(), config, [this](Event& event) { handle_event(event); });
   revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
                              std::bind_front(&NodeProcess::handle_revocation_round, this));
   if (self_.socket_type == SocketType::kXdp) {
@@ -177,13 +185,28 @@ void NodeProcess::bind_sockets() {
   }
 }
 
+void NodeProcess::handle_event(const Event& event) {
+  client_gate_.handle_event(event);
+  const auto* accepted = client_gate_.is_open() ? nullptr : std::get_if<Accepted>(&event.details);
+  if (accepted == nullptr || accepted->peer.role == PeerRole::kServer ||
+      may_read_feed(accepted->peer, cluster_.settings.server))
+    return;
+  loop_.add_timer(read_clock() + kMaxLogonDelay, [this, handle = event.handle] {
+    if (client_gate_.is_open()) return;
+    server_->get_endpoint().abort(
+        handle, {ReasonCode::kStorageUnavailable, "the node waits for the revocation list", kMaxLogonDelay});
+  });
+}
+
 void NodeProcess::handle_revocation_round(bool are_revocations_known) {
   if (are_revocations_known) {
-    if (!directory_.has_saved_revocations()) directory_.confirm_revocations();
+    credentials_worker_.post_task([this] { record_start(cluster_, self_.name); });
     return client_gate_.release_events();
   }
-  if (std::exchange(is_client_delay_logged_, true)) return;
-  log_info("clients wait until another node supplies the revocations, or most nodes of a new cluster run");
+  server_->get_endpoint().apply_peer_filter();
+  const std::string_view reason = revocation_poller_->describe_wait();
+  if (std::exchange(client_delay_reason_, reason) == reason) return;
+  log_info("clients wait until another node supplies the revocations", {{"reason", reason}});
 }
 
 void NodeProcess::handle_signal(int signal) {

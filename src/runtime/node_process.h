@@ -49,6 +49,7 @@ class NodeProcess final : private Runtime {
   void check_factory_is_running(std::string_view function_name) const;
   ServerConfig make_server_config(const NodeOptions& options);
   void bind_sockets();
+  void handle_event(const Event& event);
   void handle_revocation_round(bool are_revocations_known);
   void handle_signal(int signal);
   void reload_credentials();
@@ -82,7 +83,7 @@ class NodeProcess final : private Runtime {
   double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
   bool is_expiry_logged_ = false;
-  bool is_client_delay_logged_ = false;
+  std::string client_delay_reason_;  // The last one in the log.
   bool is_stopping_ = false;
   bool must_move_connections_ = false;  // After SIGTERM.
   BackgroundWorker credentials_worker_;

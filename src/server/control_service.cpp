@@ -336,11 +336,10 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Discon
 
 ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest& request) {
   const auto& entries = context_.directory.get_state().revocations;
-  return RevocationList{
-      {entries.begin(), entries.end()},
-      !config_.has_complete_revocations || config_.has_complete_revocations(),
-      request.lists_directory ? describe_directory(context_.directory.get_state()) : DirectoryChange{},
-      !config_.has_applied_revocations || config_.has_applied_revocations()};
+  RevocationList list{.entries = {entries.begin(), entries.end()}, .is_complete = true, .is_applied = true};
+  if (request.lists_directory) list.directory = describe_directory(context_.directory.get_state());
+  if (config_.revocation_list_callback) config_.revocation_list_callback(request, list);
+  return list;
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {

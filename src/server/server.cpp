@@ -69,7 +69,8 @@ class Server::Implementation {
     result.peer_filter = [this](const std::string& name) { return directory.find_node(name) != nullptr; };
     result.public_address_selector = std::bind_front(&Directory::select_public_address, &directory);
     result.peer_key_filter = [this](const std::string& fingerprint) {
-      return !directory.is_key_revoked(fingerprint);
+      const auto& filter = config.endpoint.peer_key_filter;
+      return !directory.is_key_revoked(fingerprint) && (!filter || filter(fingerprint));
     };
     result.recording_filter = [this](const PeerIdentity& peer) {
       return !may_read_feed(peer, config.settings) && !is_member(peer, directory);

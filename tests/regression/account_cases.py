@@ -52,7 +52,7 @@ def test_init_refuses_a_cluster_file_with_only_new_nodes(cluster: Cluster) -> No
     cluster.write_files()
 
 
-@register_expected_failure
+@register_case
 def test_only_new_nodes_with_credentials_start_no_empty_account(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, application="counter")
     require_value(cluster.check_hst("connect", "--account", "alice", data=b"a\n") == b"1\n", "no first count")
@@ -62,8 +62,10 @@ def test_only_new_nodes_with_credentials_start_no_empty_account(cluster: Cluster
     cluster.write_files()
     cluster.names = new_names
     cluster.write_files()
-    cluster.start_nodes()
+    for name in new_names:
+        cluster.start_node(name)
     assert cluster.start_client("alice").exchange_line("b", 10) != "1", "the count has started again"
+    assert wait_until(lambda: "accounts would start empty" in cluster.nodes["gateway-7"].errors)
 
 
 @register_expected_failure

@@ -36,6 +36,22 @@ class EmptyDiskUpgradeTest(UpgradeTestCase):
         await self.start_nodes(CURRENT, "gateway-1")
         await self.wait_for_replication()
 
+    async def test_node_with_empty_disk_waits_until_an_upgraded_node_supplies_the_list(self) -> None:
+        await self.start_nodes(RELEASED, *NODE_NAMES)
+        await self.wait_for_replication(RELEASED)
+        await self.run_command("ctl --reply-timeout 20s revoke mallory", RELEASED)
+        (self.directory / "directory.toml").unlink()
+        (self.directory / "credentials" / "nodes" / "gateway-1.started").touch()  # Like an old authority.
+        await self.stop_nodes(signal.SIGTERM, "gateway-1")
+        shutil.rmtree(self.directory / "logs" / "gateway-1")
+        await self.start_nodes(CURRENT, "gateway-1")
+        await wait_until(lambda: "cannot supply the list" in (self.directory / "gateway-1.log").read_text())
+        await self.stop_nodes(signal.SIGTERM, "admission-1")
+        await self.start_nodes(CURRENT, "admission-1")
+        view_file = self.directory / "logs" / "gateway-1" / "directory-view.toml"
+        await wait_until(lambda: view_file.exists() and "mallory" in view_file.read_text())
+        await self.wait_for_replication()
+
 
 class AccountUpgradeTest(UpgradeTestCase):
     """The `counter` application replies to each order with the number of its account's orders."""
