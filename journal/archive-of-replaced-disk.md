@@ -9,6 +9,6 @@ so the new disk's first checkpoint dropped those generations with their committe
 
 **Fix.** Replay starts another catalog at each start on an empty disk, as if the disks were separate directories. No cost.
 
-**Limit.** An archived entry is returned only if some archived segment records its commit. The old disk's missing segments are [not always damage](archive-false-damage.md).
+**Limit.** An archived entry is returned only if some archived segment records its commit, or [the next entry shows it](archive-last-entry.md). The old disk's missing segments are [not always damage](archive-false-damage.md).
 
 **Test.** `ArchiveReplayTest.HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk`.

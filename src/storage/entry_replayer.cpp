@@ -18,6 +18,11 @@ void visit_deliveries(const Entry& entry, const auto& visitor) {
   }
 }
 
+std::optional<std::uint64_t> read_first_term(EntryReader& reader, const Extent& extent) {
+  const std::vector<Entry> entries = reader.read_entries(extent);
+  return entries.empty() ? std::nullopt : std::optional(entries.front().term);
+}
+
 void merge_description(LogDescription& merged, const LogDescription& other) {
   std::ranges::copy(other.ranges, std::back_inserter(merged.ranges));
   merged.ranges = list_ranges(make_index_set(merged.ranges));
@@ -45,8 +50,9 @@ bool EntryReplayer::replay_prefix(const LogDescription& log) {
   while (true) {
     if (replay_entries(log, index)) continue;
     if (index >= log.expired_index) return log.end_index > 0 && index >= log.end_index;
-    summary_.is_prefix_removed = true;
     const std::uint64_t next_index = find_next_index(log, index);
+    if (replay_unmarked_entries(log, index, next_index)) continue;
+    summary_.is_prefix_removed = true;
     index = next_index > index ? std::min(next_index, log.expired_index) : log.expired_index;
   }
 }
@@ -86,32 +92,59 @@ bool EntryReplayer::has_undecided_records(const LogDescription& log) {
 }
 
 bool EntryReplayer::replay_entries(const LogDescription& log, std::uint64_t& index) {
-  const std::string_view node_name = log.is_replicated() ? log.holder_names.front() : std::string_view{};
-  for (Holder& holder : holders_) {
+  return std::ranges::any_of(holders_, [&](Holder& holder) {
     const std::optional<Extent> extent = holder.catalog.find_extent(log.log, index);
-    if (!extent) continue;
-    for (const Entry& entry : holder.reader.read_entries(*extent)) {
-      if (is_lossy_seal(entry)) {
-        summary_.uncertain_ends.push_back(
-            fmt::format("log {:016x}: a quorum of its group has lost its disks, so records before entry {} "
-                        "may be missing",
-                        log.log.get_value(), index));
-      }
-      if (entry.is_unconfirmed()) {
-        summary_.uncertain_ends.push_back(fmt::format(
-            "log {:016x}: entry {} is unconfirmed, because a quorum of its group has lost its disks",
-            log.log.get_value(), index++));
-        continue;
-      }
-      visit_deliveries(entry, [&](const DeliveryRecord& record) {
-        ++summary_.record_count;
-        callback_({record, log.log, entry.time, node_name, extent->generation.number, index});
-      });
-      ++index;
+    return extent && replay_extent(log, holder, *extent, index);
+  });
+}
+
+// A term has one leader. So if a copy's entry before a committed one has that one's generation and term, it
+// is committed too, and so are the copy's earlier entries.
+bool EntryReplayer::replay_unmarked_entries(const LogDescription& log, std::uint64_t& index,
+                                            std::uint64_t next_index) {
+  if (next_index <= index) return false;
+  for (Holder& witness : holders_) {
+    const std::optional<Extent> committed_extent = witness.catalog.find_extent(log.log, next_index);
+    if (!committed_extent) continue;
+    for (Holder& holder : holders_) {
+      const auto& generations = holder.catalog.get_open_generations();
+      const auto generation = generations.find(committed_extent->generation);
+      if (generation == generations.end()) continue;
+      std::optional<Extent> extent = generation->second.extents.find_extent(index);
+      const std::optional<Extent> last_extent = generation->second.extents.find_extent(next_index - 1);
+      if (!extent || !last_extent) continue;
+      const std::optional<std::uint64_t> term = read_first_term(holder.reader, *last_extent);
+      if (!term || term != read_first_term(witness.reader, *committed_extent)) continue;
+      extent->range.end = std::min(extent->range.end, next_index);
+      if (replay_extent(log, holder, *extent, index)) return true;
     }
-    if (index > extent->range.begin) return true;
   }
   return false;
+}
+
+bool EntryReplayer::replay_extent(const LogDescription& log, Holder& holder, const Extent& extent,
+                                  std::uint64_t& index) {
+  const std::string_view node_name = log.is_replicated() ? log.holder_names.front() : std::string_view{};
+  for (const Entry& entry : holder.reader.read_entries(extent)) {
+    if (is_lossy_seal(entry)) {
+      summary_.uncertain_ends.push_back(
+          fmt::format("log {:016x}: a quorum of its group has lost its disks, so records before entry {} "
+                      "may be missing",
+                      log.log.get_value(), index));
+    }
+    if (entry.is_unconfirmed()) {
+      summary_.uncertain_ends.push_back(fmt::format(
+          "log {:016x}: entry {} is unconfirmed, because a quorum of its group has lost its disks",
+          log.log.get_value(), index++));
+      continue;
+    }
+    visit_deliveries(entry, [&](const DeliveryRecord& record) {
+      ++summary_.record_count;
+      callback_({record, log.log, entry.time, node_name, extent.generation.number, index});
+    });
+    ++index;
+  }
+  return index > extent.range.begin;
 }
 
 std::uint64_t EntryReplayer::find_next_index(const LogDescription& log, std::uint64_t index) const {

@@ -35,6 +35,9 @@ class EntryReplayer {
 
   // Replays some entries from `index` on, and advances it. Returns false if none is readable.
   bool replay_entries(const LogDescription& log, std::uint64_t& index);
+  // Likewise for the entries before `next_index` whose commit was recorded only on a replaced disk.
+  bool replay_unmarked_entries(const LogDescription& log, std::uint64_t& index, std::uint64_t next_index);
+  bool replay_extent(const LogDescription& log, Holder& holder, const Extent& extent, std::uint64_t& index);
   // The first index after the unavailable `index` that may be readable, or `index` if there is none.
   std::uint64_t find_next_index(const LogDescription& log, std::uint64_t index) const;
 
