@@ -34,9 +34,12 @@ bool has_unreplicated_prefix(const Batch& batch) {
   return load_value<Predecessor>(batch.body).incarnation != Incarnation{};
 }
 
-bool is_start_on_empty_disk(const Batch& batch) {
-  return is_incarnation_start(batch.header.kind) &&
-         load_value<Predecessor>(batch.body).incarnation == Incarnation{};
+// Whether a process has started on a disk that was empty, or whose log did not end at `scanned_end`.
+bool is_start_of_other_history(const Batch& batch, const Predecessor& scanned_end) {
+  if (!is_incarnation_start(batch.header.kind)) return false;
+  const auto [incarnation, end_position] = load_value<Predecessor>(batch.body);
+  if (batch.header.kind != BatchKind::kReplicatedStart) return incarnation == Incarnation{};
+  return incarnation != scanned_end.incarnation || end_position != scanned_end.end_position;
 }
 
 class Replay {
@@ -96,10 +99,13 @@ class Replay {
     };
     start_catalog();
     bool is_first_batch = true;
+    Predecessor scanned_end;
     LogSummary log =
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
           // An archive outlives its disk. The next disk's checkpoint would drop the open generations.
-          if (!is_first_batch && is_start_on_empty_disk(batch)) start_catalog();
+          if (!is_first_batch && is_start_of_other_history(batch, scanned_end)) start_catalog();
+          scanned_end = {segment.incarnation,
+                         batch.header.position + (batch.header.kind == BatchKind::kSegmentEnd ? 0 : 1)};
           catalog->apply_batch(segment, batch);
           // The first checkpoint refers to segments that have expired.
           if (std::exchange(is_first_batch, false)) {

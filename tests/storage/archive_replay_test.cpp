@@ -5,7 +5,12 @@
 namespace hst {
 namespace {
 
-TEST(ArchiveReplayTest, HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk) {
+enum class Replacement : std::uint8_t { kEmptyDisk, kOldDisk };
+using ArchiveReplayTest = testing::TestWithParam<Replacement>;
+INSTANTIATE_TEST_SUITE_P(Disks, ArchiveReplayTest,
+                         testing::Values(Replacement::kEmptyDisk, Replacement::kOldDisk));
+
+TEST_P(ArchiveReplayTest, HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk) {
   constexpr std::uint64_t kEntryCount = 60;
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "log";
@@ -14,6 +19,13 @@ TEST(ArchiveReplayTest, HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk
   auto file_system = make_posix_file_system(path, archive_path);
   GroupHarness node;
   node.config = {.segment_size = 16 << 10};
+  const std::string replacement_path = directory.get_path() / "replacement";
+  std::filesystem::create_directory(replacement_path);
+  if (GetParam() == Replacement::kOldDisk) {
+    node.group.emplace(*file_system, node.config, node.name, node);
+    node.group.reset();
+    std::filesystem::copy(path, replacement_path);
+  }
   node.group.emplace(*file_system, node.config, node.name, node);
   node.group->open_generation(id, 0, {"a", "b", "c"});
   for (std::uint64_t index = 0; index < kEntryCount; ++index) {
@@ -21,14 +33,14 @@ TEST(ArchiveReplayTest, HasTheEntriesOfAGenerationWhoseReleaseWasOnAReplacedDisk
     node.group->mark_committed(id, index + 1);
     node.group->flush_changes();
   }
+  const std::uint64_t first_number = node.group->get_catalog().find_extent(kLog, 0)->location.segment_number;
   node.group->release_generation(id);
   node.group->flush_changes();
   node.group.reset();
-  file_system->archive_file(
-      storage::get_segment_name(storage::parse_segment_numbers(file_system->list_files()).front()));
+  file_system->archive_file(storage::get_segment_name(first_number));
 
   std::filesystem::remove_all(path);
-  std::filesystem::create_directory(path);
+  std::filesystem::rename(replacement_path, path);
   file_system = make_posix_file_system(path, archive_path);
   const auto count_records = [&] {
     return replay_cluster_logs({file_system.get()}, [](const ReplayedRecord&) {}).record_count;
