@@ -33,10 +33,15 @@ std::optional<ExpiryMark> find_expiry_mark(const LogFileSystem& file_system) {
   return mark;
 }
 
+// A full XFS can rename a file, but cannot create an empty one.
 void store_expiry_mark(LogFileSystem& file_system, const ExpiryMark& mark, const ExpiryMark& previous_mark) {
-  file_system.create_file(format_expiry_mark(mark));
+  const std::string previous_name = format_expiry_mark(previous_mark);
+  if (!file_system.find_inode(previous_name)) {
+    file_system.create_file(format_expiry_mark(mark));
+  } else if (previous_mark != mark) {
+    file_system.rename_file(previous_name, format_expiry_mark(mark));
+  }
   file_system.sync_directory();
-  if (previous_mark != mark) file_system.remove_file(format_expiry_mark(previous_mark));
 }
 
 void remove_expiry_marks(LogFileSystem& file_system, const std::optional<ExpiryMark>& kept_mark) {

@@ -134,10 +134,11 @@ Retention::Result Retention::expire_segments() {
 std::vector<SegmentSummary> Retention::free_space(std::uint64_t size) {
   const auto lock = lock_segments();
   std::vector<SegmentSummary> expired_segments;
+  std::vector<std::uint64_t> overdue_numbers;
   for (auto segment = segments_.begin();
        size > 0 && segment != segments_.end() && (exceeds_max_size() || is_too_old(*segment));) {
     if (!catalog_.expire_unneeded_segment(segment->number)) {
-      file_system_.create_file(get_overdue_file_name(segment->number));
+      overdue_numbers.push_back(segment->number);
       size += (segment++)->size;  // Its entries must be written again.
       continue;
     }
@@ -148,6 +149,8 @@ std::vector<SegmentSummary> Retention::free_space(std::uint64_t size) {
     expired_segments.push_back(*segment);
     segment = segments_.erase(segment);
   }
+  // Only now, because an empty file can need free space.
+  for (const std::uint64_t number : overdue_numbers) file_system_.create_file(get_overdue_file_name(number));
   return expired_segments;
 }
 
