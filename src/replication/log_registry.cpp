@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace hst::replication {
+namespace {
+
+bool is_expiry_without_loss(const Redirect& redirect) {
+  return redirect.sealed_end_index && redirect.generation.history.end_generation > redirect.generation.number;
+}
+
+}  // namespace
 
 void LogRegistry::recover_logs() {
   std::vector<storage::RecoveredGeneration> generations = context_.storage.take_recovered_generations();
@@ -92,9 +99,7 @@ std::uint64_t LogRegistry::get_newest_generation(Incarnation log) const {
 
 bool LogRegistry::has_expired_without_loss(Incarnation log) const {
   const Tombstone* tombstone = tombstones_.find_tombstone(log);
-  if (!tombstone || !tombstone->is_sealed()) return false;
-  const Generation& generation = tombstone->redirect.generation;
-  return generation.history.end_generation > generation.number;
+  return tombstone && is_expiry_without_loss(tombstone->redirect);
 }
 
 const LogGroup* LogRegistry::find_group(Incarnation log) const {
@@ -169,7 +174,14 @@ void LogRegistry::handle_redirect(const Peer& sender, const Redirect& redirect) 
   const Generation& generation = redirect.generation;
   HeldLog* log = find_log(generation.log);
   if (!log) return tombstones_.merge_tombstone(sender.get_name(), redirect);
-  if (generation.number < log->get_generation().number) return;
+  if (generation.number < log->get_generation().number) {
+    // The sender's copy has expired before the log's last move, so the new generation may never get a quorum.
+    // Without one, a recovered copy cannot apply its seal, and would not expire.
+    if (is_expiry_without_loss(redirect) && !log->get_replica().is_established() &&
+        !log->get_table().is_sealed())
+      retire_log(*log, redirect);
+    return;
+  }
   // A holder answers until its own copy expires, which it would not if it has missed an account's retirement.
   if (log->get_table().is_sealed() && redirect.sealed_end_index &&
       generation.number == log->get_generation().number && log->get_table().get_account_rows().empty())
