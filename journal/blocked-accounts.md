@@ -2,6 +2,8 @@
 
 **Found by** a model reading the documented limits.
 
+**Symptom and cause.** Logons or accounts waited, and the status had no field for the reason.
+
 **Fix.** `hst ctl status` names the nodes that the first start waits for, the accounts and partitions of a log that may lack entries, and the accounts for which sessions have waited over 10 s. Neither block can end by itself safely.
 
 **The first start with a node down.** The running nodes cannot tell a new cluster from one in which the missing node and an erased disk held the only copies of the registry. That is one lost disk, within P6, and a second registry would give accounts two owners.

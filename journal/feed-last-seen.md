@@ -10,3 +10,5 @@
 whatever the clocks say. A seal then proves nothing: a running process must have heard the unreachable node after the replacement. Messages that were queued during a pause do not count. A node with a finished drain is exempt, because erasing its disk loses nothing; the consumer cannot tell whether the erasure preceded that drain.
 Cost: such contacts are in memory. After a replacement, a node that is down gives status 1 once all nodes that had heard it have restarted, until retention removes the new disk's first segment.
 Ages still use each node's own wall clock, so a step of that clock can mislead them. Requiring a contact between those two nodes would need no clock, but most candidates of a large cluster never exchange a message.
+
+**Test.** Those of [the second fix](feed-history-exchange.md) have replaced the first one's.

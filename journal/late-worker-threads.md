@@ -2,7 +2,9 @@
 
 **Found by** a model that reviewed the code's assumptions.
 
-**Symptom.** Workers started their thread with their first task, so a limit that was reached later ended the node at a feed read, a handshake or a SIGHUP.
+**Symptom.** A thread limit that was reached after the start ended the node at a feed read, a handshake or a SIGHUP.
+
+**Cause.** Workers started their thread with their first task.
 
 **Fix.** Each worker starts its thread when it is created. The thread for host names, which a directory change can first need, logs a failure and is retried at the next change.
 

@@ -1,14 +1,15 @@
 #!/usr/bin/env bash
 # Usage: test-sanitizers.sh [--all]
-# Runs the library's tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and its
-# threaded code under ThreadSanitizer. --all adds the hst program and its tests.
+# Runs the libraries' tests, the simulator and two clusters of the hst program under AddressSanitizer, with its
+# leak check, and UndefinedBehaviorSanitizer, and the threaded code under ThreadSanitizer. --all adds the other
+# tests of the hst program.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-asan_tests=(client core crypto feed io replication server storage simulation)
+asan_tests=(c_api client core crypto feed io replication server storage simulation)
 tsan_tests=(crypto io storage)
 if [[ $* == --all ]]; then
-  asan_tests+=(c_api cli cluster common connect control directory history node proxy report runner scenario terminals venue)
+  asan_tests+=(cli cluster common connect control directory history node proxy report runner scenario terminals venue)
   tsan_tests+=(common connect directory node runner)
 elif (($# > 0)); then
   echo "usage: $0 [--all]" >&2
@@ -39,7 +40,9 @@ export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
 UBSAN_OPTIONS+=:print_stacktrace=1
 
 run_tests asan "${asan_tests[@]}"
-cmake --build build/asan --target hst_sim
+cmake --build build/asan --target hst_sim hst_program
+PATH=$PWD/build/asan:$PATH python3 -B -m tests.regression \
+  test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
 for suite in transport calls replication machines server accounts; do
   build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
 done

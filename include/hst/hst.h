@@ -71,8 +71,7 @@ typedef struct hst_reason {
 
 typedef enum hst_event_type {
   // More bytes or the end of the stream have arrived. Unread bytes do not repeat it, except after a handoff
-  // or
-  // after a stall at max_uncommitted_bytes.
+  // or after a stall at max_uncommitted_bytes.
   HST_EVENT_READABLE,
   // The send buffer has capacity again after a partial hst_write(), or after hst_request_writable().
   HST_EVENT_WRITABLE,
