@@ -135,3 +135,27 @@ and the new process resets them. That costs one message for each dormant link. `
 
 The other large sites rise and fall by several MiB with the number of recently sealed logs, each of which keeps its table and snapshot for five minutes. The resident memory of the admission node, which had no profiler, grew by 4.2 MiB in that run.
 The soak was not repeated after the fix, and that variation alone exceeds its limit.
+
+## The workers' arenas
+
+A model repeated the soak at 96bfb49 with seed 7, on an overloaded machine. Every 15 s, a script read the long-lived nodes' mappings and walked the chunks of their main heaps, without a pause or a profiler. These are the medians of each fifth of `orders`, in MiB.
+
+| | Admission node | Gateway |
+|---|---|---|
+| Main heap, live | 14.2, 14.1, 11.5, 10.5, 11.1 | 12.6, 15.0, 13.0, 13.7, 14.5 |
+| Main heap, resident | 13.1, 14.0, 11.6, 13.2, 13.2 | 12.6, 15.4, 14.6, 16.1, 17.5 |
+| The other threads' arenas, resident | 9.3, 12.9, 16.3, 17.2, 17.2 | 12.7, 17.4, 20.5, 22.0, 25.3 |
+
+In one sample of that gateway, its arenas had 18 MiB resident and 3.3 MiB live. Almost all the rest was in their top chunks. `malloc_trim` shrinks only the main arena's top. `free` shrinks the others only above the trim threshold,
+which glibc raises to twice the largest mapped block that was freed, up to 64 MiB. So each worker keeps its peak. That is bounded, but the peaks keep rising for longer than the soak.
+
+We tried two settings through `GLIBC_TUNABLES`, with an echo of 100 MiB through three nodes and a read of the feed. The machine was overloaded, and each figure is one run.
+
+| Setting | CPU time of the nodes, s | Effect |
+|---|---|---|
+| Default | 3.1, 3.4, 3.2 | 5 to 27 MiB stay in each node's arenas |
+| A fixed trim threshold of 128 KiB, and an mmap threshold of 4 MiB | 3.5, 4.0, 3.8 | About 2.5 MiB stay. Page faults more than double |
+| One arena | 3.2, 3.0, 2.8 | The event loop shares its allocator's lock with the handshake, compaction and read workers. We could not measure that delay on this machine |
+
+Neither is adopted. The memory that they save is bounded, and neither would keep a node within the soak's limit, because the live heap itself varies by several MiB with the faults of the last five minutes.
+`test_idle_workers_return_their_freed_memory` is the expected failure.

@@ -130,7 +130,11 @@ void PhysicalLog::free_space_for_start() {
   // With one copy, retention waits for nothing. An archive is on the same disk.
   if (data_kind_ != BatchKind::kItems || file_system_.has_archive()) return;
   // The active segment, its spare and a compaction, with which retention can continue in its usual order.
-  const std::uint64_t required_size = 3 * max_segment_size_;
+  std::uint64_t required_size = 3 * max_segment_size_;
+  // Retention waits until the open generations are written again, each in one batch.
+  for (const RecoveredGeneration& generation : recovered_.generations) {
+    for (const Entry& entry : generation.entries) required_size += sizeof(Entry) + entry.data.size();
+  }
   // The first segment, its spare of four times that size, and small files.
   const std::uint64_t start_size = 8 * preparer_.get_first_segment_size();
   if (file_system_.get_available_size() >= std::max(required_size, start_size)) return;

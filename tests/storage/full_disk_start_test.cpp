@@ -1,4 +1,4 @@
-// A start on a file system that, like XFS, needs free blocks to create an empty file.
+// What a start removes when the disk is full, or nearly so.
 #include "storage/forwarding_file_system.h"
 #include "tests/storage/group_harness.h"
 
@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While `is_full` is set, it creates no file. The expiry of a segment clears that.
+// While `is_full` is set, it creates no file, like XFS. The expiry of a segment clears that.
 struct FullFileSystem final : storage::ForwardingFileSystem {
   using ForwardingFileSystem::ForwardingFileSystem;
 
@@ -19,30 +19,50 @@ struct FullFileSystem final : storage::ForwardingFileSystem {
     ForwardingFileSystem::expire_file(name);
     is_full = false;
   }
-  std::uint64_t get_available_size() const override {
-    return is_full ? 0 : ForwardingFileSystem::get_available_size();
-  }
+  std::uint64_t get_available_size() const override { return is_full ? 0 : available_size; }
 
   bool is_full = false;
+  std::uint64_t available_size = UINT64_MAX;
 };
 
-TEST(FullDiskStartTest, RemovesASegmentBeforeItCreatesAFile) {
-  TimePoint now;
-  FullFileSystem file_system(std::make_unique<sim::MemoryDisk>(1, [&] { return now; }));
-  GroupHarness node;
-  node.group.emplace(file_system, node.config, node.name, node);
-  node.group->open_generation({kOtherLog, 1}, 0, {node.name});
-  node.append_each_byte({kOtherLog, 1}, 0, "open");
-  node.write_closed_generation({kLog, 1}, 0, std::string(50, 'x'));
-  node.group.reset();
+// The first segments have an open generation, and the next 20 a closed one.
+struct FullDiskStartTest : testing::Test {
+  FullDiskStartTest() {
+    node.group.emplace(file_system, node.config, node.name, node);
+    node.group->open_generation({kOtherLog, 1}, 0, {node.name});
+    node.append_each_byte({kOtherLog, 1}, 0, "open");
+    node.write_closed_generation({kLog, 1}, 0, std::string(100, 'x'));
+  }
 
-  now += 2s;
-  node.config.retention_age = 1s;
+  void restart_with_retention() {
+    node.group.reset();
+    now += 2s;
+    node.config.retention_age = 1s;
+    node.group.emplace(file_system, node.config, node.name, node);
+  }
+
+  TimePoint now;
+  FullFileSystem file_system{std::make_unique<sim::MemoryDisk>(1, [this] { return now; })};
+  GroupHarness node;
+};
+
+TEST_F(FullDiskStartTest, RemovesASegmentBeforeItCreatesAFile) {
   file_system.is_full = true;
-  ASSERT_NO_THROW(node.group.emplace(file_system, node.config, node.name, node));
+  ASSERT_NO_THROW(restart_with_retention());
   EXPECT_EQ(get_text(node.group->take_recovered_generations().at(0).entries), "open");
   EXPECT_THAT(file_system.list_files(), testing::Contains("overdue-1"));
   EXPECT_THAT(file_system.list_files(), testing::Contains(testing::StartsWith("expired-")).Times(1));
+}
+
+TEST_F(FullDiskStartTest, FreesTheSpaceForTheRewriteOfAWholeOpenGeneration) {
+  constexpr std::uint64_t kSegmentCount = 12;
+  const std::string payload(kSegmentCount * node.config.segment_size, 'y');
+  node.group->append_entry({kOtherLog, 1}, 4, view_entry(make_entry(payload)));
+  node.group->flush_changes();
+  file_system.available_size = 8 * node.config.segment_size;
+  restart_with_retention();
+  for (std::uint64_t number = 3; number < 3 + kSegmentCount; ++number)
+    EXPECT_FALSE(file_system.find_inode(storage::get_segment_name(number))) << number;
 }
 
 }  // namespace
