@@ -37,15 +37,25 @@ DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<st
   return change;
 }
 
+// A node that was drained with --keep-logs will return, but until then it replaces no other in a log group.
+enum class ReturningNodes : std::uint8_t { kIncluded, kExcluded };
+
+bool is_remaining(const LogNode& node, const std::vector<std::string>& drained_names,
+                  ReturningNodes returning_nodes) {
+  return std::ranges::count(drained_names, node.name) == 0 &&
+         (!node.is_draining || (node.keeps_logs && returning_nodes == ReturningNodes::kIncluded));
+}
+
 // Every quorum needs a node of a second failure domain, even a drained one, so that node cannot be removed.
 std::string check_second_domain_remains(const std::vector<LogNode>& nodes,
-                                        const std::vector<std::string>& drained_names) {
+                                        const std::vector<std::string>& drained_names,
+                                        ReturningNodes returning_nodes) {
   std::set<std::string> remaining_domains;
   std::set<std::string> drained_domains;
   for (const LogNode& node : nodes) {
     if (std::ranges::count(drained_names, node.name) > 0) {
       drained_domains.insert(node.failure_domain);
-    } else if (!node.is_draining || node.keeps_logs) {
+    } else if (is_remaining(node, drained_names, returning_nodes)) {
       remaining_domains.insert(node.failure_domain);
     }
   }
@@ -59,12 +69,15 @@ std::string check_second_domain_remains(const std::vector<LogNode>& nodes,
 
 // A drained node stays a voter where no other node can replace it. One node alone is no cluster to preserve.
 std::string check_majority_remains(const std::vector<LogNode>& nodes,
-                                   const std::vector<std::string>& drained_names, std::size_t replica_count) {
-  const std::size_t remaining_count = std::ranges::count_if(nodes, [&](const LogNode& node) {
-    return std::ranges::count(drained_names, node.name) == 0 && (!node.is_draining || node.keeps_logs);
-  });
+                                   const std::vector<std::string>& drained_names, std::size_t replica_count,
+                                   ReturningNodes returning_nodes) {
+  const auto count_nodes = [&](ReturningNodes mode) -> std::size_t {
+    return std::ranges::count_if(
+        nodes, [&](const LogNode& node) { return is_remaining(node, drained_names, mode); });
+  };
+  const std::size_t remaining_count = count_nodes(returning_nodes);
   const std::size_t member_count = std::min(replica_count, nodes.size());
-  if (remaining_count < 2 || 2 * remaining_count > member_count) return {};
+  if (count_nodes(ReturningNodes::kIncluded) < 2 || 2 * remaining_count > member_count) return {};
   return fmt::format(
       "only {} of the {} members of each log group would remain, which cannot commit without "
       "the drained nodes; use --keep-logs if they will return, or drain and remove fewer nodes at a time",
@@ -75,8 +88,15 @@ std::string check_majority_remains(const std::vector<LogNode>& nodes,
 std::string find_quorum_problem(const Directory& directory, const std::vector<std::string>& drained_names,
                                 std::size_t replica_count) {
   const std::vector<LogNode> nodes = list_log_nodes(directory.get_state());
-  const std::string problem = check_second_domain_remains(nodes, drained_names);
-  return problem.empty() ? check_majority_remains(nodes, drained_names, replica_count) : problem;
+  for (const ReturningNodes mode : {ReturningNodes::kIncluded, ReturningNodes::kExcluded}) {
+    std::string problem = check_second_domain_remains(nodes, drained_names, mode);
+    if (problem.empty()) problem = check_majority_remains(nodes, drained_names, replica_count, mode);
+    if (problem.empty()) continue;
+    if (mode == ReturningNodes::kExcluded)
+      problem += ", or first undrain the nodes that were drained with --keep-logs";
+    return problem;
+  }
+  return {};
 }
 
 }  // namespace

@@ -182,6 +182,8 @@ struct RevocationList {
   bool is_applied = false;    // The node serves clients with it, even if it is not complete.
   std::map<std::string, OverrideVersion> override_versions;  // By the keys of DirectoryChange::overrides.
   std::map<std::string, RevisionRange> lifted_entries;       // With `directory` or `override_versions`.
+  // The DirectoryChange::timestamp of the last revoke or unrevoke of each entry, whether it is listed or not.
+  std::map<std::string, std::int64_t> timestamps;
 };
 
 struct ControlReply {

@@ -56,7 +56,10 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
   if (!directory_file_.empty()) {
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
     restore_local_changes(state.value_or(DirectoryState{}));
-    if (node != nullptr) check_saved_revocations();
+    if (node != nullptr) {
+      check_saved_revocations();
+      discard_etcd_cache();
+    }
     merge_directory_file(std::move(state));
   } else {
     // With etcd, earlier releases did not remove an unrevoked entry from the view file.
@@ -105,13 +108,15 @@ void DirectoryWatcher::check_saved_revocations() {
   const std::filesystem::path directory = view_file_.parent_path();
   std::error_code error;  // An absent directory has no entries.
   if (exists(directory / kUnknownRevocationsFile, error)) return;
-  // A crash during the write below leaves its temporary file.
-  const auto is_file = [](const std::filesystem::directory_entry& entry) {
-    return entry.is_regular_file() && entry.path().stem() != kUnknownRevocationsFile;
+  // A new volume can have other files. A node without changes has only those of its log.
+  const auto is_own_file = [this](const std::filesystem::path& path) {
+    return path.filename() == view_file_.filename() || path.extension() == ".segment" ||
+           path.filename().string().starts_with("owner-");
   };
   has_saved_revocations_ =
       !has_damaged_file_ &&
-      std::ranges::any_of(std::filesystem::directory_iterator{directory, error}, is_file);
+      (has_etcd_cache(directory) ||
+       std::ranges::any_of(std::filesystem::directory_iterator{directory, error}, is_own_file));
   has_complete_revocations_ =
       has_saved_revocations_ && !exists(directory / kIncompleteRevocationsFile, error);
   if (has_saved_revocations_) return;
@@ -136,6 +141,16 @@ void DirectoryWatcher::confirm_revocations(bool is_complete) {
       remove(path.parent_path() / kUnknownRevocationsFile);
     });
   });
+}
+
+void DirectoryWatcher::add_copied_revocations(const std::map<std::string, std::int64_t>& entries) {
+  DirectoryChange change;
+  for (const auto& [entry, timestamp] : entries) {
+    change.revocations[entry] = true;
+    if (!directory_file_.empty())
+      local_changes_.add_change({.revocations = {{entry, true}}, .timestamp = timestamp});
+  }
+  apply_change(change);
 }
 
 void DirectoryWatcher::add_lifted_entries(const std::map<std::string, RevisionRange>& entries) {
@@ -189,13 +204,25 @@ void DirectoryWatcher::check_expired_changes() {
   });
 }
 
+// It would be out of date at a return to etcd. The view file has the revocations.
+void DirectoryWatcher::discard_etcd_cache() {
+  if (!has_etcd_cache(view_file_.parent_path())) return;
+  try_save([this] {
+    local_changes_.save_file(view_file_, /*must_exist=*/true);
+    remove_etcd_cache(view_file_.parent_path());
+  });
+}
+
 void DirectoryWatcher::restore_etcd_cache(const ClusterNode& node) try {
   std::optional<DirectoryState> state = load_etcd_cache(view_file_.parent_path());
   if (!state) return;
-  // A node that was removed may have been published again since.
-  if (std::ranges::count(state->members, node.name, &ClusterNode::name) == 0) state->members.push_back(node);
-  // A Server keeps its first role, and the saved one precedes any change during the node's absence.
-  std::ranges::find(state->members, node.name, &ClusterNode::name)->role = node.role;
+  const auto own_entry = std::ranges::find(state->members, node.name, &ClusterNode::name);
+  if (own_entry == state->members.end()) {
+    unlisted_node_ = node;  // It may have been published since.
+  } else {
+    // A Server keeps its first role, and the saved one precedes any change during the node's absence.
+    own_entry->role = node.role;
+  }
   set_stored_state(*std::move(state));
 } catch (const std::exception& error) {
   has_damaged_file_ = true;
@@ -225,6 +252,7 @@ void DirectoryWatcher::handle_stored_state(DirectoryState state) {
     stored_state_.members = std::move(state.members);
     return reload_directory_file();
   }
+  unlisted_node_.reset();
   set_stored_state(std::move(state));
   merge_etcd_state();
   update_etcd_cache();
@@ -291,6 +319,7 @@ void DirectoryWatcher::update_view() {
   }
   state.members = stored_state_.members;
   if (address_filter_) address_filter_->filter_members(state.members);
+  if (unlisted_node_) state.members.push_back(*unlisted_node_);
   addresses_.update_nodes(state.members);
   if (state == directory_.get_state()) return;
   // A drain needs its targets' current addresses, and a node that returns to service may have a new one.

@@ -46,6 +46,8 @@ class DirectoryWatcher {
   // Makes the current revocations count as saved at the next start.
   void confirm_revocations(bool is_complete);
   const LocalChanges& get_local_changes() const { return local_changes_; }
+  // The values are for DirectoryChange::timestamp.
+  void add_copied_revocations(const std::map<std::string, std::int64_t>& entries);
   // Both are as in LocalChanges, and only for a directory file.
   void add_lifted_entries(const std::map<std::string, RevisionRange>& entries);
   void add_newer_overrides(const RevocationList& list);
@@ -66,6 +68,7 @@ class DirectoryWatcher {
   void save_local_changes();
   void restore_local_changes(const DirectoryState& stored);
   void check_saved_revocations();
+  void discard_etcd_cache();
   void restore_etcd_cache(const ClusterNode& node);
   // Applies the stored state and the pending changes to the node's revocations, and updates the view.
   void merge_etcd_state();
@@ -84,6 +87,8 @@ class DirectoryWatcher {
   std::function<void()> change_callback_;
   DirectoryState stored_state_;
   std::optional<MemberAddressFilter> address_filter_;  // Only for a node with etcd.
+  // The process's own entry until etcd answers, if the saved list lacks it. It must not pass for that list's.
+  std::optional<ClusterNode> unlisted_node_;
   bool has_revocation_list_ = false;
   LocalChanges local_changes_;
   LocalChanges saved_changes_;

@@ -14,6 +14,16 @@ constexpr const char* kPublishedHeader = "# published\n";
 
 }  // namespace
 
+bool has_etcd_cache(const std::filesystem::path& directory) {
+  std::error_code error;
+  return exists(directory / kCachedDirectoryFile, error);
+}
+
+void remove_etcd_cache(const std::filesystem::path& directory) {
+  remove(directory / kCachedDirectoryFile);
+  remove(directory / kCachedMembersFile);
+}
+
 std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory) {
   if (!exists(directory / kCachedDirectoryFile)) return std::nullopt;
   DirectoryState state = load_directory_file(directory / kCachedDirectoryFile);

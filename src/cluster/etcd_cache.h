@@ -14,5 +14,7 @@ std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& direc
 void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state);
 // Whether the copy beside `view_file` was saved after it, and so has the node's later revocation list.
 bool is_etcd_cache_newer(const std::filesystem::path& view_file);
+bool has_etcd_cache(const std::filesystem::path& directory);
+void remove_etcd_cache(const std::filesystem::path& directory);
 
 }  // namespace hst

@@ -97,6 +97,13 @@ void lower_revision(IntegerMap& revisions, const std::string& key, std::int64_t 
   lowest_revision = std::min(lowest_revision, revision);
 }
 
+// The clock of a command's operator may be behind that of the last one.
+void advance_timestamp(IntegerMap& timestamps, const std::string& key, std::int64_t timestamp) {
+  if (timestamp <= 0) return;
+  std::int64_t& last_timestamp = timestamps[key];
+  last_timestamp = timestamp >= last_timestamp ? timestamp : std::min(last_timestamp, INT64_MAX - 1) + 1;
+}
+
 std::string make_override_key(const std::string& account) {
   return std::string{kOverrideKeyPrefix} + account;
 }
@@ -133,6 +140,7 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   changes.mark_revisions_ = read_revision_table(root, "mark_revisions");
   changes.override_revisions_ = read_revision_table(root, "override_revisions");
   changes.override_timestamps_ = read_integer_table(root, "override_timestamps");
+  changes.revocation_timestamps_ = read_integer_table(root, "revocation_timestamps");
   changes.lift_revisions_ = read_integer_table(root, "lift_revisions");
   changes.first_revisions_ = read_integer_table(root, "first_revisions");
   changes.unlisted_revisions_ = read_integer_table(root, "unlisted_revisions");
@@ -153,6 +161,7 @@ void LocalChanges::save_file(const std::filesystem::path& path, bool must_exist)
   text += format_revision_table("mark_revisions", mark_revisions_) +
           format_revision_table("override_revisions", override_revisions_) +
           format_revision_table("override_timestamps", override_timestamps_) +
+          format_revision_table("revocation_timestamps", revocation_timestamps_) +
           format_revision_table("lift_revisions", lift_revisions_) +
           format_revision_table("first_revisions", first_revisions_) +
           format_revision_table("unlisted_revisions", unlisted_revisions_);
@@ -182,16 +191,16 @@ void LocalChanges::add_change(const DirectoryChange& change) {
     change_.drain_marks[name] = is_marked;
     set_revision(mark_revisions_, name, is_marked ? change.revision : 0);
   }
-  for (const auto& [entry, is_revoked] : change.revocations) change_.revocations[entry] = is_revoked;
+  for (const auto& [entry, is_revoked] : change.revocations) {
+    change_.revocations[entry] = is_revoked;
+    advance_timestamp(revocation_timestamps_, entry, change.timestamp);
+  }
   for (const auto& [account, gateway] : change.overrides) {
     change_.overrides[account] = gateway;
     set_revision(override_revisions_, account, gateway.empty() ? 0 : change.revision);
     replaced_overrides_.erase(account);
     record_command(make_override_key(account), !gateway.empty(), change.revision);
-    if (change.timestamp <= 0) continue;
-    // The clock of this command's operator may be behind that of the last one.
-    std::int64_t& timestamp = override_timestamps_[account];
-    timestamp = change.timestamp >= timestamp ? change.timestamp : std::min(timestamp, INT64_MAX - 1) + 1;
+    advance_timestamp(override_timestamps_, account, change.timestamp);
   }
 }
 

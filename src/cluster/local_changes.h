@@ -49,6 +49,10 @@ class LocalChanges {
   bool has_override_command(const std::string& account) const {
     return override_timestamps_.contains(account);
   }
+  // For RevocationList::timestamps.
+  const std::map<std::string, std::int64_t>& get_revocation_timestamps() const {
+    return revocation_timestamps_;
+  }
   // Never zero.
   std::uint64_t compute_override_digest() const;
   // The gateways are those of `view`, so a node passes on a later edit of its file too.
@@ -69,6 +73,7 @@ class LocalChanges {
   std::map<std::string, SavedRevision> mark_revisions_;
   std::map<std::string, SavedRevision> override_revisions_;
   std::map<std::string, std::int64_t> override_timestamps_;  // By account, of the last command.
+  std::map<std::string, std::int64_t> revocation_timestamps_;
   // The rest is by drain mark, by revocation, and by account with the prefix "override:".
   std::map<std::string, std::int64_t> lift_revisions_;
   std::map<std::string, std::int64_t> first_revisions_;  // The lowest at which the entry was set.

@@ -52,6 +52,7 @@ void RevocationPoller::amend_list(const RevocationsRequest& request, RevocationL
   list.is_complete = is_complete_;
   list.is_applied = is_ready_ || directory_.has_saved_revocations();
   const LocalChanges& changes = directory_.get_local_changes();
+  list.timestamps = changes.get_revocation_timestamps();
   const bool lists_overrides =
       request.override_digest != 0 && request.override_digest != changes.compute_override_digest();
   if (lists_overrides)
@@ -222,19 +223,25 @@ bool RevocationPoller::has_majority(const std::vector<std::string>& entries) con
          peer_names_.size() + (has_own_list() ? 1 : 0);
 }
 
+void RevocationPoller::copy_revocations() {
+  std::map<std::string, std::int64_t> entries = votes_.select_current_entries(
+      has_own_list(), directory_.get_local_changes().get_revocation_timestamps());
+  std::erase_if(entries, [this](const auto& entry) {
+    return (node_name_.empty() && !entry.first.starts_with(make_key_revocation(""))) ||
+           directory_.get_directory().get_state().revocations.contains(entry.first) ||
+           unrevoke_times_.contains(entry.first);
+  });
+  if (entries.empty()) return;
+  log_info("revocations copied from other nodes", {{"entry_count", entries.size()}});
+  directory_.add_copied_revocations(entries);
+}
+
 void RevocationPoller::apply_votes() {
   std::erase_if(unrevoke_times_,
                 [this](const auto& entry) { return entry.second + kMaxUnrevokeDelay < start_time_; });
   if (copies_placement_ && !is_ready_) directory_.add_lifted_entries(votes_.select_lifted_entries());
+  copy_revocations();
   DirectoryChange change;
-  for (const std::string& entry : votes_.select_entries(has_own_list())) {
-    if (node_name_.empty() && !entry.starts_with(make_key_revocation(""))) continue;
-    if (!directory_.get_directory().get_state().revocations.contains(entry) &&
-        !unrevoke_times_.contains(entry))
-      change.revocations[entry] = true;
-  }
-  if (!change.revocations.empty())
-    log_info("revocations copied from other nodes", {{"entry_count", change.revocations.size()}});
   if (copies_placement_ && !is_ready_) add_missing_placement(change);
   if (change != DirectoryChange{}) directory_.apply_change(change);
   update_readiness();

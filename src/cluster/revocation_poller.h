@@ -47,6 +47,7 @@ class RevocationPoller {
   bool is_new_cluster() const;
   std::size_t count_running_peers(bool is_earlier) const;
   void add_missing_placement(DirectoryChange& change) const;
+  void copy_revocations();
   void update_readiness();
   void apply_votes();
   void finish_round();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "hst/control.h"
 
@@ -41,6 +42,40 @@ class RevocationVotes {
       if (has_own_list ? 2 * vote_count > voter_count + 1 : 2 * vote_count >= voter_count)
         entries.push_back(entry);
     }
+    return entries;
+  }
+
+  // Returns the entries to copy, each with the timestamp of its last revoke or else zero. They are those of
+  // select_entries(), and those that two lists have from after every known unrevoke, since a majority can
+  // have been absent. An entry stays out if `own_timestamps` has a later command.
+  std::map<std::string, std::int64_t> select_current_entries(
+      bool has_own_list, const std::map<std::string, std::int64_t>& own_timestamps) const {
+    constexpr std::size_t kMinWitnessCount = 2;  // One node alone cannot revoke everybody.
+    std::map<std::string, std::vector<std::int64_t>> revoke_timestamps;
+    std::map<std::string, std::int64_t> unrevoke_timestamps;
+    for (const RevocationList& list : lists_) {
+      const std::set listed_entries(list.entries.begin(), list.entries.end());
+      for (const auto& [entry, timestamp] : list.timestamps) {
+        if (listed_entries.contains(entry)) {
+          revoke_timestamps[entry].push_back(timestamp);
+        } else {
+          unrevoke_timestamps[entry] = std::max(unrevoke_timestamps[entry], timestamp);
+        }
+      }
+    }
+    std::map<std::string, std::int64_t> entries;
+    for (const std::string& entry : select_entries(has_own_list)) entries[entry] = 0;
+    for (auto& [entry, timestamps] : revoke_timestamps) {
+      std::ranges::sort(timestamps, std::greater{});
+      const std::int64_t timestamp = timestamps[std::min(timestamps.size(), kMinWitnessCount) - 1];
+      // A node that lists an entry with the timestamp of its unrevoke has read it from an edited file since.
+      if (entries.contains(entry) ||
+          (timestamps.size() >= kMinWitnessCount && timestamp >= unrevoke_timestamps[entry]))
+        entries[entry] = entries.contains(entry) ? timestamps.front() : timestamp;
+    }
+    std::erase_if(entries, [&](const auto& entry) {
+      return own_timestamps.contains(entry.first) && own_timestamps.at(entry.first) > entry.second;
+    });
     return entries;
   }
 

@@ -4,8 +4,9 @@ import json
 import signal
 import time
 
-from .access_cases import copy_operator_files
+from .access_cases import copy_operator_files, verify_copied_revocation
 from .cluster import ETCD_URL, Cluster
+from .empty_disk_cases import revoke_account
 from .process import require_value, wait_until
 from .registry import register_case
 
@@ -119,3 +120,47 @@ def test_simultaneous_drains_with_etcd_do_not_both_remove_a_majority(cluster: Cl
     cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
     cluster.start_etcd()
     verify_simultaneous_drains(cluster)
+
+
+@register_case
+def test_returning_majority_copies_a_revocation_from_its_absence(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=4, replica_count=1)
+    all_names = list(cluster.names)
+    cluster.stop_nodes(all_names[2:], signal.SIGINT)
+    cluster.names = all_names[:2]
+    cluster.write_files()
+    revoke_account(cluster)
+    cluster.stop_nodes(cluster.names, signal.SIGINT)
+    cluster.names = all_names
+    cluster.write_files()
+    cluster.start_nodes()
+    verify_copied_revocation(cluster, all_names[2:], "alice")
+
+
+@register_case
+def test_return_to_etcd_ignores_the_copy_of_an_earlier_etcd(cluster: Cluster) -> None:
+    def restart_nodes(prefix: str) -> None:
+        cluster.stop_nodes(cluster.nodes, signal.SIGINT)
+        cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\nprefix = "{prefix}"\n' if prefix else ""
+        cluster.create_files(gateway_count=1, replica_count=1)
+        cluster.start_nodes()
+
+    cluster.start_etcd()
+    for prefix, command in (("/first/", "revoke"), ("", "unrevoke")):
+        restart_nodes(prefix)
+        cluster.check_hst("ctl", "--reply-timeout", "20s", command, "alice")
+    restart_nodes("/second/")
+    client = cluster.start_client("alice")
+    assert client.exchange_bytes(b"order"), client.errors
+
+
+@register_case
+def test_drain_does_not_count_a_node_that_keeps_its_logs(cluster: Cluster) -> None:
+    cluster.domains = {"admission-0": "first", "gateway-0": "first"}
+    cluster.start_cluster()
+    ctl = ["ctl", "--reply-timeout", "20s"]
+    cluster.check_hst(*ctl, "drain", "--keep-logs", "gateway-2")
+    result = cluster.run_hst(*ctl, "drain", "gateway-1")
+    assert result.wait_for_exit() == 1 and "first undrain" in result.errors, result.errors
+    cluster.check_hst(*ctl, "undrain", "gateway-2")
+    cluster.check_hst(*ctl, "drain", "gateway-1")
