@@ -37,7 +37,7 @@ struct LogonOptions {
   // If true, write() is possible from LogonSent on, which saves a round trip. No other server is tried then.
   bool is_pipelined = false;
   // A further handshake starts when none has completed for this long. It doubles with each round over
-  // `servers`.
+  // `servers`, up to 4 s.
   Duration attempt_interval = std::chrono::milliseconds{500};
   // No handshake starts later than this.
   Duration retry_timeout = std::chrono::seconds{30};

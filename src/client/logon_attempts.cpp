@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentAttempts = 4;
 // Keeps the shift from overflowing.
 constexpr std::size_t kMaxIntervalDoublings = 10;
+// Bounds how long a logon misses a server that has returned. It still leaves a slow handshake over 10 s.
+constexpr Duration kMaxDoubledInterval = std::chrono::seconds{4};
 
 }  // namespace
 
@@ -34,7 +36,8 @@ void LogonAttempts::start_due_attempt(TimePoint now) {
   next_server_index_ = (index + 1) % servers_.size();
   start_attempt(index);
   const std::size_t round_count = ++started_count_ / servers_.size();
-  next_attempt_time_ = now + attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
+  const Duration doubled_interval = attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
+  next_attempt_time_ = now + std::max(attempt_interval_, std::min(doubled_interval, kMaxDoubledInterval));
 }
 
 void LogonAttempts::add_server(ServerAddress server, TimePoint now) {

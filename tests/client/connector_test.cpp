@@ -192,6 +192,25 @@ TEST_F(ConnectorTest, ServerIsRetriedAfterItsRetryDelayUntilTheRetryTimeout) {
   EXPECT_GE(servers[0].accept_times[4], 28s);
 }
 
+TEST_F(ConnectorTest, ServerThatRefusesAndThenRestartsInsideAHandshakeIsRetried) {
+  for (Duration stop_delay = 498ms; stop_delay < 506ms; stop_delay += 1ms) {
+    servers.clear();
+    options.servers.clear();
+    add_servers(2);
+    options.servers.pop_back();
+    servers[0].refusals.assign(10, {ReasonCode::kShuttingDown, "", 500ms});
+    start_logon();
+    while (!servers[0].refusals.empty()) run_for(1ms);
+    run_for(stop_delay);
+    if (servers[0].accept_times.size() > 10) break;
+    std::swap(servers[0].endpoint, servers[1].endpoint);
+    servers.pop_back();
+    const TimePoint restart_time = now;
+    wait_for_event<Connected>();
+    EXPECT_LT(now - restart_time, 4100ms);
+  }
+}
+
 TEST_F(ConnectorTest, UnreachableClusterFailsWithinTheRetryAndLivenessTimeouts) {
   add_servers(2);
   servers[0].is_reachable = servers[1].is_reachable = false;
