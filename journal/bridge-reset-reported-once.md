@@ -10,3 +10,4 @@ sends. Leaving the socket open would hang the client. The client always gets the
 offsets.
 
 **Test.** `ListenTest.GatewayCrashBecomesAReset` and `SendAfterAGatewayCrashLosesNoUnreadByte` cover the bridge's part.
+`test_bridge_client_reads_no_eof_after_a_failed_send` shows the EOF, as an expected failure.
