@@ -14,6 +14,6 @@ resume. Held bytes cannot follow, because the target may have written its own by
 
 **What remains.** If the target takes over while the source cannot reach it, the close is lost. The target and the client commit without the source, which is what lets a
 handoff survive the source's crash, so a call after STATE has left cannot be made binding. The same holds for the endpoint's `finish()`, `close()` and `abort()`, which return `kFrozen` for that reason. An
-operator's disconnect goes to every node. A source that outlives the failure could search the cluster for the session; that was not built.
+operator's disconnect goes to every node. A source that outlives the failure [repeats the request](frozen-close-link-failure.md).
 
 **Test.** `SessionTest.CloseOfAFrozenSessionThatLeavesAppliesAtTheTarget` and `CloseBehindHeldBytesAbortsAnUndecidedHandoff`, and in `SessionCloseTest` the tests of a close or a disconnect.

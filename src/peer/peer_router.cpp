@@ -4,6 +4,17 @@
 
 namespace hst::core {
 
+// An END_REQUEST that its target may not have read. It is idempotent, and a target takes it from any link.
+struct PeerRouter::EndRequest {
+  // Each link to a silent target lasts for liveness_timeout.
+  static constexpr int kMaxLinkCount = 10;
+
+  ConnectionEpoch attempt;
+  EndRequestMessage message;
+  int link_count = 0;
+  StreamOffset end_offset;  // In the stream of its latest link.
+};
+
 // At a source, both links to one target. Otherwise one link.
 struct PeerRouter::Peer {
   bool is_target = false;
@@ -15,8 +26,15 @@ struct PeerRouter::Peer {
   std::optional<PeerLink> bulk_link;
   absl::btree_map<ConnectionEpoch, ConnectionHandle> attempts;
   absl::btree_set<ConnectionHandle> bulk_users;
+  std::vector<EndRequest> end_requests;
   std::uint64_t answered_offer_count = 0;
 
+  void remove_read_end_requests() {
+    if (!control_link) return;
+    std::erase_if(end_requests, [this](const EndRequest& request) {
+      return request.end_offset <= control_link->get_backlog().begin;
+    });
+  }
   void keep_alive() {
     if (!std::exchange(is_kept_alive, true)) update_dormancy();
   }
@@ -44,6 +62,8 @@ class PeerRouter::Sender final : public PeerSender {
   Sender& operator=(const Sender&) = delete;
 
   void send_message(LinkKind link_kind, const PeerMessage::Body& body) override {
+    if (const auto* request = std::get_if<EndRequestMessage>(&body))
+      return router_.send_end_request(peer_->key, {attempt_, *request});
     std::optional<PeerLink>& link = link_kind == LinkKind::kBulk ? acquire_bulk_link() : peer_->control_link;
     if (link) link->send_message({attempt_, body});
   }
@@ -162,6 +182,16 @@ const std::shared_ptr<PeerRouter::Peer>& PeerRouter::get_target_peer(const Hando
   return peer;
 }
 
+void PeerRouter::send_end_request(const PeerKey& target, EndRequest request) {
+  Peer& peer = *get_target_peer({.name = target.name, .peer_address = target.address});
+  peer.remove_read_end_requests();
+  const StreamOffset begin_offset = peer.control_link->get_backlog().end;
+  peer.control_link->send_message({request.attempt, request.message});
+  // A link that has just failed takes no bytes.
+  request.end_offset = std::max(peer.control_link->get_backlog().end, begin_offset + 1);
+  if (++request.link_count < EndRequest::kMaxLinkCount) peer.end_requests.push_back(std::move(request));
+}
+
 Duration PeerRouter::get_silence(const HandoffTarget& target) const {
   const auto entry = target_peers_.find({target.peer_address, target.name});
   return entry == target_peers_.end() ? 0s : entry->second->control_link->get_silence();
@@ -255,6 +285,9 @@ void PeerRouter::dispatch_all() {
 void PeerRouter::handle_event(const Event& event) {
   Connection& connection = *table_.find(event.handle);
   context_.schedule(event.handle);
+  // The poll of Closed discards the link's backlog.
+  if (std::holds_alternative<Closed>(event.details))
+    peers_by_link_.at(event.handle)->remove_read_end_requests();
   connection.handle_polled_event(event);
   PeerLink link(context_, connection);
   const auto* accepted = std::get_if<Accepted>(&event.details);
@@ -377,6 +410,8 @@ void PeerRouter::handle_link_failure(Peer& peer, const Reason& reason) {
   }
   for (const auto& [attempt, handle] : std::exchange(peer.attempts, {}))
     schedule_party(handle).handle_link_failure(attempt.epoch, reason);
+  for (EndRequest& request : std::exchange(peer.end_requests, {}))
+    send_end_request(peer.key, std::move(request));
 }
 
 }  // namespace hst::core

@@ -53,8 +53,11 @@ class PeerRouter final : public PeerNetwork {
     auto operator<=>(const PeerKey&) const = default;
   };
 
+  struct EndRequest;
+
   const std::shared_ptr<Peer>& get_target_peer(const HandoffTarget& target);
   ConnectionHandle connect_link(const std::shared_ptr<Peer>& peer, std::optional<PeerLink>& link);
+  void send_end_request(const PeerKey& target, EndRequest request);
   // Returns null if the link has failed.
   PeerLink* find_link(PeerLinkId link) const;
   void probe_dormant_links(const std::string& source_name);
