@@ -8,6 +8,6 @@
 
 **Fix.** It retains its account until its handlers have run.
 
-**Cost.** A drain waits up to `resume_timeout` for that account, and fails if its own timeout is shorter. The account still leaves with a live session, or for a logon elsewhere, so only the feed has every end.
+**Cost.** A drain [waits](drain-behind-timed-out-session.md) up to `resume_timeout` for that account. It still leaves with a live session or for a logon elsewhere, and then [returns](ended-session-account.md) for the handlers.
 
 **Test.** `AccountCommitTest.TimedOutSessionsKeepTheirAccountThroughADrainAndAnException`.

@@ -63,9 +63,16 @@ void FillOutbox::remove_acknowledged_fills(const hst::ConnectionInfo& info) {
   if (delivery.fills.empty() || info.saved_offset == info.written_offset) deliveries_.erase(entry);
 }
 
-void FillOutbox::requeue_fills(hst::ConnectionId connection) {
-  if (const auto entry = deliveries_.extract(connection))
-    unsent_fills_.insert(0, mark_resent(entry.mapped().fills));
+void FillOutbox::requeue_fills(hst::ConnectionId connection, std::optional<std::uint64_t> unsaved_size) {
+  const auto entry = deliveries_.extract(connection);
+  if (!entry) return;
+  std::string_view fills = entry.mapped().fills;
+  // A fill is acknowledged if at least `unsaved_size` written bytes follow it.
+  for (std::string_view later_fills = fills; unsaved_size && !fills.empty(); fills = later_fills) {
+    take_field(later_fills, '\n');
+    if (later_fills.size() < *unsaved_size) break;
+  }
+  unsent_fills_.insert(0, mark_resent(fills));
 }
 
 void FillOutbox::requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now) {

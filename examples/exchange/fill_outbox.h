@@ -5,6 +5,7 @@
 #include <hst/state_codec.h>
 
 #include <map>
+#include <optional>
 
 namespace exchange {
 
@@ -25,8 +26,8 @@ class FillOutbox {
   void mark_sent(hst::ConnectionId connection);
   // `info.written_offset` must include every fill that was sent to that connection.
   void remove_acknowledged_fills(const hst::ConnectionInfo& info);
-  // The connection has ended for good.
-  void requeue_fills(hst::ConnectionId connection);
+  // The connection has ended for good. `unsaved_size` is that of its hst::SessionEnd.
+  void requeue_fills(hst::ConnectionId connection, std::optional<std::uint64_t> unsaved_size = std::nullopt);
   // Call it periodically, for each session. The fills of a connection without such calls become unsent.
   void requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now);
 

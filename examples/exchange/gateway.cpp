@@ -77,7 +77,7 @@ class TraderSession final : public hst::Session {
                            end.cause == hst::CloseCause::kClosedByPeer ||
                            end.cause == hst::CloseCause::kClosedLocally;
     if (has_ended && has_account_state())
-      get_account_state<Portfolio>().outbox.requeue_fills(get_connection_id());
+      get_account_state<Portfolio>().outbox.requeue_fills(get_connection_id(), end.unsaved_size);
   }
 
   void handle_timer(std::uint64_t) override {

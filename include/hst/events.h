@@ -71,7 +71,7 @@ struct HandoffFinished {
   Epoch epoch;
   HandoffOutcome outcome;
   std::string reason;  // Empty for kCommitted.
-  // Both are the target's, for kRefused.
+  // The target's, for kRefused. With kAborted, kNoTarget means that only the source hears the client.
   ReasonCode reason_code = ReasonCode::kUnspecified;
   Duration retry_delay{};
 };

@@ -163,6 +163,13 @@ class ReplicatedLog final : public ReplicatedStore {
   std::uint64_t get_newest_generation(Incarnation log) const;
   // For a resumable ownership of this incarnation, after its Closed event.
   ResumeStatus get_resume_status(ConnectionId connection, Epoch epoch) const;
+  Duration get_resume_timeout() const;
+  // Starts to end, without waiting for resume_timeout, the sessions of `account` that have lost their
+  // ownership in this node's log or in a sealed one. Returns the number of resumable ones that this node had
+  // owned.
+  std::size_t end_interrupted_sessions(std::string_view account);
+  // True until each of those sessions has ended, or has a new successor.
+  bool is_ending_sessions(std::string_view account) const;
   ReplicationStatus get_status() const;
   AccountStore& get_account_store();
   // As in DeliveryLog.

@@ -1,6 +1,7 @@
 // The application's side of one terminal's connection. See docs/integration.md.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "hst/account.h"
@@ -28,6 +29,9 @@ enum class WriteStatus : std::uint8_t {
 struct SessionEnd {
   CloseCause cause = CloseCause::kCompleted;  // kHandedOff if the session continues on `successor`.
   std::string successor;
+  // How many of the last accepted bytes the client has not acknowledged. It is empty after a handoff, and if
+  // the node stops before the connection has closed.
+  std::optional<std::uint64_t> unsaved_size = std::nullopt;
 };
 
 // Each node that owns the connection has an object of its own, which the Application creates or restores.
@@ -59,7 +63,8 @@ class Session {
   virtual void handle_writable() {}
   // Returns written bytes that no node will send. The default logs an error.
   virtual void handle_undelivered_output(ByteView output);
-  // The last call on an activated session: it has moved, or its connection has ended.
+  // The last call on an activated session: it has moved, or its connection has ended. If no node continues
+  // the session, the call waits until this node owns the account.
   virtual void handle_deactivation(const SessionEnd& /*end*/) {}
   // Returns what Application::restore_session() needs, in the format of ApplicationProtocol::state_version.
   virtual Bytes save_state() const = 0;

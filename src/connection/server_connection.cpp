@@ -264,6 +264,7 @@ void ServerConnection::handle_datagram(const SocketAddress& address, ByteView da
     path_validator_.handle_new_address(context_, address);
   // A client acknowledges only after it has been welcomed. A resuming one stops sending its proof then.
   if (packet->header.acknowledgement && packet->find_frame<ResumeFrame>() == nullptr) welcome_timer_.stop();
+  if (SourceHandoff* source = find_machine<Leaving>()) source->record_client_packet();
   if (packet->header.has_frames) handle_frames(*packet);
   receive_packet(*packet);
   if (ownership_recorder_ && std::holds_alternative<Owning>(state_))

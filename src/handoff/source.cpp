@@ -116,6 +116,10 @@ void SourceHandoff::write_frames(TimePoint now, Writer& frames) {
   // The client probes the target before it answers.
   prepare_timer_.poll_due(now, stream.get_repeat_schedule(/*round_trip_count=*/2));
   frames.write_tagged(prepare_);
+  // A client answers PREPARE only once it has reached the target, but it answers PING unless it is silent.
+  first_prepare_time_ = std::min(first_prepare_time_, now);
+  if (!has_client_answered_ && now - first_prepare_time_ >= host_.get_config().prepare_timeout / 4)
+    frames.write_tagged(PingFrame{});
   if (target_group_) frames.write_tagged(*target_group_);
   if (stream.get_handoff_queue_delay() > 0s && client_capabilities_.contains(Capability::kQueueDelay))
     frames.write_tagged(QueueDelayFrame{stream.get_handoff_queue_delay()});
@@ -186,12 +190,13 @@ void SourceHandoff::report_outcome(HandoffOutcome outcome) {
                                    abort_reason_.code, abort_reason_.retry_delay});
 }
 
-std::string_view SourceHandoff::describe_timeout() const {
+Reason SourceHandoff::describe_timeout() const {
   switch (get_state()) {
     case kOffering:
       return "the target did not answer the offer within prepare_timeout";
     case kPreparing:
-      return "the client was not ready within prepare_timeout: it is silent or cannot reach the target";
+      return {has_client_answered_ ? ReasonCode::kNoTarget : ReasonCode::kUnspecified,
+              "the client was not ready within prepare_timeout: it is silent or cannot reach the target"};
     case kCopying:
       return "the target stopped reading the buffered bytes";
     case kFreezing:

@@ -16,6 +16,8 @@ class SourceHandoff {
 
   void handle_target_message(const PeerMessage::Body& body);
   void handle_client_frames(const Packet& packet);
+  // Call it for each new packet of the client, with or without frames.
+  void record_client_packet() { has_client_answered_ |= get_state() == kPreparing; }
   // Call it for each segment that the receive buffer has accepted.
   void handle_client_segment(const Segment& segment, std::size_t size) { sender_.add_segment(segment, size); }
   void handle_link_failure(const Reason& reason);
@@ -59,7 +61,7 @@ class SourceHandoff {
   void transfer_state();
   void announce_vote(Vote vote);
   void report_outcome(HandoffOutcome outcome);
-  std::string_view describe_timeout() const;
+  Reason describe_timeout() const;
 
   HandoffHost& host_;
   std::unique_ptr<PeerSender> peer_;
@@ -71,7 +73,9 @@ class SourceHandoff {
   const Capabilities client_capabilities_;
   const SocketAddress client_address_;
   RepeatTimer prepare_timer_;
+  TimePoint first_prepare_time_ = kNever;
   bool is_client_involved_ = false;
+  bool has_client_answered_ = false;  // Since PREPARE.
   bool is_client_confirmation_waived_ = false;
   Confirmation target_confirmation_ = Confirmation::kAwaited;
   EarlyVote early_vote_ = EarlyVote::kNotRequested;

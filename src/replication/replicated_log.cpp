@@ -353,6 +353,16 @@ ResumeStatus ReplicatedLog::get_resume_status(ConnectionId connection, Epoch epo
   return log->get_table().is_fenced({connection, epoch}) ? ResumeStatus::kFenced : ResumeStatus::kPossible;
 }
 
+Duration ReplicatedLog::get_resume_timeout() const { return implementation_->context.config.resume_timeout; }
+
+std::size_t ReplicatedLog::end_interrupted_sessions(std::string_view account) {
+  return implementation_->sessions.request_end(account);
+}
+
+bool ReplicatedLog::is_ending_sessions(std::string_view account) const {
+  return implementation_->sessions.has_pending_end(account);
+}
+
 ReplicationStatus ReplicatedLog::get_status() const {
   const Implementation& self = *implementation_;
   ReplicationStatus status;

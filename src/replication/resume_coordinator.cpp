@@ -58,7 +58,7 @@ ResumeResult ResumeCoordinator::claim_ownership(const ResumeRequest& request, At
       return grant;
     }
     if (recorded->epoch >= SessionCloser::kFirstEpoch)
-      return ResumeDenied{"the session has ended, because it was not resumed within resume_timeout"};
+      return ResumeDenied{"the session has ended, by resume_timeout or by an operator's disconnect"};
     // A delayed first attempt must not fence the second one.
     if (recorded->epoch >= request.epoch) return ResumeDenied{"a later resume has superseded this one"};
     const std::optional<bool> is_replaceable = fence_successor(request.predecessor, *recorded, attempt);

@@ -30,13 +30,54 @@ ReasonCode decode_reason_code(const SessionRow& session) {
   return reader.is_valid() ? code : ReasonCode::kUnspecified;
 }
 
+Epoch get_successor_epoch(const OwnershipRow& row) { return row.successor ? row.successor->epoch : Epoch{}; }
+
 }  // namespace
 
-void SessionCloser::run_tick() {
+void SessionCloser::add_tasks() {
   for (auto& [id, log] : registry_.get_logs()) {
     for (const OwnershipKey& key : log.take_interrupted_sessions())
       tasks_.try_emplace({key.connection, key.epoch, id});
   }
+}
+
+const OwnershipRow* SessionCloser::find_open_row(const OwnershipId& ownership) const {
+  const HeldLog* log = registry_.find_log(ownership.incarnation);
+  const OwnershipRow* row = log ? log->get_table().find_row(to_key(ownership)) : nullptr;
+  return row && row->has_open_session() ? row : nullptr;
+}
+
+// The owner of an open log is responsible for it, and the seal lists its sessions again.
+bool SessionCloser::is_responsible_for(const HeldLog& log) const {
+  return log.get_id() == context_.incarnation || log.get_table().is_sealed();
+}
+
+std::size_t SessionCloser::request_end(std::string_view account) {
+  add_tasks();
+  std::size_t session_count = 0;
+  for (auto& [ownership, task] : tasks_) {
+    const OwnershipRow* row = find_open_row(ownership);
+    if (!row || row->session->account != account || get_successor_epoch(*row) >= kFirstEpoch) continue;
+    const HeldLog& log = *registry_.find_log(ownership.incarnation);
+    const std::optional<std::size_t> slot = log.get_group().get_local_slot();
+    if (!is_responsible_for(log) || !slot) continue;
+    // The owner's node has the first slot.
+    if (*slot == 0 && !task.request_epoch && row->state && !find_possible_successor(*row)) ++session_count;
+    task.request_epoch = get_successor_epoch(*row);
+    context_.schedule.request_tick();
+  }
+  return session_count;
+}
+
+bool SessionCloser::has_pending_end(std::string_view account) const {
+  return std::ranges::any_of(tasks_, [&](const auto& entry) {
+    const OwnershipRow* row = entry.second.request_epoch ? find_open_row(entry.first) : nullptr;
+    return row && row->session->account == account && entry.second.request_epoch == get_successor_epoch(*row);
+  });
+}
+
+void SessionCloser::run_tick() {
+  add_tasks();
   query_count_ = 0;
   for (auto task = tasks_.begin(); task != tasks_.end();)
     task = advance_task(task->first, task->second) ? std::next(task) : tasks_.erase(task);
@@ -54,12 +95,12 @@ bool SessionCloser::can_finish_task(const HeldLog& log, const Task& task) const 
 }
 
 bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
+  const OwnershipRow* row = find_open_row(ownership);
+  if (!row) return false;
   HeldLog* log = registry_.find_log(ownership.incarnation);
-  const OwnershipRow* row = log ? log->get_table().find_row(to_key(ownership)) : nullptr;
-  if (!row || !row->has_open_session()) return false;
-  // The owner of an open log is responsible for it, and the seal lists its sessions again. Until then, the
-  // members only measure resume_timeout, for a session that was interrupted while the owner ran.
-  const bool is_responsible = log->get_id() == context_.incarnation || log->get_table().is_sealed();
+  // Otherwise this member only measures resume_timeout, for a session that was interrupted while the owner
+  // ran.
+  const bool is_responsible = is_responsible_for(*log);
   if (!is_responsible && task.due_time == kNever && !log->is_owner_reachable()) return false;
   const TimePoint now = context_.schedule.get_time();
   const std::optional<Successor> successor = find_possible_successor(*row);
@@ -72,6 +113,8 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     task.successor = successor;
     task.is_successor_void = false;
   }
+  // A later successor gets its full time, or the members would fence each other's resumes for ever.
+  if (task.request_epoch == get_successor_epoch(*row)) task.due_time = std::min(task.due_time, now);
   if (successor && is_activated(ownership.connection, *successor)) return false;
   if (!is_responsible) {
     task.due_time = std::max(task.due_time, now);
@@ -109,7 +152,7 @@ void SessionCloser::end_session(HeldLog& log, const OwnershipKey& key, const Own
     return;
   }
   if (!log.get_group().get_local_slot() || log.get_consensus().may_lack_entries()) return;
-  const Epoch replaced_epoch = row.successor ? row.successor->epoch : Epoch{};
+  const Epoch replaced_epoch = get_successor_epoch(row);
   task.claimed_epoch = std::max(kFirstEpoch, Epoch{replaced_epoch.get_value() + 1});
   Successor successor{task.claimed_epoch, context_.incarnation, owner_.get_committed_position(), 0, {}};
   update_group(successor, registry_.find_group(context_.incarnation));

@@ -19,6 +19,9 @@ class SessionCloser {
       : context_(context), registry_(registry), owner_(owner) {}
 
   void run_tick();
+  // See ReplicatedLog::end_interrupted_sessions() and is_ending_sessions().
+  std::size_t request_end(std::string_view account);
+  bool has_pending_end(std::string_view account) const;
   // As in HistoryScanner.
   void advance_scans() { history_.advance_scans(); }
   void handle_query(Peer& sender, const SuccessorQuery& query);
@@ -32,8 +35,14 @@ class SessionCloser {
     bool is_successor_void = false;
     bool has_appended_end = false;  // To the ownership itself.
     Epoch claimed_epoch;            // Zero unless this task has proposed a resume and not activated it.
+    // After request_end(): the epoch of the row's successor at that time, or zero if it had none.
+    std::optional<Epoch> request_epoch;
   };
 
+  void add_tasks();
+  // Null unless the row has an open session.
+  const OwnershipRow* find_open_row(const OwnershipId& ownership) const;
+  bool is_responsible_for(const HeldLog& log) const;
   // Returns false once the task is finished.
   bool advance_task(const OwnershipId& ownership, Task& task);
   bool can_finish_task(const HeldLog& log, const Task& task) const;

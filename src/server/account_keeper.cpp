@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "server/drainer.h"
+#include "server/ended_sessions.h"
 #include "server/session_runner.h"
 #include "support/errors.h"
 #include "support/exceptions.h"
@@ -31,6 +32,11 @@ constexpr int kMaxBackoffExponent = 7;
 bool has_unhandled_input(const SessionHost& session, Endpoint& endpoint) {
   return !session.is_activated() || endpoint.peek(session.handle).size() > session.incomplete_input_size ||
          (endpoint.is_peer_finished(session.handle) && !session.flags.is_input_ended);
+}
+
+bool has_due_output(const SessionHost& session, TimePoint now) {
+  const SessionState& state = session.state;
+  return state.timers.get_next_deadline() <= now || state.needs_writable || !state.output.is_empty();
 }
 
 bool needs_account(const SessionHost& session) {
@@ -91,8 +97,12 @@ std::size_t AccountKeeper::get_count() const {
   return accounts_.size() - static_cast<std::size_t>(std::distance(accounts_.begin(), first_account.base()));
 }
 
+bool AccountKeeper::has_ended_sessions() const {
+  return has_accounts_ && !context_.ended_sessions.is_empty();
+}
+
 bool AccountKeeper::can_move_accounts() const {
-  return !accounts_.empty() && context_.can_commit() && find_target({}) != nullptr;
+  return (!accounts_.empty() || has_ended_sessions()) && context_.can_commit() && find_target({}) != nullptr;
 }
 
 bool AccountKeeper::defers_convergence(std::string_view account) const {
@@ -219,12 +229,15 @@ void AccountKeeper::handle_freeze(const SessionHost& session) {
   release_account(entry, entry->second.next_owner = attempt_targets_.at(session.handle));
 }
 
-void AccountKeeper::handle_outcome(const SessionHost& session, HandoffOutcome outcome) {
+void AccountKeeper::handle_outcome(const SessionHost& session, const HandoffFinished& finished) {
+  const HandoffOutcome outcome = finished.outcome;
   const auto target = attempt_targets_.extract(session.handle);
   if (!target) return;
-  // An abort without input may be that of a paused terminal, which must delay only itself.
-  if (outcome == HandoffOutcome::kRefused ||
-      (outcome == HandoffOutcome::kAborted && has_unhandled_input(session, context_.endpoint)))
+  // A paused terminal must delay only itself, although its session's timers are due too.
+  const bool is_delayed =
+      has_unhandled_input(session, context_.endpoint) ||
+      (finished.reason_code == ReasonCode::kNoTarget && has_due_output(session, context_.get_time()));
+  if (outcome == HandoffOutcome::kRefused || (outcome == HandoffOutcome::kAborted && is_delayed))
     mark_unmovable(session);
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end()) return update_claim(session.state.account, {target.mapped()});
@@ -239,6 +252,11 @@ void AccountKeeper::handle_close(const SessionHost& session) {
   move_failure_times_.erase(session.handle);
   separation_counts_.erase(session.handle);
   arrivals_.erase({account, session.handle});
+  update_demand(account);
+}
+
+void AccountKeeper::update_demand(const std::string& account) {
+  if (!has_accounts_) return;
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return update_claim(account, {});
   queue_check(entry, get_idle_timeout());
@@ -246,8 +264,8 @@ void AccountKeeper::handle_close(const SessionHost& session) {
 
 // The account may have left with a frozen session, and a session with an attempt is about to follow it.
 void AccountKeeper::update_claim(const std::string& account, const Origin& origin) {
-  bool is_needed = false;
-  bool may_start = false;
+  bool is_needed = context_.ended_sessions.needs_account(account);
+  bool may_start = is_needed;
   for (const SessionHost* session : context_.sessions.find_hosts(account)) {
     if (!needs_account(*session)) continue;
     if (session->phase == SessionPhase::kFrozen) {
@@ -259,7 +277,7 @@ void AccountKeeper::update_claim(const std::string& account, const Origin& origi
   }
   if (!is_needed) {
     if (claimed_accounts_.erase(account) > 0) store_->cancel_claim(account);
-  } else if (may_start && claimed_accounts_.insert(account).second) {
+  } else if (may_start && claimed_accounts_.try_emplace(account).second) {
     const bool is_resume = origin.failover_timeout > Duration{};
     store_->claim_account(account,
                           {list_hints(account, origin.source_name),
@@ -298,7 +316,9 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
   const auto entry = accounts_.try_emplace(account).first;
   entry->second.host = std::make_unique<AccountHost>(context_, account, acquired.epoch);
   AccountHost& host = *entry->second.host;
-  claimed_accounts_.erase(account);
+  const auto claim = claimed_accounts_.extract(account);
+  const bool will_return = claim && !claim.mapped().empty();
+  if (will_return) entry->second.next_owner = claim.mapped();
   entry->second.acquisition_time = context_.get_time();
   queue_check(entry, get_idle_timeout());
   if (!has_accounts_ || is_stopped_ || AccountStore::is_partition_name(account)) return;
@@ -312,7 +332,7 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
     if (!session->is_owned() || !session->session) continue;
     attach_session(*session, host);
     // A session on its way to the former owner would take the account back, past those that follow it here.
-    if (keeps_sessions() && session->phase == SessionPhase::kActive)
+    if (keeps_sessions() && !will_return && session->phase == SessionPhase::kActive)
       scheduler_.cancel_request(session->handle, MoveCause::kAccount);
     if (const auto target = attempt_targets_.find(session->handle); target != attempt_targets_.end()) {
       if (session->phase == SessionPhase::kFrozen) entry->second.next_owner = target->second;
@@ -320,6 +340,7 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
     }
     runner_.queue_runnable(*session);
   }
+  context_.ended_sessions.handle_acquisition(account);
 }
 
 void AccountKeeper::handle_event(const std::string& account, const AccountLost&) {
@@ -350,7 +371,14 @@ void AccountKeeper::handle_event(const std::string& account, const AccountRefuse
     const auto failure = move_failure_times_.find(session->handle);
     return failure != move_failure_times_.end() && now >= failure->second + kReleaseRequestDelay;
   });
-  if (is_request_due && store_->request_release(account, refusal.owner)) return;
+  if (is_request_due || context_.ended_sessions.needs_account(account)) {
+    if (store_->request_release(account, refusal.owner)) {
+      claimed_accounts_[account] = is_request_due ? "" : refusal.owner;
+      if (is_request_due) return;
+    } else {
+      context_.ended_sessions.stop_waiting(account);
+    }
+  }
   const bool is_owner_available = scheduler_.has_available_target(account, *plan);
   for (const SessionHost* session : sessions) {
     if (!is_owner_available) mark_unmovable(*session);
@@ -367,11 +395,11 @@ bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
   return false;
 }
 
-// A closing session does not wait for a reload, so its handler would lack the account.
+// A node that stops does not wait for a reload, so the handlers of its other sessions would lack the account.
 void AccountKeeper::prepare_final_handler(SessionHost& session) {
   const std::string& account = session.state.account;
   session.account->set_rollback_enabled(
-      retained_accounts_.contains(account) ||
+      context_.ended_sessions.has_sessions(account) ||
       std::ranges::any_of(context_.sessions.find_hosts(account), [&](const SessionHost* other) {
         return other != &session && other->is_activated() && !needs_account(*other);
       }));
@@ -441,7 +469,8 @@ void AccountKeeper::run_due_checks() {
     const ClusterNode* placement = context_.directory.find_gateway(account);
     const bool is_placed = keeps_sessions() && placement != nullptr && placement->name == context_.self.name;
     if (is_placed || has_sessions(account)) continue;
-    const ClusterNode* target = retained_accounts_.contains(account) ? nullptr : find_target(account);
+    const ClusterNode* target =
+        context_.ended_sessions.has_sessions(account) ? nullptr : find_target(account);
     if (target != nullptr) store_->offer_account(account, target->name);
     queue_check(entry, kAccountCheckInterval);
   }

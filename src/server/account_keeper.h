@@ -16,6 +16,7 @@ class HandoffScheduler;
 // - An account follows its first session that freezes for a handoff.
 // - A session without its account waits and claims it. If the owner has sessions too, it follows the account.
 // - If the session cannot follow, the account comes to it, and the other sessions follow.
+// - A session that has ended cannot follow, so the account comes for its last handlers, and then returns.
 // - An account without sessions returns to its placement.
 class AccountKeeper {
  public:
@@ -30,8 +31,14 @@ class AccountKeeper {
   Account* find_account(std::string_view account);
   // For a session that has left the SessionTable. Null unless this node has the account's state.
   AccountHost* find_host(std::string_view account) const;
+  // Whether this node has to claim the account before a handler can use it.
+  bool is_absent(std::string_view account) const {
+    return has_accounts_ && !is_stopped_ && !accounts_.contains(account);
+  }
+  // Whether an ended session may still need its account on this node.
+  bool has_ended_sessions() const;
   std::size_t get_count() const;
-  // Whether this node has an account, and another gateway may take it.
+  // Whether this node has or will need an account, and another gateway may take it.
   bool can_move_accounts() const;
   // Whether one of the account's sessions has recently failed to follow it to another node.
   bool defers_convergence(std::string_view account) const;
@@ -54,14 +61,10 @@ class AccountKeeper {
   void handle_attempt(const SessionHost& session, const std::string& target_name);
   void handle_freeze_failure(const SessionHost& session) { mark_unmovable(session); }
   void handle_freeze(const SessionHost& session);
-  void handle_outcome(const SessionHost& session, HandoffOutcome outcome);
+  void handle_outcome(const SessionHost& session, const HandoffFinished& finished);
   void handle_close(const SessionHost& session);
-  // Between these calls a closed session has yet to run its last handlers, so its account does not leave by
-  // itself.
-  void retain_account(const std::string& account) { retained_accounts_.insert(account); }
-  void stop_retaining_account(const std::string& account) {
-    retained_accounts_.erase(retained_accounts_.find(account));
-  }
+  // A session has started or ceased to need `account`, by its end or by its last handlers.
+  void update_demand(const std::string& account);
 
   // Before a handler of a session that has ended, and after its exception. Both require `session.account`,
   // and reset it if the account is reloaded.
@@ -119,8 +122,8 @@ class AccountKeeper {
   ChangeWatcher change_watcher_{store_};
   Accounts accounts_;
   std::vector<std::string> changed_accounts_;
-  std::set<std::string> claimed_accounts_;
-  std::multiset<std::string> retained_accounts_;
+  // With the owner to which the account returns, if only ended sessions have requested its release.
+  std::map<std::string, std::string> claimed_accounts_;
   std::map<ConnectionHandle, Origin> origins_;                   // From the offer until the activation.
   std::set<std::pair<std::string, ConnectionHandle>> arrivals_;  // From the validation until then.
   std::map<ConnectionHandle, std::string> attempt_targets_;

@@ -11,6 +11,7 @@
 namespace hst::server {
 
 class AccountKeeper;
+class EndedSessions;
 
 // What the components of one Server share. It outlives them.
 struct Context {
@@ -31,6 +32,7 @@ struct Context {
   std::mt19937_64& random_generator;
   ReplicatedLog* replicated_log;  // May be null.
   AccountKeeper& accounts;
+  EndedSessions& ended_sessions;
 };
 
 }  // namespace hst::server

@@ -7,6 +7,7 @@
 
 #include "server/account_keeper.h"
 #include "server/application_command.h"
+#include "server/ended_sessions.h"
 #include "support/exceptions.h"
 #include "support/logging.h"
 #include "support/units.h"
@@ -19,7 +20,9 @@ constexpr std::size_t kMaxLoggedRequestSize = 512;
 constexpr Duration kSaveTimeout = std::chrono::seconds{10};
 // Bounds how long a handoff with a silent party delays an undrain.
 constexpr Duration kUndrainTimeout = std::chrono::seconds{3};
-constexpr Duration kUndrainPollInterval = std::chrono::milliseconds{20};
+// Bounds how long a log without a quorum delays a disconnect.
+constexpr Duration kDisconnectTimeout = std::chrono::seconds{5};
+constexpr Duration kPollInterval = std::chrono::milliseconds{20};
 
 std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, TimePoint now,
                                                std::size_t limit) {
@@ -132,7 +135,7 @@ void ControlService::report_drain_progress() {
 
 void ControlService::update_copy_monitor() {
   if (!context_.sessions.is_empty()) return copy_monitor_.reset();
-  if (copy_monitor_ || context_.is_log_drained()) return;
+  if (copy_monitor_ || (context_.is_log_drained() && !context_.accounts.has_ended_sessions())) return;
   copy_monitor_.emplace(*context_.replicated_log);
   report_drain_progress();
 }
@@ -161,8 +164,8 @@ void ControlService::close_connections(const Reason& reason) {
 
 NodeState ControlService::get_node_state() const {
   if (!drainer_.is_draining()) return NodeState::kServing;
-  const bool can_exit = context_.sessions.is_empty() && context_.endpoint.is_quiescent(channels_.size()) &&
-                        context_.is_log_drained();
+  const bool can_exit = context_.sessions.is_empty() && !context_.accounts.has_ended_sessions() &&
+                        context_.endpoint.is_quiescent(channels_.size()) && context_.is_log_drained();
   return can_exit ? NodeState::kDrained : NodeState::kDraining;
 }
 
@@ -272,6 +275,10 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   }
   if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
   if (copy_monitor_) {
+    // resume_timeout bounds this wait, during which the session's account stays.
+    if (context_.accounts.has_ended_sessions() && context_.ended_sessions.awaits_resume() &&
+        context_.can_commit())
+      return std::nullopt;
     if (!copy_monitor_->poll_stall(context_.get_time(), drainer_.get_policy().timeout)) return std::nullopt;
     return RequestFailed{
         "all connections have left, but the copying of the node's logs made no progress within the timeout"};
@@ -284,8 +291,23 @@ ControlReply::Body ControlService::poll_undrain(const Requester& requester, Time
   const TimePoint now = context_.get_time();
   if (!scheduler_.has_request_scheduled_by(undrain_time) || now - undrain_time >= kUndrainTimeout)
     return Acknowledged{};
-  context_.timers.add_timer(now + kUndrainPollInterval,
+  context_.timers.add_timer(now + kPollInterval,
                             [=, this] { send_reply(requester, poll_undrain(requester, undrain_time)); });
+  return MoveProgress{};
+}
+
+ControlReply::Body ControlService::poll_disconnect(const Requester& requester, const std::string& account,
+                                                   const Disconnected& result, TimePoint request_time) {
+  if (context_.replicated_log == nullptr || !context_.replicated_log->is_ending_sessions(account))
+    return result;
+  const TimePoint now = context_.get_time();
+  if (now - request_time >= kDisconnectTimeout) {
+    return RequestFailed{"the end of a session that can resume was not committed within " +
+                         format_duration(kDisconnectTimeout)};
+  }
+  context_.timers.add_timer(now + kPollInterval, [=, this] {
+    send_reply(requester, poll_disconnect(requester, account, result, request_time));
+  });
   return MoveProgress{};
 }
 
@@ -330,8 +352,10 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Locate
   return location;
 }
 
-ControlReply::Body ControlService::handle_request(const Requester&, const DisconnectRequest& request) {
-  return Disconnected{disconnector_.disconnect_account(request.account)};
+ControlReply::Body ControlService::handle_request(const Requester& requester,
+                                                  const DisconnectRequest& request) {
+  const Disconnected result{disconnector_.disconnect_account(request.account)};
+  return poll_disconnect(requester, request.account, result, context_.get_time());
 }
 
 ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest& request) {

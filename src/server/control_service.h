@@ -66,8 +66,10 @@ class ControlService {
                                      const MovePolicy& policy, MoveCause cause);
   // Empty while the drain is in progress. A MoveProgress has only the unmoved connections.
   std::optional<ControlReply::Body> poll_drain_result();
-  // Unless this is the last reply, it also schedules the next.
+  // Unless theirs is the last reply, both also schedule the next.
   ControlReply::Body poll_undrain(const Requester& requester, TimePoint undrain_time);
+  ControlReply::Body poll_disconnect(const Requester& requester, const std::string& account,
+                                     const Disconnected& result, TimePoint request_time);
 
   // Each returns the first reply.
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);

@@ -26,6 +26,8 @@ class Disconnector {
         host.disconnected_accounts = std::make_unique<std::vector<std::string>>();
       host.disconnected_accounts->emplace_back(account);
     }
+    if (ReplicatedLog* log = context_.replicated_log)
+      connection_count += log->end_interrupted_sessions(account);
     return connection_count;
   }
 

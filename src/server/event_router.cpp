@@ -1,6 +1,7 @@
 #include "server/event_router.h"
 
 #include "server/account_keeper.h"
+#include "server/ended_sessions.h"
 #include "server/session_log.h"
 #include "support/errors.h"
 #include "support/exceptions.h"
@@ -144,7 +145,10 @@ void EventRouter::serve_host(SessionHost& host) const {
 }
 
 void EventRouter::handle_activation(SessionHost& host) const {
-  timed_out_sessions.handle_activation(host.connection_id);
+  context.ended_sessions.handle_activation(host);
+  const ConnectionInfo info = context.endpoint.get_info(host.handle).value_or(ConnectionInfo{});
+  host.flags.is_resumable = info.is_resumable;
+  host.written_offset = info.written_offset;
   if (host.activation_cause == ActivationCause::kResume) ++context.metrics.resume_count;
   if (host.state.account.empty()) return admission.wait_for_logon(host, {});
   if (host.session && host.state.logon &&
@@ -192,22 +196,23 @@ void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finis
     if (was_frozen) host.phase = SessionPhase::kActive;
     runner.serve_session(host);
   }
-  context.accounts.handle_outcome(host, finished.outcome);
+  context.accounts.handle_outcome(host, finished);
 }
 
 void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   log_connection_end(host, closed);
   ++context.metrics.closes_by_cause[to_string(closed.cause)];
   host.phase = SessionPhase::kClosing;
-  const bool may_resume = closed.cause == CloseCause::kTimedOut && host.changes != nullptr;
-  if (!may_resume) runner.end_session(host, /*was_frozen=*/false, {closed.cause});
+  const SessionEnd end{.cause = closed.cause, .unsaved_size = host.get_unsaved_size(closed.saved_offset)};
+  const bool is_deferred = EndedSessions::accepts_session(host, closed.cause);
+  if (!is_deferred) runner.end_session(host, /*was_frozen=*/false, end);
   admission.handle_close(host);
   const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
   context.accounts.handle_close(host);
   std::unique_ptr<SessionHost> removed_host = context.sessions.remove_host(host);
-  if (may_resume) timed_out_sessions.add_session(std::move(removed_host));
+  if (is_deferred) context.ended_sessions.add_session(std::move(removed_host), end);
 }
 
 }  // namespace hst::server

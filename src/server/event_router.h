@@ -4,7 +4,6 @@
 #include "server/control_service.h"
 #include "server/placement_reconciler.h"
 #include "server/session_runner.h"
-#include "server/timed_out_sessions.h"
 
 namespace hst::server {
 
@@ -23,7 +22,6 @@ struct EventRouter {
   PlacementReconciler& reconciler;
   ControlService& control;
   const Disconnector& disconnector;
-  TimedOutSessions& timed_out_sessions;
 
  private:
   SessionHost& add_host(ConnectionHandle handle, SessionPhase phase) const;

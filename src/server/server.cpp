@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "server/account_keeper.h"
+#include "server/ended_sessions.h"
 #include "server/event_router.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
@@ -88,10 +89,12 @@ class Server::Implementation {
   server::ServerMetrics metrics;
   server::SessionTable sessions;
   server::AttemptHistory attempts;
-  const server::Context context{
-      self,     config.settings, config.endpoint, directory,        application,           endpoint, timers,
-      sessions, metrics,         attempts,        random_generator, config.replicated_log, accounts};
+  const server::Context context{self,        config.settings, config.endpoint,  directory,
+                                application, endpoint,        timers,           sessions,
+                                metrics,     attempts,        random_generator, config.replicated_log,
+                                accounts,    ended_sessions};
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
+  server::EndedSessions ended_sessions{context, runner};
   server::TargetSelector targets{context};
   server::HandoffScheduler scheduler{context, targets};
   server::MoveOperations operations{context, scheduler};
@@ -101,10 +104,9 @@ class Server::Implementation {
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
-  server::TimedOutSessions timed_out_sessions{context, runner};
-  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner, timed_out_sessions};
-  const server::EventRouter router{context, runner,     targets, scheduler,    admission,
-                                   drainer, reconciler, control, disconnector, timed_out_sessions};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
+  const server::EventRouter router{context, runner,     targets, scheduler,   admission,
+                                   drainer, reconciler, control, disconnector};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {

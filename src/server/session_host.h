@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -47,11 +48,16 @@ class SessionHost {
     bool has_unrecorded_changes = false;
     bool needs_checkpoint = false;  // A change cannot describe what happened.
     bool awaits_account = false;    // No handler runs until this node owns the account.
+    bool is_resumable = false;
   };
 
   bool is_owned() const { return phase == SessionPhase::kActive || phase == SessionPhase::kFrozen; }
   // From Session::handle_activation() to Session::handle_deactivation().
   bool is_activated() const { return runner != nullptr; }
+  std::uint64_t get_unsaved_size(StreamOffset saved_offset) const {
+    return written_offset.get_value() - std::min(saved_offset, written_offset).get_value() +
+           state.output.get_size();
+  }
   void attach_session(SessionRunner& session_runner) {
     runner = &session_runner;
     session->host_ = this;
@@ -67,6 +73,7 @@ class SessionHost {
   // are discarded if the session leaves, or if the running handler throws.
   std::uint32_t complete_output_size = 0;
   std::uint32_t incomplete_input_size = 0;  // handle_input() has seen these unread bytes, and needs more.
+  StreamOffset written_offset;              // Where `state.output` begins in the stream.
   AccountKey account_key;
   absl::InlinedVector<MoveOperation*, 2> scheduled_operations;  // Those that have yet to request its move.
   TimePoint activation_time;

@@ -101,6 +101,11 @@ void SessionRunner::end_session(SessionHost& host, bool was_frozen, const Sessio
   host.runner = nullptr;
 }
 
+void SessionRunner::activate_ended_session(SessionHost& host) {
+  host.attach_session(*this);
+  call_final_handler(host, [&] { host.session->handle_activation(host.activation_cause); });
+}
+
 // As in a turn, an exception discards the handler's changes to the account, and only those.
 void SessionRunner::call_final_handler(SessionHost& host, const std::function<void()>& handler) try {
   if (!host.is_activated()) return;
@@ -224,8 +229,7 @@ void SessionRunner::discard_turn(SessionHost& host, std::size_t output_size) {
 
 void SessionRunner::activate_session(SessionHost& host) {
   host.attach_session(*this);
-  if (context_.endpoint.get_info(host.handle).value_or(ConnectionInfo{}).is_resumable)
-    host.changes = std::make_unique<ChangeEncoder>();
+  if (host.flags.is_resumable) host.changes = std::make_unique<ChangeEncoder>();
   // The state that arrived may be a logon, or have another state_version than this node's changes.
   host.flags.needs_checkpoint = true;
   mark_changed(host);
@@ -255,6 +259,7 @@ void SessionRunner::flush_output(SessionHost& host) {
   const std::size_t size = context_.endpoint.write(host.handle, output.get_bytes()).size;
   if (size == 0) return;
   output.remove_prefix(size);
+  host.written_offset = host.written_offset + size;
   host.flags.has_unrecorded_changes = true;
   if (host.changes) host.changes->add_output_removal(size);
 }

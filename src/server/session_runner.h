@@ -30,6 +30,8 @@ class SessionRunner {
   std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
   void end_session(SessionHost& host, bool was_frozen, const SessionEnd& end);
+  // For a restored session whose connection has ended before its first turn on this node.
+  void activate_ended_session(SessionHost& host);
   // Stops the input, and closes the connection once the session no longer waits for handle_writable().
   // Requires that it has no close_reason.
   void request_disconnect(SessionHost& host, const Reason& reason) {

@@ -1,6 +1,7 @@
 #include "server/shutdown.h"
 
 #include "server/account_keeper.h"
+#include "server/ended_sessions.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -18,6 +19,7 @@ void Shutdown::start_drain() {
   log_info("shutdown started", {{"connections", is_immediate_ ? "close" : "move"}});
   drainer_.start_shutdown(/*moves_connections=*/!is_immediate_);
   enter_phase(Phase::kDraining, MovePolicy{}.timeout);
+  context_.ended_sessions.set_stop_time(phase_deadline_);
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
 }
 
@@ -79,14 +81,14 @@ void Shutdown::end_closed_sessions() {
         host, /*was_frozen=*/false,
         {host.changes && !context_.can_commit() ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally});
   }
-  timed_out_sessions_.end_sessions();
+  context_.ended_sessions.end_sessions();
   context_.accounts.run_due_work();
 }
 
 // The remaining sessions were frozen or had failed when the connections were closed, or have resumed here
 // since.
 void Shutdown::stop_application() {
-  timed_out_sessions_.end_sessions();
+  context_.ended_sessions.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     const CloseCause cause =
@@ -99,7 +101,7 @@ void Shutdown::stop_application() {
 
 void Shutdown::abandon_sessions() {
   context_.accounts.destroy_accounts();
-  timed_out_sessions_.end_sessions();
+  context_.ended_sessions.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     runner_.end_session(host, was_frozen, {CloseCause::kFenced});

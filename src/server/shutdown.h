@@ -2,7 +2,6 @@
 
 #include "server/control_service.h"
 #include "server/session_runner.h"
-#include "server/timed_out_sessions.h"
 
 namespace hst::server {
 
@@ -10,15 +9,13 @@ namespace hst::server {
 class Shutdown {
  public:
   Shutdown(const Context& context, const TargetSelector& targets, HandoffScheduler& scheduler,
-           Drainer& drainer, ControlService& control, SessionRunner& runner,
-           TimedOutSessions& timed_out_sessions)
+           Drainer& drainer, ControlService& control, SessionRunner& runner)
       : context_(context),
         targets_(targets),
         scheduler_(scheduler),
         drainer_(drainer),
         control_(control),
-        runner_(runner),
-        timed_out_sessions_(timed_out_sessions) {}
+        runner_(runner) {}
 
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
@@ -46,7 +43,6 @@ class Shutdown {
   Drainer& drainer_;
   ControlService& control_;
   SessionRunner& runner_;
-  TimedOutSessions& timed_out_sessions_;
   Phase phase_ = Phase::kRunning;
   bool has_ended_sessions_ = false;
   bool is_immediate_ = false;

@@ -48,7 +48,7 @@ TEST_F(FillOutboxTest, NextOwnerResendsOnlyTheUnacknowledgedFills) {
 
 TEST_F(FillOutboxTest, RunningSessionKeepsItsFillsThroughAStall) {
   send_fill("fill 1 1 1 1\n");
-  now_ += std::chrono::minutes{1};
+  now_ += std::chrono::minutes{2};
   run_checks({kSecondConnection, kFirstConnection});
   EXPECT_EQ(outbox_.get_unsent_fills(), "");
   report_offsets(13, 13);
@@ -61,6 +61,17 @@ TEST_F(FillOutboxTest, PausedTerminalDelaysNoLogoffAndKeepsItsFillsThroughAMove)
   EXPECT_FALSE(outbox_.has_fills_for(kSecondConnection));
   run_checks({kSecondConnection}, 300);
   EXPECT_EQ(outbox_.get_unsent_fills(), "");
+}
+
+TEST_F(FillOutboxTest, EndOfAConnectionResendsOnlyTheFillsInItsUnsavedBytes) {
+  for (const auto& [unsaved_size, expected_fills] : std::map<std::uint64_t, std::string>{
+           {0, ""}, {13, "fill 2 1 1 2 resent\n"}, {14, "fill 1 1 1 1 resent\nfill 2 1 1 2 resent\n"}}) {
+    outbox_ = {};
+    send_fill("fill 1 1 1 1\n");
+    send_fill("fill 2 1 1 2\n");
+    outbox_.requeue_fills(kFirstConnection, unsaved_size);
+    EXPECT_EQ(outbox_.get_unsent_fills(), expected_fills);
+  }
 }
 
 TEST_F(FillOutboxTest, ReadsStateVersionTwo) {

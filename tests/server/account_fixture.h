@@ -14,12 +14,19 @@ struct CreditAccount final : Account {
 
 class CreditSession final : public Session {
  public:
+  explicit CreditSession(ApplicationProbe& probe) : probe_(probe) {}
+
   Bytes save_state() const override { return Bytes(state_size); }
 
-  void handle_deactivation(const SessionEnd&) override {
+  void handle_deactivation(const SessionEnd& end) override {
+    probe_.ends.push_back(end);
+    if (probe_.charged_end_cause == end.cause && has_account_state())
+      get_account_state<CreditAccount>().spent += 1000;
     if (deactivation_callback && has_account_state())
       deactivation_callback(get_account_state<CreditAccount>());
   }
+
+  void handle_timer(std::uint64_t) override { write("timer\n"); }
 
   std::size_t handle_input(ByteView input) override {
     const std::size_t size = to_text(input).find('\n');
@@ -40,6 +47,9 @@ class CreditSession final : public Session {
 
   std::size_t state_size = 0;  // restore_session() accepts only 0.
   std::function<void(CreditAccount&)> deactivation_callback;
+
+ private:
+  ApplicationProbe& probe_;
 };
 
 class CreditApplication final : public Application {
@@ -47,10 +57,10 @@ class CreditApplication final : public Application {
   explicit CreditApplication(ApplicationProbe& probe) : probe_(probe) {}
 
   ApplicationProtocol get_protocol() const override { return {.name = "credit", .has_accounts = true}; }
-  std::unique_ptr<Session> create_session(const Logon&) override { return std::make_unique<CreditSession>(); }
+  std::unique_ptr<Session> create_session(const Logon&) override { return restore_session({}); }
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override {
     if (!saved.state.empty()) throw std::runtime_error("undecodable");
-    return std::make_unique<CreditSession>();
+    return std::make_unique<CreditSession>(probe_);
   }
   std::unique_ptr<Account> create_account(const std::string&) override {
     return std::make_unique<CreditAccount>();

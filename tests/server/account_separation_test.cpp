@@ -47,6 +47,26 @@ TEST_F(AccountSeparationTest, TerminalThatIsPausedInsideAnOrderDoesNotUndoAMove)
   expect_output(paused, "1\n");
 }
 
+TEST_F(AccountSeparationTest, TimerOfATerminalThatCannotReachTheOwnerGetsTheAccount) {
+  TestTerminal& receiving = log_on(account_);
+  receiving.unreachable_address = get_gateway(1).member.public_address;
+  get_source_session().set_timer(0, 1s);
+  log_on(account_);
+  EXPECT_EQ(run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 500ms}).moved_count, 1);
+  run_for(15s);
+  EXPECT_EQ(receiving.output, "timer\n");
+}
+
+TEST_F(AccountSeparationTest, TimerOfAPausedTerminalDoesNotUndoAMove) {
+  log_on(account_).is_cut_off = true;
+  get_source_session().set_timer(0, 1s);
+  log_on(account_);
+  EXPECT_EQ(run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 500ms}).moved_count, 1);
+  run_for(15s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-1"));
+  EXPECT_THAT(get_gateway(1).probe.ends, testing::IsEmpty());
+}
+
 TEST_F(AccountSeparationTest, SessionsReachTheirPlacementOnceAllCanMove) {
   TestTerminal& unmovable = log_on(account_);
   get_source_session().state_size = 1;

@@ -16,6 +16,7 @@ struct ApplicationProbe {
   Duration handler_time{};     // Each "work" command adds 1 ms.
   std::vector<ActivationCause> activations;
   std::vector<SessionEnd> ends;
+  std::optional<CloseCause> charged_end_cause;  // A CreditSession that ends with it spends 1000 units.
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
   std::vector<std::optional<HandoffOutcome>> move_outcomes;
 };

@@ -204,9 +204,14 @@ void ServerFixture::run_step(TimePoint limit) {
              datagram.destination != node.only_reachable_address;
     });
   }
-  for (TestTerminal& terminal : terminals_)
+  for (TestTerminal& terminal : terminals_) {
     drive_endpoint(*terminal.endpoint, terminal.address, terminal.is_cut_off,
                    [&] { terminal.handle_events(); });
+    if (!terminal.unreachable_address) continue;
+    std::erase_if(sent_datagrams_, [&](const Datagram& datagram) {
+      return datagram.source == terminal.address && datagram.destination == terminal.unreachable_address;
+    });
+  }
 }
 
 void ServerFixture::drive_endpoint(Endpoint& endpoint, const SocketAddress& address, bool is_cut_off,
