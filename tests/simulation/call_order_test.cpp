@@ -120,7 +120,7 @@ TEST(CallOrderTest, FinishEndsTheStreamOfAFrozenConnection) {
   }
 }
 
-TEST(CallOrderTest, FinishThatAFaultLosesDoesNotReturnOk) {
+TEST(CallOrderTest, FinishThatOnlyACrashLosesDoesNotReturnOk) {
   for (const bool is_crash : {false, true}) {
     SCOPED_TRACE(is_crash ? "the source crashes" : "the peer link fails");
     ScriptedTestbed testbed;
@@ -131,7 +131,8 @@ TEST(CallOrderTest, FinishThatAFaultLosesDoesNotReturnOk) {
     testbed.wait_for_event<HandoffActivated>(testbed.target);
     testbed.run_for(90s);
     EXPECT_EQ(peek_text(testbed.client, handles.client), "reply");
-    EXPECT_EQ(status == Status::kOk, testbed.client.get_endpoint().is_peer_finished(handles.client));
+    EXPECT_EQ(status, Status::kFrozen);
+    EXPECT_EQ(testbed.client.get_endpoint().is_peer_finished(handles.client), !is_crash);
   }
 }
 
