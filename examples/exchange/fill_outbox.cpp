@@ -9,7 +9,7 @@ namespace {
 
 // By default, a session that is away from its account for this long has timed out and cannot resume.
 constexpr hst::Duration kRequeueTimeout = std::chrono::seconds{90};
-// A longer interval between two checks means that no session could run.
+// A longer interval between two checks means that the sessions on this node could not run.
 constexpr hst::Duration kMaxCheckInterval = std::chrono::milliseconds{500};
 constexpr std::string_view kResentSuffix = " resent";
 
@@ -76,9 +76,10 @@ void FillOutbox::requeue_fills(hst::ConnectionId connection, std::optional<std::
 }
 
 void FillOutbox::requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now) {
-  const hst::Duration interval = std::min(now - std::exchange(check_time_, now), kMaxCheckInterval);
+  const hst::Duration elapsed = now - std::exchange(check_time_, now);
   for (auto entry = deliveries_.begin(); entry != deliveries_.end();) {
     auto& [connection, delivery] = *entry++;
+    const hst::Duration interval = delivery.has_session ? std::min(elapsed, kMaxCheckInterval) : elapsed;
     delivery.absence_duration = connection == caller ? hst::Duration{} : delivery.absence_duration + interval;
     delivery.has_session =
         connection == caller || (delivery.has_session && delivery.absence_duration <= 2 * kMaxCheckInterval);

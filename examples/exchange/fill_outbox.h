@@ -28,6 +28,8 @@ class FillOutbox {
   void remove_acknowledged_fills(const hst::ConnectionInfo& info);
   // The connection has ended for good. `unsaved_size` is that of its hst::SessionEnd.
   void requeue_fills(hst::ConnectionId connection, std::optional<std::uint64_t> unsaved_size = std::nullopt);
+  // The restored fills count as abandoned from `now` on, until their sessions run on this node.
+  void start_checks(hst::TimePoint now) { check_time_ = now; }
   // Call it periodically, for each session. The fills of a connection without such calls become unsent.
   void requeue_abandoned_fills(hst::ConnectionId caller, hst::TimePoint now);
 

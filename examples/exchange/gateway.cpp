@@ -21,7 +21,10 @@ struct Portfolio final : hst::Account {
     outbox.write_state(writer);
     return state;
   }
-  void handle_activation() override { poll_fills(); }
+  void handle_activation() override {
+    outbox.start_checks(hst::read_clock());
+    poll_fills();
+  }
   void poll_fills() {
     poller.set_request(get_name(), fill_count,
                        used_credit > 0 && outbox.get_unsent_fills().size() < kMaxUnsentSize);

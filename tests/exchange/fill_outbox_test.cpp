@@ -46,6 +46,18 @@ TEST_F(FillOutboxTest, NextOwnerResendsOnlyTheUnacknowledgedFills) {
   EXPECT_EQ(outbox_.get_unsent_fills(), "fill 2 1 1 2 resent\n");
 }
 
+TEST_F(FillOutboxTest, TimeWithoutASessionCountsForALostFill) {
+  const hst::Bytes state = hst::encode_state(std::string{}, kFirstConnection, std::string{"fill 1 1 1 1\n"});
+  hst::StateReader reader(state);
+  outbox_.read_state(reader);
+  now_ += std::chrono::seconds{80};
+  run_checks({kSecondConnection}, 1);
+  EXPECT_EQ(outbox_.get_unsent_fills(), "");
+  now_ += std::chrono::seconds{10};
+  run_checks({kSecondConnection}, 1);
+  EXPECT_EQ(outbox_.get_unsent_fills(), "fill 1 1 1 1 resent\n");
+}
+
 TEST_F(FillOutboxTest, RunningSessionKeepsItsFillsThroughAStall) {
   send_fill("fill 1 1 1 1\n");
   now_ += std::chrono::minutes{2};
