@@ -157,5 +157,7 @@ We tried two settings through `GLIBC_TUNABLES`, with an echo of 100 MiB through 
 | A fixed trim threshold of 128 KiB, and an mmap threshold of 4 MiB | 3.5, 4.0, 3.8 | About 2.5 MiB stay. Page faults more than double |
 | One arena | 3.2, 3.0, 2.8 | The event loop shares its allocator's lock with the handshake, compaction and read workers. We could not measure that delay on this machine |
 
-Neither is adopted. The memory that they save is bounded, and neither would keep a node within the soak's limit, because the live heap itself varies by several MiB with the faults of the last five minutes.
+With one arena, a whole soak of `echo` met the memory limit: the nodes went from 24.6 to 23.8 and from 20.2 to 19.4 MiB. That is one run, and their live heaps varied between 10 and 20 MiB with the faults of the last five minutes, so another can fail.
+
+Neither setting is adopted, because the memory that they save is bounded. One arena is the candidate, once its effect on the delay of orders and on a burst of logons is measured on an idle machine.
 `test_idle_workers_return_their_freed_memory` is the expected failure.
