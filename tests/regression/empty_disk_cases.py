@@ -116,14 +116,3 @@ def test_terminals_leave_an_admission_node_that_waits_for_the_list(cluster: Clus
     require_value(wait_until(lambda: "clients wait" in node.errors), "admission-1 does not wait")
     clients = [cluster.start_client(f"account-{index}") for index in range(8)]
     assert all(client.exchange_bytes(b"order", 30) for client in clients)
-
-
-@register_case
-def test_unrelated_file_does_not_hide_an_empty_disk(cluster: Cluster) -> None:
-    cluster.create_files(gateway_count=2)
-    directory = cluster.get_log_directory("gateway-0")
-    directory.mkdir(parents=True)
-    (directory / ".keep").touch()
-    cluster.start_node("gateway-0")
-    require_value(wait_until(lambda: cluster.fetch_page("gateway-0", "/metrics")), "gateway-0 did not start")
-    assert (directory / "revocations-unknown").exists()

@@ -25,15 +25,24 @@ def test_node_starts_after_a_crash_during_the_write_of_its_owner_file(cluster: C
     assert cluster.is_ready("gateway-0"), node.errors
 
 
-@register_case
-def test_crash_during_the_first_write_leaves_the_revocations_unknown(cluster: Cluster) -> None:
+def verify_revocations_are_unknown_with_file(cluster: Cluster, file_name: str) -> None:
     cluster.create_files(2)
     directory = cluster.get_log_directory("gateway-0")
     directory.mkdir(parents=True)
-    (directory / "revocations-unknown.a1B2c3").touch()
+    (directory / file_name).touch()
     cluster.start_node("gateway-0")
     require_value(wait_until(lambda: cluster.fetch_page("gateway-0", "/metrics")), "gateway-0 did not start")
     assert (directory / "revocations-unknown").exists()
+
+
+@register_case
+def test_crash_during_the_first_write_leaves_the_revocations_unknown(cluster: Cluster) -> None:
+    verify_revocations_are_unknown_with_file(cluster, "revocations-unknown.a1B2c3")
+
+
+@register_case
+def test_unrelated_file_does_not_hide_an_empty_disk(cluster: Cluster) -> None:
+    verify_revocations_are_unknown_with_file(cluster, ".keep")
 
 
 @register_case
