@@ -119,12 +119,15 @@ TEST_F(LogTest, DrainThatKeepsLogsCopiesNoHistoryUntilAnOrdinaryDrain) {
   ASSERT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
   EXPECT_EQ(get_status("gateway-0").connection_count, 0);
   EXPECT_EQ(get_status("gateway-0").replication.membership_count, 0);
-  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
-  start_node("gateway-0");
-  run_loop_until([&] {
+  const auto is_fully_replicated = [&] {
     const std::string status = run_command({"ctl", "--json", "status"}).output;
     return nlohmann::json::parse(status)["under_replicated_count"] == 0;
-  });
+  };
+  // Repair rightly copies a range that a silent holder has never reported.
+  run_loop_until(is_fully_replicated);
+  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  start_node("gateway-0");
+  run_loop_until(is_fully_replicated);
   EXPECT_EQ(count_other_copies(), 2);
 
   ASSERT_EQ(run_command({"ctl", "drain", "gateway-0"}).exit_status, 0);
