@@ -21,4 +21,4 @@ The first row does not compare like with like: a postponed move [counts from its
 The nodes use 5 to 8% more CPU time in the drain and about 4% more in the failover. We did not find out which fixes that comes from.
 
 `lossy_drain` still misses its limits on 8 cores, in all three runs. Two runs of the release were invalid because the load generator lagged.
-The machine is saturated throughout, and we found no stall. We did not look for the change that made it slower than e07677a.
+The machine is saturated throughout, and we found no stall. [The redundant copies on peer links](lossy-drain-copies.md) are the likely reason why it is slower than e07677a.
