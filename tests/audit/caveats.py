@@ -271,6 +271,9 @@ async def log_on_without_quorum(group: LaggingGroup) -> None:
         group.cluster.report_incident(f"the logon failed with status {client.returncode}: {stderr!r}")
 
 
+ONE_UNREACHABLE_NODE_PATTERN = (
+    r'the feed is incomplete" detail="records may exist only on the unreachable nodes [\w-]+"'
+)
 CASES = {
     **{
         f"{'power_loss' if is_power_loss else 'restart'}_{role}_{variant}": Case(
@@ -337,7 +340,7 @@ CASES = {
             apply_faults,
             node_count=6,
             # The owner could have started another log with one of the erased disks.
-            blocker_pattern=r"only on the unreachable nodes [\w-]+\"" if name == "drained_voters" else None,
+            blocker_pattern=ONE_UNREACHABLE_NODE_PATTERN if name == "drained_voters" else None,
         )
         for name, apply_faults in silent_owner_cases.FAULTS.items()
     },

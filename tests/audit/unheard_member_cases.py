@@ -13,6 +13,9 @@ async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> No
     group.holder, group.laggard = sorted((group.holder, group.laggard))  # The admission node must run.
     await asyncio.gather(*map(stop_process, group.clients.values()))
     await group.kill_nodes(dict.fromkeys(group.cluster.nodes, "empty"))
+    # Nodes that have run before wait for the laggard's revocations. Without the markers, the cluster is new.
+    for path in group.cluster.directory.glob("credentials/nodes/*.started"):
+        path.unlink()
     await group.start_nodes(group.owner, group.holder)
     group.written_size = 0
     await group.start_clients()

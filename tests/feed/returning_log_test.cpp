@@ -41,6 +41,9 @@ TEST_P(ReturningLogTest, OrderHoldsAfterTheExpiryOfTheOvertakingRecords) {
     run_for(200ms);
   }
   set_paused(false);
+  restart_consumer();
+  run_for(2s);
+  EXPECT_EQ(received["alice"], "c");
   restart_consumer({.skip_missing_records = true});
   run_for(2s);
   EXPECT_EQ(received["alice"], "c");

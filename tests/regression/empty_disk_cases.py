@@ -61,6 +61,19 @@ def verify_wait_for_last_node(cluster: Cluster, names: list[str]) -> None:
 
 @register_case
 def test_isolated_majority_with_empty_disks_rejects_revoked_account(cluster: Cluster) -> None:
+    cluster.start_cluster()
+    cluster.check_command("hst", "ctl", "--cluster", copy_operator_files(cluster, "other"), "revoke", "alice")
+    cluster.stop_nodes(cluster.names)
+    erased_names = cluster.names[:-1]
+    for name in erased_names:
+        cluster.erase_disk(name)
+        cluster.start_node(name)
+    wait_until(lambda: all(map(cluster.is_ready, erased_names)), 10, 0.3)
+    assert not cluster.start_client("alice").exchange_bytes(b"order", 10), "a revoked account has an echo"
+
+
+@register_case
+def test_isolated_majority_with_empty_disks_waits_for_the_last_node(cluster: Cluster) -> None:
     cluster.create_files(gateway_count=2)
     verify_wait_for_last_node(cluster, start_empty_majority(cluster, has_start_markers=True))
 
