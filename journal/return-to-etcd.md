@@ -4,6 +4,6 @@
 
 **Cause.** Nothing removed `etcd-members.toml` and `etcd-directory.toml` while the cluster used the directory file.
 
-**Fix.** A node that starts without etcd deletes them. Its revocations are in `directory-view.toml`.
+**Fix.** A node that starts without etcd deletes them, once [their revocations](upgrade-that-leaves-etcd.md) are in `directory-view.toml`.
 
 **Test.** `test_return_to_etcd_ignores_the_copy_of_an_earlier_etcd`.

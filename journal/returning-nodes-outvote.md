@@ -10,6 +10,6 @@ Another node's `unrevoke` never overrules a majority, or a revoked operator coul
 
 **Cost.** An operator who reaches two nodes that have missed its revocation can add entries everywhere.
 
-**Limit.** The returning nodes keep their own old entries until `unrevoke` is repeated, and one remaining node is not enough. A returning majority can serve before the other replies of its first poll arrive.
+**Limit.** The returning nodes keep their own old entries unless [most nodes have the `unrevoke`](missed-unrevoke.md), and one remaining node is not enough. A returning majority can serve before the other replies of its first poll arrive.
 
-**Test.** `test_returning_majority_copies_a_revocation_from_its_absence` and `RevocationVotesTest.TimestampsOverruleAMajorityThatWasAbsent`.
+**Test.** `test_returning_majority_copies_a_revocation_from_its_absence` and `RevocationVotesTest.MergeTable`.

@@ -57,6 +57,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
     restore_local_changes(state.value_or(DirectoryState{}));
     if (node != nullptr) {
+      import_etcd_revocations();
       check_saved_revocations();
       discard_etcd_cache();
     }
@@ -143,14 +144,22 @@ void DirectoryWatcher::confirm_revocations(bool is_complete) {
   });
 }
 
-void DirectoryWatcher::add_copied_revocations(const std::map<std::string, std::int64_t>& entries) {
-  DirectoryChange change;
-  for (const auto& [entry, timestamp] : entries) {
-    change.revocations[entry] = true;
-    if (!directory_file_.empty())
-      local_changes_.add_change({.revocations = {{entry, true}}, .timestamp = timestamp});
+bool DirectoryWatcher::may_copy_unrevoke(const std::string& entry) const {
+  if (directory_file_.empty()) return false;
+  return !directory_.get_state().revocations.contains(entry) ||
+         (has_revocation_list_ && !stored_state_.revocations.contains(entry));
+}
+
+void DirectoryWatcher::add_copied_commands(const std::map<std::string, RevocationCommand>& commands) {
+  DirectoryChange etcd_change;
+  for (const auto& [entry, command] : commands) {
+    if (directory_file_.empty()) {
+      etcd_change.revocations[entry] = command.is_revoked;
+    } else {
+      local_changes_.add_copied_command(entry, command);
+    }
   }
-  apply_change(change);
+  apply_change(etcd_change);
 }
 
 void DirectoryWatcher::add_lifted_entries(const std::map<std::string, RevisionRange>& entries) {
@@ -204,7 +213,17 @@ void DirectoryWatcher::check_expired_changes() {
   });
 }
 
-// It would be out of date at a return to etcd. The view file has the revocations.
+// With etcd, earlier releases saved the revocations only in the copy of etcd.
+void DirectoryWatcher::import_etcd_revocations() try {
+  if (!is_etcd_cache_newer(view_file_)) return;
+  for (const std::string& entry : load_cached_directory(view_file_.parent_path()).revocations)
+    local_changes_.add_copied_command(entry, {.is_revoked = true});
+} catch (const std::exception& error) {
+  has_damaged_file_ = true;
+  log_warning("ignoring the saved copy of the directory", {{"error", error.what()}});
+}
+
+// It would be out of date at a return to etcd. The view file gets the revocations first.
 void DirectoryWatcher::discard_etcd_cache() {
   if (!has_etcd_cache(view_file_.parent_path())) return;
   try_save([this] {

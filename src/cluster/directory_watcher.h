@@ -46,8 +46,9 @@ class DirectoryWatcher {
   // Makes the current revocations count as saved at the next start.
   void confirm_revocations(bool is_complete);
   const LocalChanges& get_local_changes() const { return local_changes_; }
-  // The values are for DirectoryChange::timestamp.
-  void add_copied_revocations(const std::map<std::string, std::int64_t>& entries);
+  // False with etcd, and while the directory file may be what revokes `entry`, since it has no timestamps.
+  bool may_copy_unrevoke(const std::string& entry) const;
+  void add_copied_commands(const std::map<std::string, RevocationCommand>& commands);
   // Both are as in LocalChanges, and only for a directory file.
   void add_lifted_entries(const std::map<std::string, RevisionRange>& entries);
   void add_newer_overrides(const RevocationList& list);
@@ -68,6 +69,7 @@ class DirectoryWatcher {
   void save_local_changes();
   void restore_local_changes(const DirectoryState& stored);
   void check_saved_revocations();
+  void import_etcd_revocations();
   void discard_etcd_cache();
   void restore_etcd_cache(const ClusterNode& node);
   // Applies the stored state and the pending changes to the node's revocations, and updates the view.

@@ -24,9 +24,13 @@ void remove_etcd_cache(const std::filesystem::path& directory) {
   remove(directory / kCachedMembersFile);
 }
 
+DirectoryState load_cached_directory(const std::filesystem::path& directory) {
+  return load_directory_file(directory / kCachedDirectoryFile);
+}
+
 std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory) {
   if (!exists(directory / kCachedDirectoryFile)) return std::nullopt;
-  DirectoryState state = load_directory_file(directory / kCachedDirectoryFile);
+  DirectoryState state = load_cached_directory(directory);
   state.members = read_cluster_nodes(TomlValue::load_file(directory / kCachedMembersFile), {});
   state.has_published_members = read_file(directory / kCachedMembersFile).starts_with(kPublishedHeader);
   return state;

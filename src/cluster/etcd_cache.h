@@ -9,7 +9,8 @@
 
 namespace hst {
 
-// The files are in `directory`. Both throw Error.
+// The files are in `directory`. The first three throw Error.
+DirectoryState load_cached_directory(const std::filesystem::path& directory);  // Without the members.
 std::optional<DirectoryState> load_etcd_cache(const std::filesystem::path& directory);
 void save_etcd_cache(const std::filesystem::path& directory, const DirectoryState& state);
 // Whether the copy beside `view_file` was saved after it, and so has the node's later revocation list.

@@ -140,6 +140,13 @@ LocalChanges LocalChanges::load_file(const std::filesystem::path& path,
   changes.mark_revisions_ = read_revision_table(root, "mark_revisions");
   changes.override_revisions_ = read_revision_table(root, "override_revisions");
   changes.override_timestamps_ = read_integer_table(root, "override_timestamps");
+  if (!root.find("override_timestamps")) {
+    const auto write_time = std::chrono::file_clock::to_sys(last_write_time(path));
+    changes.legacy_write_timestamp_ = std::clamp<std::int64_t>(
+        write_time.time_since_epoch() / std::chrono::microseconds{1}, 0, read_command_timestamp());
+  } else if (const auto timestamp = root.find("legacy_write_timestamp")) {
+    changes.legacy_write_timestamp_ = static_cast<std::int64_t>(timestamp->as_integer(0, INT64_MAX));
+  }
   changes.revocation_timestamps_ = read_integer_table(root, "revocation_timestamps");
   changes.lift_revisions_ = read_integer_table(root, "lift_revisions");
   changes.first_revisions_ = read_integer_table(root, "first_revisions");
@@ -158,6 +165,8 @@ void LocalChanges::save_file(const std::filesystem::path& path, bool must_exist)
     }
     text += "]\n";
   }
+  if (legacy_write_timestamp_ > 0)
+    text += fmt::format("legacy_write_timestamp = {}\n", legacy_write_timestamp_);
   text += format_revision_table("mark_revisions", mark_revisions_) +
           format_revision_table("override_revisions", override_revisions_) +
           format_revision_table("override_timestamps", override_timestamps_) +
@@ -271,9 +280,10 @@ std::size_t LocalChanges::add_newer_overrides(const RevocationList& list, const 
   std::size_t count = 0;
   for (const auto& [account, version] : list.override_versions) {
     if (version.timestamp <= get_integer(override_timestamps_, account)) continue;
+    const bool is_different = version.gateway != get_override(view, account);
+    if (is_different && version.timestamp <= legacy_write_timestamp_) continue;
     override_timestamps_[account] = version.timestamp;
-    if (version.gateway != get_override(view, account))
-      add_change({.overrides = {{account, version.gateway}}});
+    if (is_different) add_change({.overrides = {{account, version.gateway}}});
     const auto lifted = list.lifted_entries.find(make_override_key(account));
     if (lifted != list.lifted_entries.end()) add_lifted_entry(lifted->first, lifted->second);
     ++count;
@@ -284,7 +294,16 @@ std::size_t LocalChanges::add_newer_overrides(const RevocationList& list, const 
 void LocalChanges::add_revocations(const DirectoryState& stored) {
   std::erase_if(change_.revocations,
                 [&](const auto& mark) { return !mark.second && !stored.revocations.contains(mark.first); });
-  for (const std::string& entry : stored.revocations) change_.revocations.try_emplace(entry, true);
+  for (const std::string& entry : stored.revocations) {
+    if (change_.revocations.try_emplace(entry, true).second) revocation_timestamps_.erase(entry);
+  }
+}
+
+void LocalChanges::add_copied_command(const std::string& entry, const RevocationCommand& command) {
+  const bool is_revoked = change_.revocations.contains(entry) && change_.revocations.at(entry);
+  if (command.is_revoked != is_revoked) add_change({.revocations = {{entry, command.is_revoked}}});
+  revocation_timestamps_.erase(entry);
+  advance_timestamp(revocation_timestamps_, entry, command.timestamp);
 }
 
 void LocalChanges::remove_superseded(const DirectoryState& stored) {

@@ -16,6 +16,14 @@ struct SavedRevision {
   bool operator==(const SavedRevision&) const = default;
 };
 
+// The last revoke or unrevoke of an entry.
+struct RevocationCommand {
+  bool is_revoked = false;
+  std::int64_t timestamp = 0;  // As in DirectoryChange. Zero if it is unknown.
+
+  bool operator==(const RevocationCommand&) const = default;
+};
+
 // The changes that an operator has sent to a node, and that the node's directory store lacks, usually because
 // `hst ctl` wrote another copy of the directory file. Each one applies until the store changes the same drain
 // mark or override, so rewriting the store, or changing something else in it, never undoes a command.
@@ -41,7 +49,10 @@ class LocalChanges {
   // Overrules the entries of `stored` that a command has lifted at a later revision, unless an edit has added
   // them: the file had the same revision without them, or its revision precedes their first one.
   void reapply_lifts(const DirectoryState& stored);
+  // An entry that this adds has no timestamp.
   void add_revocations(const DirectoryState& stored);
+  // Replaces the last command for `entry`, with its timestamp.
+  void add_copied_command(const std::string& entry, const RevocationCommand& command);
 
   std::map<std::string, RevisionRange> list_lifted_entries() const;
   // Takes over an entry of another node's list_lifted_entries().
@@ -57,8 +68,8 @@ class LocalChanges {
   std::uint64_t compute_override_digest() const;
   // The gateways are those of `view`, so a node passes on a later edit of its file too.
   std::map<std::string, OverrideVersion> list_override_versions(const DirectoryState& view) const;
-  // Takes over the overrides of `list` whose commands are newer than this node's. Returns the number of
-  // those commands.
+  // Takes over the overrides of `list` whose commands are known to be newer than this node's. Returns the
+  // number of those commands.
   std::size_t add_newer_overrides(const RevocationList& list, const DirectoryState& view);
 
   bool operator==(const LocalChanges&) const = default;
@@ -73,6 +84,9 @@ class LocalChanges {
   std::map<std::string, SavedRevision> mark_revisions_;
   std::map<std::string, SavedRevision> override_revisions_;
   std::map<std::string, std::int64_t> override_timestamps_;  // By account, of the last command.
+  // When an earlier release last wrote the file, or zero. It kept no timestamps, so the last command for any
+  // account may be that recent.
+  std::int64_t legacy_write_timestamp_ = 0;
   std::map<std::string, std::int64_t> revocation_timestamps_;
   // The rest is by drain mark, by revocation, and by account with the prefix "override:".
   std::map<std::string, std::int64_t> lift_revisions_;

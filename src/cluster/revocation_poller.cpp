@@ -224,16 +224,24 @@ bool RevocationPoller::has_majority(const std::vector<std::string>& entries) con
 }
 
 void RevocationPoller::copy_revocations() {
-  std::map<std::string, std::int64_t> entries = votes_.select_current_entries(
-      has_own_list(), directory_.get_local_changes().get_revocation_timestamps());
-  std::erase_if(entries, [this](const auto& entry) {
-    return (node_name_.empty() && !entry.first.starts_with(make_key_revocation(""))) ||
-           directory_.get_directory().get_state().revocations.contains(entry.first) ||
-           unrevoke_times_.contains(entry.first);
+  const auto& own_entries = directory_.get_directory().get_state().revocations;
+  std::map<std::string, RevocationCommand> commands = votes_.select_missed_commands(
+      {.entries = {own_entries.begin(), own_entries.end()},
+       .timestamps = directory_.get_local_changes().get_revocation_timestamps()},
+      has_own_list(), peer_names_.size());
+  std::erase_if(commands, [this](const auto& item) {
+    const auto& [entry, command] = item;
+    if (!command.is_revoked) return node_name_.empty() || !directory_.may_copy_unrevoke(entry);
+    return (node_name_.empty() && !entry.starts_with(make_key_revocation(""))) ||
+           unrevoke_times_.contains(entry);
   });
-  if (entries.empty()) return;
-  log_info("revocations copied from other nodes", {{"entry_count", entries.size()}});
-  directory_.add_copied_revocations(entries);
+  if (commands.empty()) return;
+  const std::size_t revoke_count =
+      std::ranges::count_if(commands, [](const auto& item) { return item.second.is_revoked; });
+  if (revoke_count > 0) log_info("revocations copied from other nodes", {{"entry_count", revoke_count}});
+  if (revoke_count < commands.size())
+    log_info("unrevoke commands copied from other nodes", {{"entry_count", commands.size() - revoke_count}});
+  directory_.add_copied_commands(commands);
 }
 
 void RevocationPoller::apply_votes() {

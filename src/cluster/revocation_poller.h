@@ -9,8 +9,8 @@
 namespace hst {
 
 // Copies the revocations that a node has lost or missed from other nodes, at its start and then periodically.
-// It never lifts one. A consumer, whose `node_name` is empty, copies only those of keys. A node without etcd
-// also copies the overrides of the commands that it has missed. If it has lost its saved view, it copies the
+// A consumer, whose `node_name` is empty, copies only those of keys. A node without etcd also copies the
+// unrevokes and overrides of the commands that it has missed. If it has lost its saved view, it copies the
 // drain marks, the other overrides and what commands have lifted, once.
 class RevocationPoller {
  public:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace hst {
@@ -103,6 +104,33 @@ TEST(LocalChangesTest, CopiedOverridesDoNotUndoAFileThatIsDeployedNodeByNode) {
   const RevocationList list{.override_versions = second.changes.list_override_versions(second.read_file({}))};
   first.changes.add_newer_overrides(list, first.read_file(stored));
   EXPECT_EQ(first.read_file(stored), stored);
+}
+
+TEST(LocalChangesTest, UpgradedNodeCopiesOnlyOverridesFromAfterTheLastWriteOfTheEarlierRelease) {
+  for (const auto& [age, is_copied] :
+       {std::pair{std::chrono::hours{3}, false}, {std::chrono::hours{1}, true}}) {
+    const TemporaryDirectory directory;
+    const std::filesystem::path path = directory.get_path() / "view.toml";
+    write_file_atomically(path, "undrained = []\n[overrides]\n[replaced_overrides]\n");
+    last_write_time(path, std::chrono::file_clock::now() - std::chrono::hours{2});
+    RestartingNode upgraded;
+    upgraded.changes = LocalChanges::load_file(path, {}, {});
+    RestartingNode source;
+    source.changes.add_change({.overrides = {{"alice", "gateway-2"}},
+                               .timestamp = read_command_timestamp() - age / std::chrono::microseconds{1}});
+    upgraded.read_file({});
+    upgraded.copy_overrides(source);
+    EXPECT_EQ(upgraded.read_file({}).overrides.contains("alice"), is_copied);
+  }
+}
+
+TEST(LocalChangesTest, RevocationFromAFileDoesNotKeepTheTimestampOfAnUnrevoke) {
+  RestartingNode node;
+  node.changes.add_change({.revocations = {{"account:alice", false}}, .timestamp = 100});
+  node.read_file({});
+  ASSERT_THAT(node.changes.get_revocation_timestamps(), testing::SizeIs(1));
+  EXPECT_THAT(node.read_file({.revocations = {"account:alice"}}).revocations, testing::SizeIs(1));
+  EXPECT_THAT(node.changes.get_revocation_timestamps(), testing::IsEmpty());
 }
 
 }  // namespace
