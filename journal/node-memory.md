@@ -159,5 +159,15 @@ We tried two settings through `GLIBC_TUNABLES`, with an echo of 100 MiB through 
 
 With one arena, a whole soak of `echo` met the memory limit: the nodes went from 24.6 to 23.8 and from 20.2 to 19.4 MiB. That is one run, and their live heaps varied between 10 and 20 MiB with the faults of the last five minutes, so another can fail.
 
-Neither setting is adopted, because the memory that they save is bounded. One arena is the candidate, once its effect on the delay of orders and on a burst of logons is measured on an idle machine.
-`test_idle_workers_return_their_freed_memory` is the expected failure.
+**Fix.** `hst node` uses one arena. `run_server()` does not set that, because glibc cannot raise the limit again for a program's own threads; the integration guide names the variable.
+
+**Cost.** None was measurable. On 32 cores, ff1b2d7 ran each scenario three times with and without `MALLOC_ARENA_MAX=1`, in turn. These are the p99 values in ms.
+
+| Figure | Default arenas | One arena |
+|---|---|---|
+| `market_open`, logon | 654, 659, 654 | 646, 629, 650 |
+| `market_open`, excess latency of orders | 14.2, 14.5, 14.8 | 12.5, 12.3, 13.7 |
+| `venue`, excess latency of orders | 32.6, 26.1, 24.6 | 23.5, 24.0, 23.5 |
+| `venue`, handoff duration | 709, 696, 709 | 709, 726, 700 |
+
+**Test.** `test_idle_workers_return_their_freed_memory`, which measured 6.9 MiB against a limit of 3 MiB without the fix.

@@ -1,5 +1,7 @@
 #include "runtime/node_command.h"
 
+#include <malloc.h>
+
 #include <iostream>
 
 #include "runtime/node_process.h"
@@ -51,7 +53,14 @@ Command make_server_command(const std::string& name, const std::string& command_
 }  // namespace
 
 Command make_node_command(const std::string& name, const ApplicationFactory& factory) {
-  return make_server_command(name, "hst " + name, factory);
+  Command command = make_server_command(name, "hst " + name, factory);
+  command.run = [run = std::move(command.run)] {
+    // malloc_trim() shrinks only the main arena, so with one arena per thread each worker would keep its
+    // peak memory. run_server() leaves this setting to its program, which may have threads of its own.
+    mallopt(M_ARENA_MAX, 1);
+    return run();
+  };
+  return command;
 }
 
 int run_server(int argument_count, const char* const* arguments, const ApplicationFactory& factory) {

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .process import wait_until
-from .registry import register_expected_failure
+from .registry import register_case
 
 ARENA_ALIGNMENT = 64 << 20  # Of the heaps that glibc creates for other threads than the first.
 
@@ -17,7 +17,7 @@ def measure_arena_size(process_id: int) -> int:
     return sum(int(size) << 10 for address, size in mappings if int(address, 16) % ARENA_ALIGNMENT == 0)
 
 
-@register_expected_failure
+@register_case
 def test_idle_workers_return_their_freed_memory(cluster: Cluster) -> None:
     def measure_max_size() -> int:
         return max(measure_arena_size(node.popen.pid) for node in cluster.nodes.values())
