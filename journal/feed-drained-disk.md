@@ -14,4 +14,4 @@ A promise by the drained node not to vote was rejected by reasoning: it would ha
 The audit's `silent_owner_drained_voters` required status 0 in that state, which no reachable node can tell from the one above. It now requires the same records and final offsets, and one unreachable node as the blocker.
 A node that reaches only drained nodes can start its log again.
 
-**Test.** `CompletenessTest`, case "a drained node is erased".
+**Test.** `CompletenessTest`, case "a drained node is erased". The audit's `silent_owner_drained_voters_removed_owner` requires status 0 once the owner has left the directory.

@@ -228,8 +228,7 @@ async def remove_members_from_directory(group: LaggingGroup) -> None:
     path = group.cluster.directory / "cluster.toml"
     text = path.read_text()
     await group.kill_nodes(dict.fromkeys(nodes, "keep"))
-    tables = text.split("[[nodes]]")
-    path.write_text("[[nodes]]".join(table for table in tables if not any(node in table for node in nodes)))
+    group.remove_from_cluster_file(*nodes)
     await asyncio.sleep(2 * ELECTION_DELAY_S)
     path.write_text(text)
     await group.start_nodes(*nodes)

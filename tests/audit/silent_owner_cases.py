@@ -71,6 +71,12 @@ async def destroy_drained_voters(group: LaggingGroup) -> None:
         await group.start_nodes(*voters)  # The feed does not end while two nodes are unreachable.
 
 
+async def remove_owner_after_drained_voters(group: LaggingGroup) -> None:
+    """Once the operator has declared the owner lost, the feed must be complete."""
+    await destroy_drained_voters(group)
+    group.remove_from_cluster_file(group.owner)
+
+
 async def read_log_after_skipped_generations(group: LaggingGroup) -> None:
     """Each restart ends a generation that the paused owner misses. Its disk is nevertheless undamaged."""
     group.signal_node(group.owner, signal.SIGSTOP)
@@ -108,6 +114,7 @@ async def recover_replaced_owner(group: LaggingGroup, is_sealed: bool) -> None:
 FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
     "skips_generations": read_log_after_skipped_generations,
     "drained_voters": destroy_drained_voters,
+    "drained_voters_removed_owner": remove_owner_after_drained_voters,
     **{
         f"destroyed_{role}_restart": partial(
             restart_member, role=role, variant="keep", does_owner_return=False

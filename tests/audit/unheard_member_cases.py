@@ -1,11 +1,17 @@
 """Scripted cases for a log that begins while the laggard is down, so that this member has no original."""
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable
 from functools import partial
 
 from .lagging_group import ELECTION_DELAY_S, LaggingGroup
-from .program import stop_process
+from .program import Result, stop_process
+
+
+def parse_unreachable_nodes(feed: Result) -> set[str]:
+    match = re.search(r"only on the unreachable nodes ([\w, -]+)", feed.stderr)
+    return set(match[1].split(", ")) if match else set()
 
 
 async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> None:
@@ -33,9 +39,12 @@ async def restart_laggard_first(group: LaggingGroup, role: str, variant: str) ->
     """The laggard and the node with the bad disk, if there is one, run before any complete copy returns."""
     await crash_group_of_two(group, role, variant)
     first_nodes = {group.laggard} if variant == "keep" else {group.laggard, getattr(group, role)}
+    group.save_empty_revocation_lists(group.laggard)
     start = asyncio.create_task(group.start_nodes(*first_nodes))  # A single node does not become ready.
     await asyncio.sleep(ELECTION_DELAY_S)
-    await group.check_feed("plain", "--timeout=3s")
+    # The feed has not tested a node that it could not reach, such as one that waits for the revocations.
+    while first_nodes & parse_unreachable_nodes(await group.check_feed("plain", "--timeout=3s")):
+        pass
     await asyncio.gather(start, group.start_nodes(*(set(group.cluster.nodes) - first_nodes)))
 
 

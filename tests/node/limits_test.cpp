@@ -77,9 +77,13 @@ class FullBudgetTest : public NodeFixture {
   static constexpr venue::Order kLargeOrder{.size = venue::kMaxMessageSize, .reply_size = 100};
 
   void SetUp() override {
-    terminal_config_.liveness_timeout = 3s;
     // A non-reading terminal's replies exceed send_buffer_size, so they block despite its exemption.
-    start_cluster(1, "max_buffered_bytes = '256KiB'\nsend_buffer_size = '512KiB'\nliveness_timeout = '3s'");
+    start_limited_cluster("send_buffer_size = '512KiB'");
+  }
+
+  void start_limited_cluster(const std::string& settings) {
+    terminal_config_.liveness_timeout = 3s;
+    start_cluster(1, "max_buffered_bytes = '256KiB'\nliveness_timeout = '3s'\n" + settings);
   }
 
   void wait_for_exemption() {
@@ -124,6 +128,22 @@ TEST_F(FullBudgetTest, StalledTerminalsThatBlockNoOrderStayConnected) {
   EXPECT_FALSE(run_until(loop_, [&] { return terminals_.front().closed || terminals_.back().closed; }, 4s));
   for (Terminal& terminal : terminals_) terminal.set_reading(true);
   for (Terminal& terminal : terminals_) exchange_order(terminal);
+}
+
+class DefaultSendBufferBudgetTest : public FullBudgetTest {
+ protected:
+  void SetUp() override { start_limited_cluster(""); }
+};
+
+// Its replies fit its exempt send buffer, so its own large order completes and needs no abort.
+TEST_F(DefaultSendBufferBudgetTest, TerminalThatDoesNotReadDoesNotBlockOtherOrders) {
+  Terminal& stalled_terminal = start_non_reading_terminal();
+  run_loop_until([&] { return read_metric("gateway-0", "hst_buffered_bytes") >= 900'000; });
+  Terminal& terminal = log_on("alice");
+  terminal.send_order(kLargeOrder);
+  ASSERT_NO_THROW(exchange_order(terminal));
+  stalled_terminal.set_reading(true);
+  EXPECT_NO_THROW(exchange_order(stalled_terminal));
 }
 
 TEST_F(LimitsTest, GatewayDrainsBeforeItsDiskIsFull) {
