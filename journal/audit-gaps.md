@@ -1,6 +1,6 @@
 # Four checks of the audit could not see their bugs
 
-**Found** by an independent model reviewing the audit, after testers had shown bugs that it passed.
+**Found** by an independent model reviewing the audit, after other models had shown bugs that it passed.
 
 | Gap | Now | What it still cannot see |
 |---|---|---|

@@ -73,7 +73,7 @@ file has a target in `scripts/build.sh`; no fresh build was run.
 | The `accounts` suite accepts a failed connection whenever a failover is possible | It applies only to that new suite. It would not notice an unnecessary fence |
 | `BatchingTest`, `SchedulingDelayTest`, `IngressQueueTest`, `LinkLoadTest`, `LossOnPeerLinksMakesAnIdleClientCopyItsProbes` | They tested deleted rules. The new rules have their own tests |
 | `OrdersCollapseAfterAPauseOnlyWithoutTheIngressQueue` | The recovery keeps its workload and limit. Its negative control is gone |
-| `RepeatedFalseSuspicionsCostOneHandshake` | Stricter: no handshake with an active owner, and one with an idle owner |
+| `RepeatedFalseSuspicionsCostOneHandshake`, now `RepeatedFalseSuspicionsCostAtMostOneHandshake` | Stricter: no handshake with an active owner, and one with an idle owner |
 | The exchange's history checker | As strict, for credit that fills release |
 
 ## Compaction

@@ -11,4 +11,4 @@
 **What remains.** The target and the client commit without the source, so the request is lost if the source crashes before it has reached the target, and also if the session has
 moved on for longer than `liveness_timeout`. Only a commit in the target's log could confirm it. The caller is never told of a success: it gets `kFrozen`, or the end cause `kHandedOff`.
 
-**Test.** `FrozenCloseTest.CloseOutlastsTheFailureOfThePeerLink`. `CloseOutlastsACrashOfTheSource` is an expected failure.
+**Test.** `FrozenCloseTest.CloseOutlastsTheFailureOfThePeerLink`. `CloseOutlastsACrashOfTheSource` and `CloseOutlastsAnOutageOfTwelveLivenessTimeouts` are expected failures.

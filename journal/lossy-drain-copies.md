@@ -20,4 +20,6 @@ The host took CPU time from the second round of the first series and from most o
 
 **Likely cause.** A peer link sends up to three copies of each batch inside its congestion window, also when the machine is saturated. The runs vary too much to prove it.
 
-**Not adopted.** Removing those copies helped in every round that has both variants, but on 32 cores it raised the scenario's median order latency from 2.6-2.7 ms to 5.8-6.1 ms, in three alternating runs. Other scenarios are not measured. No test shows the bug, because it needs a saturated machine.
+**Not adopted.** Removing those copies helped in every round that has both variants, but on 32 cores it raised the scenario's median order latency from 2.6-2.7 ms to 5.8-6.1 ms, in three alternating runs. Other scenarios are not measured.
+
+**Test.** The full scenario, which CI does not run. `ExpectedFailureTest.LossyDrainOnSaturatedCoresMeetsItsLimits` misses the same limits on a simulated saturated core, but does not show that the copies are the cause.

@@ -10,3 +10,4 @@ A model reviewed four open cases with `replica_count = 1`. In each, two historie
 | Another cluster's directory, last written by e07677a or earlier | The node's own directory at an upgrade | Adopted with a warning. No stored byte depends on the cluster, and a refusal would stop every such upgrade. One start of 2aa85e4 or later marks the directory |
 
 Each needs a second machine's evidence, which is what a higher `replica_count` provides. `tests/regression/one_copy_cases.py` has expected failures for the last three, and `CrashTest.FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes` covers the first with an acknowledgement.
+`DiskFaultTest.BlockLevelRestoreWithoutAClientPositionGivesNoLowOffset` is its expected failure without one.

@@ -17,3 +17,4 @@ does not take the cluster for new if that directory has such files, but none of 
 for a first start could tell them apart, and no cluster that is set up as for 2aa85e4 would then start.
 
 **Test.** `test_init_refuses_a_cluster_file_with_only_new_nodes` and `test_only_new_nodes_with_credentials_start_no_empty_account`.
+`test_only_new_nodes_on_new_machines_start_no_empty_account` is the expected failure for the limit.

@@ -93,7 +93,7 @@ to select faults, and added 32 scripted cases. Reading predicted findings 15 to 
 | A write 3 ms before READY | It gave a provisional STATE for 7 of 20 connections. Releasing both from the relay together gave 20 of 20 |
 | Destroying drained voters of a dead owner's log | The guess was wrong: the drain waits for the seal |
 
-`can_end_connection`, on which `check_survival` rests, is the same as before b777e35. **One check is looser,** with the lead's approval: `hst log --name` may fail
+`can_end_connection`, on which `check_survival` rests, is the same as before b777e35. **One check is looser:** `hst log --name` may fail
 for entries that the owner has missed, if they arrive by the end of the run. The loop devices no longer detect a commit without `fdatasync`, because
 direct writes reach the image at once: a case passed with 108 syncs omitted.
 

@@ -10,4 +10,4 @@
 
 **Limit.** The first start of this release on an earlier one's directory has no mark to rename, and needs space for a file.
 
-**Test.** `FullDiskStartTest.RemovesASegmentBeforeItCreatesAFile`.
+**Test.** `FullDiskStartTest.RemovesASegmentBeforeItCreatesAFile`. `StartsOnTheDirectoryOfAnEarlierRelease` is the expected failure for the limit.

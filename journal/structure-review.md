@@ -102,7 +102,7 @@ token file's mode 0600. All three are now reset.
 | The peer's user from one `sock_diag` request | Chosen. |
 
 A socket that its process has closed can report user 0, so a peer could pass as root by closing right after its write. The bridge
-therefore requires an inode; without that condition, `PeerThatClosedBeforeTheAcceptIsRefused` fails. The cost is that the bridge's own
+therefore requires an inode; without that condition, the test that is now `OtherUserThatClosedBeforeTheAcceptIsRefused` fails. The cost is that the bridge's own
 user is refused in that case too, with `final_offset=0` on stderr. A half-close is not affected.
 
 A restored block-level snapshot can still give a final offset that is too low. Without a replica, the node cannot distinguish it from a

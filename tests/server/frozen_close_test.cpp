@@ -33,6 +33,15 @@ TEST_F(FrozenCloseTest, CloseOutlastsTheFailureOfThePeerLink) {
   EXPECT_EQ(terminal.closed.value_or(Closed{}).reason, "risk limit");
 }
 
+// An expected failure: the source repeats the request only on a limited number of links.
+TEST_F(FrozenCloseTest, CloseOutlastsAnOutageOfTwelveLivenessTimeouts) {
+  const TestTerminal& terminal = close_during_outage();
+  run_for(12 * server_endpoint_config_.liveness_timeout);
+  get_gateway(0).only_reachable_address.reset();
+  run_for(35s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(terminal.closed) << "the close was lost", "the close was lost");
+}
+
 // An expected failure: no other node knows of the close.
 TEST_F(FrozenCloseTest, CloseOutlastsACrashOfTheSource) {
   const TestTerminal& terminal = close_during_outage();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/format.h"
 #include "tests/storage/log_harness.h"
 
@@ -231,6 +233,13 @@ TEST_F(DiskFaultTest, SuccessorExposesRestoreInPlace) {
 TEST_F(DiskFaultTest, ClientPositionExposesBlockLevelRestore) {
   restart_from_stale_disk(RestoreMode::kBlockLevel, 1h);
   EXPECT_EQ(find_delivery(1, incarnation, {.last = last_position}), kUnknownAnswer);
+}
+
+// An expected failure: a power loss at the time of the snapshot leaves the same disk.
+TEST_F(DiskFaultTest, BlockLevelRestoreWithoutAClientPositionGivesNoLowOffset) {
+  restart_from_stale_disk(RestoreMode::kBlockLevel, 1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_delivery(1, incarnation), make_delivered_answer(3)),
+                          "make_delivered_answer(3)");
 }
 
 TEST_F(DiskFaultTest, ClientPositionDoesNotAffectOtherAnswers) {
