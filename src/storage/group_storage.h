@@ -70,6 +70,12 @@ class GroupStorage {
   std::uint64_t find_recent_index(Incarnation log, bool includes_copies) {
     return get_catalog().find_first_index_after(log, log_.get_last_aged_number(), includes_copies);
   }
+  // For repair. The entries of `log` before it exceed retention_age even if this node's clock has stepped
+  // once.
+  std::uint64_t find_proven_old_end_index(Incarnation log) {
+    return get_catalog().find_first_index_after(log, log_.get_last_twice_aged_number(),
+                                                /*includes_copies=*/true);
+  }
   // For repair. Lets the entries of `log` before `index` expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index) {
     log_.get_catalog().set_consent_index(log, index);

@@ -65,6 +65,7 @@ class PhysicalLog {
   std::vector<Duration> take_sync_durations() { return sync_durations_.take_values(); }
   SystemTime get_expiry_time() const { return retention_.get_expiry_time(); }
   std::uint64_t get_last_aged_number() const { return retention_.get_last_aged_number(); }
+  std::uint64_t get_last_twice_aged_number() const { return retention_.get_last_twice_aged_number(); }
   Catalog& get_catalog() { return catalog_; }
   LogSource& get_source() { return source_; }
 

@@ -82,7 +82,7 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
 }
 
 std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
-                                 const FailureDomains& domains) {
+                                 std::uint64_t proven_old_end_index, const FailureDomains& domains) {
   const Holder& own = holders.front();
   IndexSet recent_indexes;
   recent_indexes.insert({own.indexes.empty() ? 0 : own.indexes.rbegin()->end, UINT64_MAX});
@@ -90,7 +90,7 @@ std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t 
     const auto mark_recent = [&](const auto& range) { recent_indexes.insert(range); };
     holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX}, mark_recent);
     if (holder.state == Holder::State::kServing && !domains.share_domain(own.name, holder.name))
-      std::ranges::for_each(own.indexes, mark_recent);
+      own.indexes.visit_intersection({proven_old_end_index, UINT64_MAX}, mark_recent);
   }
   for (const Holder& holder : holders.subspan(1)) {
     if (domains.share_domain(own.name, holder.name)) continue;

@@ -41,9 +41,9 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
                        const FailureDomains& domains);
 
 // The index before which this node may expire entries for their age. Its own clock may have been wrong, so an
-// entry stays until a holder in another domain calls it old. If no such holder serves, it stays only while
-// another holder calls it recent or is absent.
+// entry stays until a holder in another domain calls it old. If no such holder serves, or before
+// `proven_old_end_index`, it stays only while another holder calls it recent or is absent.
 std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
-                                 const FailureDomains& domains);
+                                 std::uint64_t proven_old_end_index, const FailureDomains& domains);
 
 }  // namespace hst::storage

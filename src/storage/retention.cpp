@@ -103,7 +103,14 @@ Retention::Result Retention::expire_segments() {
   if (max_age_ != Duration::max()) {
     const auto recent =
         std::ranges::find_if_not(segments_, [&](const auto& segment) { return is_too_old(segment); });
-    last_aged_number_ = recent == segments_.begin() ? 0 : std::prev(recent)->number;
+    const auto get_preceding_number = [&](auto end) {
+      return end == segments_.begin() ? 0 : std::prev(end)->number;
+    };
+    last_aged_number_ = get_preceding_number(recent);
+    last_twice_aged_number_ =
+        get_preceding_number(std::find_if_not(segments_.begin(), recent, [&](const auto& segment) {
+          return std::prev(recent)->last_write_time - segment.last_write_time > max_age_;
+        }));
   }
   Result result;
   for (; is_oldest_segment_due(); segments_.pop_front()) {

@@ -28,6 +28,9 @@ class Retention {
   SystemTime get_expiry_time() const { return expiry_time_; }
   // The later segments do not exceed retention_age yet. UINT64_MAX without that setting.
   std::uint64_t get_last_aged_number() const { return last_aged_number_; }
+  // The segments up to it had exceeded retention_age when a later one was written that exceeds it now. A step
+  // of the clock falsifies only one of those two intervals.
+  std::uint64_t get_last_twice_aged_number() const { return last_twice_aged_number_; }
   // Of the last commit in the segments that this process has removed, or zero.
   SystemTime get_removed_commit_time() const { return removed_commit_time_; }
   std::uint64_t get_finished_size() const { return finished_size_; }
@@ -79,6 +82,7 @@ class Retention {
   std::atomic<SystemTime> expiry_time_;  // ExpiryMark::due_time.
   std::atomic<SystemTime> removed_commit_time_;
   std::atomic<std::uint64_t> last_aged_number_ = UINT64_MAX;
+  std::atomic<std::uint64_t> last_twice_aged_number_ = 0;
   std::uint64_t examined_segment_number_ = 0;  // The worker's own. See raise_oldest_write_time().
   // The next four are the worker's own.
   ExpiryOrder expiry_order_;

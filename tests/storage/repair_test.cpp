@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/range_repairer.h"
 #include "tests/storage/group_harness.h"
 
@@ -100,6 +102,15 @@ struct RepairTest : testing::Test {
     nodes.at(name).kill_process();
     nodes.at(name).disk.set_clock_offset(offset);
     nodes.at(name).start_process();
+  }
+
+  // Restarts all nodes, `elapsed_time` after restart_with_clock_behind(). Those in `names` get an empty disk.
+  void replace_disks_after(std::string_view names, Duration elapsed_time) {
+    for (auto& [name, node] : nodes) {
+      node.kill_process();
+      if (names.find(name) != std::string_view::npos) node.disk.erase_files();
+      restart_with_clock_offset(name, kCorrectClockOffset + elapsed_time);
+    }
   }
 
   void drain_nodes(const std::vector<std::string>& names) {
@@ -535,6 +546,44 @@ TEST_F(RepairTest, EntriesThatOnlyOneClockHasDatedStayUntilTheirCopiesAreOld) {
     run_for(25s);
     EXPECT_EQ(list_holders(), "");
   }
+}
+
+TEST_F(RepairTest, EntriesExpireAlthoughTheOtherDisksAreReplacedWithinEachRetentionAge) {
+  restart_with_clock_behind("");
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  for (const int day_count : {4, 8, 12, 16}) {
+    SCOPED_TRACE(day_count);
+    run_for(25s);
+    ASSERT_EQ(list_holders(), "abc");
+    replace_disks_after("bc", std::chrono::days{day_count});
+  }
+  run_for(25s);
+  EXPECT_EQ(nodes.at("a").read_text(kLog), "");
+}
+
+// Each copy from repair counts from its arrival.
+TEST_F(RepairTest, ExpectedFailureEntriesExpireAlthoughAllDisksAreReplacedWithinEachRetentionAge) {
+  restart_with_clock_behind("");
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  for (int day_count = 2; day_count <= 24; day_count += 2) {
+    run_for(12s);
+    replace_disks_after(std::string(1, "abc"[day_count % 3]), std::chrono::days{day_count});
+  }
+  run_for(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_holders(), ""), "list_holders");
+}
+
+TEST_F(RepairTest, OneStepOfTheClockDoesNotProveThatEntriesAreOld) {
+  restart_with_clock_behind("a");
+  nodes.at("a").write_closed_generation({kLog, 1}, 0, kText);
+  run_for(5s);
+  restart_with_clock_offset("a", 0s);
+  run_for(5s);
+  for (int count = 0; count < 2; ++count) {
+    restart_with_clock_offset("a", 10 * kRetentionAge);
+    run_for(25s);
+  }
+  EXPECT_EQ(list_holders(), "abc");
 }
 
 TEST_F(RepairTest, OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent) {
