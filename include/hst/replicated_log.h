@@ -138,6 +138,9 @@ class ReplicatedLog final : public ReplicatedStore {
   // Whether this node has given up every account, membership and closed generation that another node can
   // take, and a serving node has each of its closed entries.
   bool is_drained() const;
+  // Whether this node is draining without keeping its logs, but a serving owner needs it for its quorum until
+  // another node returns.
+  bool is_removal_unsafe() const;
   // How many copies of this node's closed entries other nodes still need. A drain lowers it.
   std::uint64_t count_missing_copies() const;
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/group_planner.h"
+
 namespace hst::replication {
 namespace {
 
@@ -37,15 +39,19 @@ bool is_move_due(const Context& context, const HeldLog& log) {
   return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 
-// Whether the log would lose its quorum with this node, because another member has a fault.
-bool is_needed_after_fault(const Context& context, const Group& group) {
+// Whether the log would lose its quorum with this node, because another member has a fault, or because this
+// node may be removed while one that will return is drained.
+bool is_needed_in_absence(const Context& context, const Group& group) {
   const auto is_remote = [&](const Peer& peer) { return &peer != &context.peers.get_local_peer(); };
   if (!group.get_local_slot() || group.has_usable_quorum(is_remote)) return false;
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     if (slot != group.get_local_slot() && group.get_member_state(slot) != LogMemberState::kCurrent)
       return true;
   }
-  return false;
+  return is_removable(context.config.nodes, context.config.node_name) &&
+         std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
+           return node.is_draining && node.keeps_logs && !group.get_generation().find_slot(node.name);
+         });
 }
 
 bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
@@ -105,7 +111,7 @@ bool has_left_groups(const Context& context, const LogRegistry& registry) {
   return std::ranges::none_of(registry.get_logs(), [&](const auto& entry) {
     const HeldLog& log = entry.second;
     return (has_other_running_owner(context, log) &&
-            (is_replaceable(context, log) || is_needed_after_fault(context, log.get_group()))) ||
+            (is_replaceable(context, log) || is_needed_in_absence(context, log.get_group()))) ||
            is_move_due(context, log);
   });
 }
@@ -119,6 +125,18 @@ bool is_disk_needed(const Context& context, const LogRegistry& registry,
     return (log.get_id() == context.incarnation && !log.get_group().has_usable_quorum()) ||
            !has_serving_copy(context, log, lag_monitor);
   });
+}
+
+bool is_removal_unsafe(const Context& context, const LogRegistry& registry) {
+  return is_removable(context.config.nodes, context.config.node_name) &&
+         std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
+           const HeldLog& log = entry.second;
+           const Group& group = log.get_group();
+           // An owner that is not serving may be stopping with the whole cluster.
+           return has_other_running_owner(context, log) &&
+                  group.get_member(kOwnerSlot).get_health().state == LogNodeState::kServing &&
+                  group.has_usable_quorum() && is_needed_in_absence(context, group);
+         });
 }
 
 void probe_owners(Context& context, const LogRegistry& registry) {

@@ -77,10 +77,8 @@ std::optional<std::vector<Member>> plan_group_without_owner(const storage::Failu
                 [](const MemberOption& option) { return option.suitability != Suitability::kServing; });
   if (options.empty()) return std::nullopt;
   std::vector<Member> members = plan_group(domains, options);
-  if (members.size() < domains.get_replica_count() || count_voters(members) < min_voter_count ||
-      can_domain_commit_alone(domains, members)) {
+  if (count_voters(members) < min_voter_count || can_domain_commit_alone(domains, members))
     return std::nullopt;
-  }
   members.insert(members.begin(), owner)->is_voter = false;
   return members;
 }
@@ -91,6 +89,24 @@ bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::
     if (member.is_voter) voter_names.push_back(member.name);
   }
   return domains.find_surplus_voter(voter_names).has_value();
+}
+
+bool is_removable(std::span<const LogNode> nodes, const std::string& name) {
+  const auto node = std::ranges::find(nodes, name, &LogNode::name);
+  return node == nodes.end() || (node->is_draining && !node->keeps_logs);
+}
+
+bool adds_dependence_on_removable_nodes(std::span<const LogNode> nodes,
+                                        const storage::FailureDomains& domains,
+                                        const std::vector<Member>& members,
+                                        const std::vector<Member>& next_members) {
+  const auto has_permanent_majority = [&](const std::vector<Member>& group) {
+    const std::size_t permanent_count = std::ranges::count_if(
+        group, [&](const Member& member) { return member.is_voter && !is_removable(nodes, member.name); });
+    return 2 * permanent_count > count_voters(group);
+  };
+  return !has_permanent_majority(next_members) && has_permanent_majority(members) &&
+         !can_domain_commit_alone(domains, members);
 }
 
 }  // namespace hst::replication

@@ -29,11 +29,22 @@ struct MemberOption {
 std::vector<Member> plan_group(const storage::FailureDomains& domains,
                                const std::vector<MemberOption>& options);
 
-// The first of `options` without a vote, and a group of the serving others. Empty if they are too few.
+// The first of `options` without a vote, and a group of the serving others. Empty if they have fewer
+// voters than a group with that owner.
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
                                                             std::vector<MemberOption> options);
 
 // Whether the voters of one failure domain are a majority, although the cluster has other domains.
 bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members);
+
+// Whether the node is drained without keeping its logs, or is not among `nodes`. It may never return.
+bool is_removable(std::span<const LogNode> nodes, const std::string& name);
+
+// Whether `members` have a valid majority without the removable nodes, and `next_members` have none. Such a
+// change would undo a drain: after the removal of those nodes, the log could never change its members again.
+bool adds_dependence_on_removable_nodes(std::span<const LogNode> nodes,
+                                        const storage::FailureDomains& domains,
+                                        const std::vector<Member>& members,
+                                        const std::vector<Member>& next_members);
 
 }  // namespace hst::replication

@@ -182,11 +182,28 @@ void MemberSelector::monitor_options(const std::vector<MemberOption>& options,
 
 std::optional<std::vector<Member>> MemberSelector::select_members(const std::vector<Member>& current_members,
                                                                   bool should_owner_vote) {
-  const std::vector<MemberOption> options = list_options(current_members);
-  std::vector<Member> members = plan_group(context_.domains, options);
-  if (!should_owner_vote) members = plan_group_without_owner(context_.domains, options).value_or(members);
-  const bool is_spread = !can_domain_commit_alone(context_.domains, members);
-  monitor_options(options, is_spread ? members : std::vector{options.back().member});
+  std::vector<MemberOption> options = list_options(current_members);
+  const auto plan_members = [&] {
+    const std::vector<Member> members = plan_group(context_.domains, options);
+    return should_owner_vote ? members
+                             : plan_group_without_owner(context_.domains, options).value_or(members);
+  };
+  const auto undoes_drain = [&](const std::vector<Member>& members) {
+    return adds_dependence_on_removable_nodes(context_.config.nodes, context_.domains, current_members,
+                                              members);
+  };
+  std::vector<Member> members = plan_members();
+  if (undoes_drain(members)) {
+    for (MemberOption& option : std::span(options).subspan(1)) {
+      const auto member = std::ranges::find(current_members, option.member.name, &Member::name);
+      const bool is_voter = member != current_members.end() && member->is_voter;
+      if (!is_voter && is_removable(context_.config.nodes, option.member.name))
+        option.suitability = Suitability::kUnusable;
+    }
+    members = plan_members();
+  }
+  const bool is_valid = !can_domain_commit_alone(context_.domains, members) && !undoes_drain(members);
+  monitor_options(options, is_valid ? members : std::vector{options.back().member});
 
   Supporters usable_members{};
   for (std::size_t slot = 0; slot < members.size(); ++slot) {
@@ -194,7 +211,7 @@ std::optional<std::vector<Member>> MemberSelector::select_members(const std::vec
     if (!context_.peers.is_responsive(peer) && !context_.peers.is_silent(peer)) return std::nullopt;
     if (context_.peers.is_usable(peer)) usable_members[slot] = peer.get_incarnation();
   }
-  if (!is_spread || !is_quorum(members, usable_members)) return std::nullopt;
+  if (!is_valid || !is_quorum(members, usable_members)) return std::nullopt;
   return members;
 }
 

@@ -25,9 +25,9 @@ class MemberSelector {
   // The candidates and the possible owners, in ascending order.
   const std::vector<std::string>& get_partner_names() const { return partner_names_; }
   // The best members for the next generation. Empty while one of them has neither answered nor timed out, or
-  // if they would have no quorum that spans failure domains. Call it in every tick: it monitors the nodes on
-  // which the result depends.
-  // The owner votes regardless of `should_owner_vote` if too few other nodes are serving.
+  // if they would have no quorum that spans failure domains, or would newly need a drained node for it. Call
+  // it in every tick: it monitors the nodes on which the result depends. The owner votes regardless of
+  // `should_owner_vote` if too few other nodes are serving.
   std::optional<std::vector<Member>> select_members(const std::vector<Member>& current_members,
                                                     bool should_owner_vote);
 

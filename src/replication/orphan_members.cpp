@@ -109,6 +109,7 @@ std::optional<std::vector<Member>> select_orphan_members(Context& context, const
     if (context.peers.is_usable(peer) && !peer.is_stopping()) usable_members[slot] = peer.get_incarnation();
   }
   if (!is_quorum(next_members, usable_members) || can_domain_commit_alone(context.domains, next_members) ||
+      adds_dependence_on_removable_nodes(context.config.nodes, context.domains, members, next_members) ||
       compute_group_cost(context, next_members) >= compute_group_cost(context, members)) {
     return std::nullopt;
   }

@@ -302,6 +302,10 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 
 bool ReplicatedLog::is_drained() const { return implementation_->is_drained(); }
 
+bool ReplicatedLog::is_removal_unsafe() const {
+  return replication::is_removal_unsafe(implementation_->context, implementation_->registry);
+}
+
 std::uint64_t ReplicatedLog::count_missing_copies() const {
   return implementation_->repairer->count_missing_copies() + implementation_->accounts.count_dependent_rows();
 }

@@ -139,6 +139,11 @@ bool NodeLog::needs_restart() const {
   return log != nullptr && log->needs_restart();
 }
 
+bool NodeLog::is_removal_unsafe() const {
+  const auto* log = std::get_if<ReplicatedLog>(&log_);
+  return log != nullptr && log->is_removal_unsafe();
+}
+
 void NodeLog::close_log() {
   std::visit(
       Overloaded{[](DeliveryLog& log) { log.close(); }, [](ReplicatedLog& log) { log.flush_changes(); }},

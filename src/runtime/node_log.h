@@ -22,6 +22,7 @@ class NodeLog {
   std::uint64_t get_reserved_size() const { return reserved_size_; }
   void collect_metrics(MetricWriter& writer);
   bool needs_restart() const;
+  bool is_removal_unsafe() const;
   // Waits for the disk.
   void close_log();
 

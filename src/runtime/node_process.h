@@ -32,8 +32,9 @@ class NodeProcess final : private Runtime {
   NodeProcess(const NodeOptions& options, const ApplicationFactory& factory, NodeConfiguration& configuration,
               std::shared_ptr<SignalPipe> signals);
 
-  // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails or that drain
-  // leaves a connection. Returns false if the node needs a new incarnation, which is a new NodeProcess.
+  // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails, if that drain
+  // leaves a connection, or if a log still needs this drained node. Returns false if the node needs a new
+  // incarnation, which is a new NodeProcess.
   [[nodiscard]] bool run_until_stopped();
 
  private:

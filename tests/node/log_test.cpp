@@ -103,32 +103,59 @@ TEST_F(LogTest, DrainOfSingleCopyMovesConnectionsAndFailsUnlessItKeepsLogs) {
   EXPECT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
 }
 
-TEST_F(LogTest, DrainThatKeepsLogsCopiesNoHistoryUntilAnOrdinaryDrain) {
-  start_cluster(4);
-  Terminal& terminal = log_on(choose_account("gateway-0"));
-  exchange_order(terminal);
-  const auto count_other_copies = [&] {
+struct KeptLogTest : LogTest {
+  // Places one order on gateway-0, and drains that node with --keep-logs.
+  void drain_order_owner() {
+    start_cluster(4);
+    Terminal& terminal = log_on(choose_account("gateway-0"));
+    exchange_order(terminal);
+    order_text = to_text(terminal.order_bytes);
+    ASSERT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
+  }
+
+  void wait_for_full_replication() {
+    run_loop_until([&] {
+      const std::string status = run_command({"ctl", "--json", "status"}).output;
+      return nlohmann::json::parse(status)["under_replicated_count"] == 0;
+    });
+  }
+
+  void restart_order_owner() {
+    EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+    start_node("gateway-0");
+    wait_for_full_replication();
+  }
+
+  std::ptrdiff_t count_other_copies() const {
     return std::ranges::count_if(cluster_.nodes, [&](const ClusterNode& node) {
       bool has_order = false;
       replay_cluster_logs({node.log_directory}, [&](const ReplayedRecord& record) {
-        has_order = has_order || to_text(record.payload).ends_with(to_text(terminal.order_bytes));
+        has_order = has_order || to_text(record.payload).ends_with(order_text);
       });
       return has_order && node.name != "gateway-0";
     });
-  };
-  ASSERT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
+  }
+
+  std::string order_text;
+};
+
+TEST_F(KeptLogTest, DrainThatKeepsLogsCopiesNoHistoryUntilAnOrdinaryDrain) {
+  ASSERT_NO_FATAL_FAILURE(drain_order_owner());
   EXPECT_EQ(get_status("gateway-0").connection_count, 0);
   EXPECT_EQ(get_status("gateway-0").replication.membership_count, 0);
-  const auto is_fully_replicated = [&] {
-    const std::string status = run_command({"ctl", "--json", "status"}).output;
-    return nlohmann::json::parse(status)["under_replicated_count"] == 0;
-  };
   // Repair rightly copies a range that a silent holder has never reported.
-  run_loop_until(is_fully_replicated);
-  EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
-  start_node("gateway-0");
-  run_loop_until(is_fully_replicated);
+  wait_for_full_replication();
+  restart_order_owner();
   EXPECT_EQ(count_other_copies(), 2);
+
+  ASSERT_EQ(run_command({"ctl", "drain", "gateway-0"}).exit_status, 0);
+  EXPECT_EQ(count_other_copies(), 3);
+}
+
+TEST_F(KeptLogTest, StopBeforeTheHoldersHaveReportedLosesNoCopy) {
+  ASSERT_NO_FATAL_FAILURE(drain_order_owner());
+  restart_order_owner();
+  EXPECT_GE(count_other_copies(), 2);
 
   ASSERT_EQ(run_command({"ctl", "drain", "gateway-0"}).exit_status, 0);
   EXPECT_EQ(count_other_copies(), 3);

@@ -1,0 +1,24 @@
+"""The removal of a drained node while another node is absent."""
+
+import signal
+
+from .cluster import Cluster
+from .process import wait_until
+from .registry import register_case
+
+
+@register_case
+def test_stop_of_a_drained_node_fails_while_a_log_needs_it(cluster: Cluster) -> None:
+    def get_state() -> str:
+        return str(
+            next(
+                node["state"] for node in cluster.query_json("status")["nodes"] if node["name"] == "gateway-0"
+            )
+        )
+
+    cluster.start_cluster(gateway_count=2)
+    cluster.check_hst("ctl", "--reply-timeout", "20s", "drain", "gateway-0")
+    assert cluster.stop_nodes(["gateway-1"], signal.SIGTERM) == [0]
+    assert wait_until(lambda: get_state() == "draining")
+    assert cluster.stop_nodes(["gateway-0"], signal.SIGTERM) == [1]
+    assert "a log has no quorum without it" in cluster.nodes["gateway-0"].errors

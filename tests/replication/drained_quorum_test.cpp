@@ -1,0 +1,84 @@
+// A node that was drained without keeping its logs may be discarded at any time.
+#include "group_fixture.h"
+
+namespace hst::replication_test {
+namespace {
+
+constexpr std::size_t kDrainedIndex = 2;
+constexpr std::size_t kAbsentIndex = 3;
+
+bool drain_node(TestCluster& cluster, std::size_t node_index) {
+  cluster.set_drain_mark(node_index, true);
+  cluster.run_for(1s);
+  return cluster.run_until([&] { return cluster.get_log(node_index).is_drained(); });
+}
+
+TEST(DrainedQuorumTest, DrainedNodeDoesNotReplaceTheLastOtherMachine) {
+  for (const bool is_stopped : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "is_stopped=" << is_stopped);
+    GroupFixture group({.node_count = 4, .failure_domains = "aabc"});
+    ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+    ASSERT_TRUE(group.stop_node(kAbsentIndex, 10s));
+    group.cluster.run_for(1s);
+    EXPECT_FALSE(group.commit_order(1s)) << "only the drained node could be the second failure domain";
+    if (is_stopped) {
+      EXPECT_TRUE(group.stop_node(kDrainedIndex, 10s));
+    } else {
+      group.cluster.kill_node(kDrainedIndex);
+    }
+    group.cluster.remove_from_directory(kDrainedIndex);
+    group.cluster.restart_node(kAbsentIndex);
+    EXPECT_TRUE(group.commit_order(10s));
+  }
+}
+
+TEST(DrainedQuorumTest, DrainedNodeReplacesAFailedMemberIfTheOthersAreAMajority) {
+  GroupFixture group({.node_count = 4});
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  group.cluster.kill_node(kAbsentIndex);
+  group.cluster.run_for(5s);
+  EXPECT_TRUE(group.is_member(kDrainedIndex));
+  EXPECT_TRUE(group.commit_order());
+}
+
+TEST(DrainedQuorumTest, DrainedNodesDoNotBecomeAMajority) {
+  GroupFixture group({.node_count = 5});
+  for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
+  for (const std::size_t index : {3, 4}) ASSERT_TRUE(group.stop_node(index, 10s));
+  EXPECT_FALSE(group.is_member(1) && group.is_member(2));
+}
+
+TEST(DrainedQuorumTest, UndrainedNodeReplacesAStoppingMachine) {
+  GroupFixture group({.node_count = 4, .failure_domains = "aabc"});
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  group.cluster.set_drain_mark(kDrainedIndex, false);
+  ASSERT_TRUE(group.stop_node(kAbsentIndex, 10s));
+  EXPECT_TRUE(group.commit_order(1s));
+}
+
+TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveWhileAnotherIsDown) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
+  EXPECT_FALSE(log.is_removal_unsafe());
+  ASSERT_TRUE(group.stop_node(1, 10s));
+  group.cluster.run_for(5s);
+  EXPECT_FALSE(log.is_drained());
+  EXPECT_TRUE(log.is_removal_unsafe());
+  group.cluster.restart_node(1);
+  EXPECT_TRUE(group.cluster.run_until([&] { return log.is_drained() && !log.is_removal_unsafe(); }));
+}
+
+TEST(DrainedQuorumTest, DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain) {
+  GroupFixture group({.failure_domains = "aab"});
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+  ASSERT_TRUE(drain_node(group.cluster, 0));
+  group.cluster.kill_node(0);
+  group.cluster.remove_from_directory(0);
+  group.cluster.run_for(40s);
+  EXPECT_TRUE(group.wait_for_full_replication());
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
+}  // namespace
+}  // namespace hst::replication_test
