@@ -22,6 +22,11 @@ void run_callbacks(HandoffScheduler::Callbacks& callbacks, SessionHost& host, co
   for (const HandoffScheduler::Callback& callback : std::exchange(callbacks, {})) callback(host, result);
 }
 
+// Nobody waits for a plan without retries, and a drain replaces the previous drain.
+bool should_suspend_plan(const MovePlan& plan, const MovePlan& next_plan) {
+  return plan.allows_retries() && (plan.cause != MoveCause::kDrain || next_plan.cause != MoveCause::kDrain);
+}
+
 }  // namespace
 
 HandoffScheduler::HandoffScheduler(const Context& context, TargetSelector& targets)
@@ -31,6 +36,8 @@ void HandoffScheduler::request_move(const SessionHost& host, std::shared_ptr<con
                                     TimePoint scheduled_time, Callback callback) {
   const auto [entry, is_new] = requests_.try_emplace(host.handle);
   Request& request = entry->second;
+  if (!is_new && !request.is_cancelled && should_suspend_plan(*request.plan, *plan))
+    request.suspended_plans.push_back({request.plan, std::exchange(request.callbacks, {})});
   if (request.cause == MoveCause::kConvergence || request.is_cancelled) {
     request.cause = plan->cause;
     request.scheduled_time = scheduled_time;
@@ -51,6 +58,11 @@ void HandoffScheduler::cancel_request(ConnectionHandle handle, MoveCause cause) 
   if (entry == requests_.end()) return;
   Request& request = entry->second;
   // A request that another plan has joined continues for that plan alone.
+  std::erase_if(request.suspended_plans, [&](const SuspendedPlan& suspended) {
+    if (suspended.plan->cause != cause) return false;
+    std::ranges::copy(suspended.callbacks, std::back_inserter(request.callbacks));
+    return true;
+  });
   if (request.cause == cause) request.cause = request.plan->cause;
   if (request.plan->cause != cause) return;
   request.is_cancelled = true;
@@ -174,8 +186,7 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
   if (is_expired(request) || (!request.plan->allows_retries() &&
                               (request.is_target_avoided || select_target(host, request) == nullptr))) {
     if (request.failure_reason.empty()) request.failure_reason = "no attempt started within the timeout";
-    return finish_request(
-        host, MoveFailed{request.is_cancelled ? "the move was cancelled" : request.failure_reason});
+    return fail_plan(host, request, request.is_cancelled ? "the move was cancelled" : request.failure_reason);
   }
   request.stage = Stage::kWaiting;
   if (context_.get_time() < request.retry_time) return;
@@ -187,7 +198,7 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
     request.failure_reason = targets_.describe_unavailability(*unavailable);
   } else {
     request.outcome = HandoffOutcome::kRefused;
-    finish_request(host, MoveFailed{"no other gateway is allowed and without a drain mark"});
+    fail_plan(host, request, "no other gateway is allowed and without a drain mark");
   }
 }
 
@@ -247,6 +258,7 @@ void HandoffScheduler::check_requests() {
 }
 
 void HandoffScheduler::check_request(SessionHost& host, Request& request) {
+  expire_suspended_plans(host, request);
   switch (request.stage) {
     case Stage::kQueued:
       return;
@@ -279,6 +291,30 @@ void HandoffScheduler::check_attempt(SessionHost& host, Request& request) {
   }
 }
 
+void HandoffScheduler::expire_suspended_plans(SessionHost& host, Request& request) {
+  std::erase_if(request.suspended_plans, [&](SuspendedPlan& suspended) {
+    if (context_.get_time() < suspended.plan->deadline ||
+        (suspended.plan->waits_while_frozen && host.phase == SessionPhase::kFrozen))
+      return false;
+    run_callbacks(suspended.callbacks, host,
+                  request.stage == Stage::kCommitted
+                      ? MoveResult{Moved{request.target.name}}
+                      : MoveFailed{"the handoff of a concurrent request did not finish within the timeout"});
+    return true;
+  });
+}
+
+void HandoffScheduler::fail_plan(SessionHost& host, Request& request, const std::string& reason) {
+  if (request.suspended_plans.empty()) return finish_request(host, MoveFailed{reason});
+  run_callbacks(request.callbacks, host, MoveFailed{reason});
+  request.cause = request.suspended_plans.front().plan->cause;
+  request.is_cancelled = false;
+  request.plan = std::move(request.suspended_plans.back().plan);
+  request.callbacks = std::move(request.suspended_plans.back().callbacks);
+  request.suspended_plans.pop_back();
+  queue_request(host.handle, request);
+}
+
 void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed) {
   Request request = std::move(requests_.extract(host.handle).mapped());
   const MoveReport report{
@@ -296,6 +332,7 @@ void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& resul
       .end_time = context_.get_time()};
   context_.metrics.count_request(report);
   context_.application.handle_move_report(report);
+  for (SuspendedPlan& suspended : request.suspended_plans) run_callbacks(suspended.callbacks, host, result);
   run_callbacks(request.callbacks, host, result);
 }
 

@@ -42,8 +42,9 @@ class HandoffScheduler {
 
   HandoffScheduler(const Context& context, TargetSelector& targets);
 
-  // If `host` has a request, `plan` applies to its further attempts. `callback` may be empty. It runs
-  // once, later: when the request finishes, or else at the plan's deadline.
+  // If `host` has a request, `plan` applies to its further attempts, and the previous plan applies again if
+  // `plan` fails. `callback` may be empty. It runs once, later: when the connection has moved or ended, when
+  // `plan` fails, or else at its deadline.
   void request_move(const SessionHost& host, std::shared_ptr<const MovePlan> plan, TimePoint scheduled_time,
                     Callback callback = {});
   // Ends the requests whose plan has `cause`. A frozen connection may still move.
@@ -77,12 +78,18 @@ class HandoffScheduler {
  private:
   enum class Stage : std::uint8_t { kQueued, kAttempting, kWaiting, kCommitted };
 
+  struct SuspendedPlan {
+    std::shared_ptr<const MovePlan> plan;
+    Callbacks callbacks;
+  };
+
   struct Request {
     Stage stage = Stage::kQueued;
     std::shared_ptr<const MovePlan> plan;
     TimePoint scheduled_time;
     Callbacks callbacks;
-    MoveCause cause = MoveCause::kConvergence;  // Of the first requested plan that is not cancelled.
+    std::vector<SuspendedPlan> suspended_plans;  // Those before `plan`, oldest first.
+    MoveCause cause = MoveCause::kConvergence;   // Of the first requested plan that is not cancelled.
     bool is_cancelled = false;
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;
@@ -110,6 +117,9 @@ class HandoffScheduler {
   void check_requests();
   void check_request(SessionHost& host, Request& request);
   void check_attempt(SessionHost& host, Request& request);
+  void expire_suspended_plans(SessionHost& host, Request& request);
+  // Continues with the last suspended plan, or else finishes the request.
+  void fail_plan(SessionHost& host, Request& request, const std::string& reason);
   // Removes the request of `host`.
   void finish_request(SessionHost& host, const MoveResult& result, bool is_confirmed = false);
 
