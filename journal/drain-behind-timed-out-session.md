@@ -14,6 +14,6 @@
 
 SIGTERM has only 30 s, and an independent model testing the clients found that it spent them in vain. It now waits only for a session that expires within them.
 
-**Cost.** Such a drain takes up to `resume_timeout`, whatever its `--timeout`. `hst ctl disconnect` ends an account's wait.
+**Cost.** Such a drain takes up to `resume_timeout`, unless it has an [explicit `--timeout`](drain-ignores-timeout.md). `hst ctl disconnect` ends an account's wait.
 
 **Test.** `EndedSessionTest.DefaultDrainSucceedsAfterTheResumeTimeout`, and the two tests of a shutdown.

@@ -10,6 +10,6 @@ reloaded after an exception. A session that was closed before its first turn on 
 **Fix.** A session that no node continues waits for its account too. It cannot move, so it asks for the account's release, and the account then returns to the node of the other sessions,
 which keeps a move from being undone. A session that has had no turn on this node is activated first.
 
-**Cost.** The account's other sessions stall for two moves of the account. The handler still lacks the account if the node stops first, the state cannot be restored, or an owner of 2aa85e4 has sessions.
+**Cost.** The account's other sessions stall for two moves of the account. The handler still lacks the account if a stopping node [does not get it in time](stopping-node-fetches-account.md), the state cannot be restored, or an owner of 2aa85e4 has sessions.
 
 **Test.** In `EndedSessionTest`, the tests of a close, a timeout and an exception.

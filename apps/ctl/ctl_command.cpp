@@ -40,7 +40,9 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                     "The nodes will return with their disks, so copy no history"},
                    rate,
                    duration,
-                   timeout},
+                   {"--timeout", &options->drain_timeout,
+                    "How long to retry after the last move is due (default: 30s, and until no timed-out "
+                    "session can resume)"}},
        .run = bind_method(&CtlSession::drain_nodes)},
       {.name = "undrain",
        .summary = "Return nodes to service and move their accounts back",

@@ -137,8 +137,10 @@ int CtlSession::drain_nodes() {
     const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
     if (!problem.empty()) throw Error(ErrorKind::kSystem, problem);
   }
+  options_.policy.timeout = options_.drain_timeout.value_or(options_.policy.timeout);
   OperationResult result = run_operation([&](const Callback& callback) {
-    controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
+    controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs,
+                            /*waits_for_resumes=*/!options_.drain_timeout);
   });
   if (needs_quorum && result.failures.empty() && !controller_.has_unsaved_change()) {
     // A concurrent drain can have passed the same check.

@@ -16,6 +16,7 @@ struct CtlOptions {
   std::string request_text;
   std::filesystem::path certificate_path;
   MovePolicy policy;  // Its targets may be ranges.
+  std::optional<Duration> drain_timeout;
   bool is_dry_run = false;
   bool keeps_logs = false;
   bool is_by_load = false;

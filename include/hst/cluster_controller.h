@@ -78,9 +78,9 @@ class ClusterController {
   void send_request(const NodeNames& nodes, const ControlRequest::Body& request, const Callback& callback);
   // Sets the drain marks and moves every connection away. Unless the nodes are to return with their logs
   // (`keeps_logs`), it also waits until other nodes have copies of those. That fails for a gateway with
-  // replica_count = 1.
+  // replica_count = 1. See DrainRequest for `waits_for_resumes`.
   void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback,
-                   bool keeps_logs = false);
+                   bool keeps_logs = false, bool waits_for_resumes = true);
   // Clears the drain marks and moves the nodes' accounts back. The policy's targets default to `nodes`.
   void undrain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback);
   // Moves connections off `nodes`, and leaves the directory unchanged.

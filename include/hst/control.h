@@ -22,6 +22,8 @@ inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{2
 struct DrainRequest {
   MovePolicy policy;
   bool sets_drain_mark = false;  // A node with a mark is drained only when other nodes hold all its logs.
+  // Whether a timed-out session that can still resume extends the timeout. Otherwise it is listed as unmoved.
+  bool waits_for_resumes = true;
 };
 
 // Moves connections to another gateway. If this node is the only target, they count as moved.

@@ -382,7 +382,7 @@ void ClusterController::repeat_unsaved_marks(const NodeNames& nodes, const Direc
 // A node that saw its own mark first would drain without `policy`, so the marks are saved only after every
 // node has the request. Until then each node needs the others' marks, or it would choose them as targets.
 void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& policy,
-                                    const Callback& callback, bool keeps_logs) {
+                                    const Callback& callback, bool keeps_logs, bool waits_for_resumes) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
   // A node with a keep-logs mark is drained without a copy, so the store must not have one during this drain.
@@ -399,9 +399,10 @@ void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& po
     progress->are_marks_saved = true;
     update_directory(change);
   };
-  send_paced_request(nodes, DrainRequest{.policy = policy, .sets_drain_mark = true}, StatusRequest{},
-                     keeps_logs ? callback : require_copied_logs(callback), save_marks,
-                     [progress] { progress->are_requests_sent = true; });
+  send_paced_request(
+      nodes, DrainRequest{.policy = policy, .sets_drain_mark = true, .waits_for_resumes = waits_for_resumes},
+      StatusRequest{}, keeps_logs ? callback : require_copied_logs(callback), save_marks,
+      [progress] { progress->are_requests_sent = true; });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,

@@ -26,6 +26,7 @@ class BatchQueue {
   std::uint64_t submit_batch();
 
   std::uint64_t get_committed_position() const { return committed_position_; }
+  std::uint64_t get_submitted_position() const { return committed_position_ + batches_.size(); }
   // Of the batch that has the last record or binding, even if it is open.
   std::uint64_t get_end_position() const;
   // Of the last uncommitted batch that binds `key` to another row, or 0.

@@ -64,7 +64,10 @@ void LogOwner::run_update(bool is_tick) {
 
   batches_.append_batches(log->get_replica().get_last_entry().position, *leader, log->get_table());
   // Both follow the batches: no batch with a record of a fenced ownership may be left when its row expires.
-  if (is_seal_requested_) return leader->append_command(SealCommand{});
+  if (is_seal_requested_) {
+    if (batches_.get_submitted_position() >= min_seal_position_) leader->append_command(SealCommand{});
+    return;
+  }
   if (has_quorum_) commit_probe_.append_if_due(log->get_replica(), *leader);
   if (is_tick) append_expiry(*log, *leader);
   if (next_members_) {

@@ -32,8 +32,11 @@ class LogOwner {
   std::uint64_t submit_batch() { return batches_.submit_batch(); }
   // For retention. If the generation cannot end within member_timeout, its entries are written again.
   void request_new_generation();
-  // Seals the log behind the batches that have been submitted by the time that it can be appended.
-  void request_seal() { is_seal_requested_ = true; }
+  // Seals the log behind all records so far, so the seal waits for the submission of the open batch.
+  void request_seal() {
+    is_seal_requested_ = true;
+    min_seal_position_ = batches_.get_end_position();
+  }
   // The rows whose sessions still need an end. They do not expire.
   void set_unsettled_rows(std::vector<OwnershipKey> keys) { unsettled_rows_ = std::move(keys); }
   // The process has not run for member_timeout, which is the shortest silence that can cause a seal.
@@ -89,6 +92,7 @@ class LogOwner {
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
   std::deque<ExpiryMark> expiry_marks_;
   std::vector<OwnershipKey> unsettled_rows_;
+  std::uint64_t min_seal_position_ = 0;
   TimePoint generation_start_time_;
   TimePoint rewrite_time_ = kNever;  // Of `obsolete_generation_`.
   TimePoint restart_time_ = kNever;

@@ -131,11 +131,15 @@ void AccountKeeper::run_due_work() {
   if (store_ == nullptr) return;
   apply_store_events();
   if (!hidden_accounts_.empty() && context_.can_commit()) replace_hidden_accounts();
+  record_changed_accounts();
+  change_watcher_.run_due_work();
+  if (std::exchange(was_keeping_sessions_, keeps_sessions()) != keeps_sessions()) handle_directory_change();
+}
+
+void AccountKeeper::record_changed_accounts() {
   for (const std::string& account : std::exchange(changed_accounts_, {})) {
     if (const auto entry = accounts_.find(account); entry != accounts_.end()) try_record_changes(entry);
   }
-  change_watcher_.run_due_work();
-  if (std::exchange(was_keeping_sessions_, keeps_sessions()) != keeps_sessions()) handle_directory_change();
 }
 
 void AccountKeeper::handle_directory_change() {

@@ -50,6 +50,8 @@ class AccountKeeper {
     if (has_accounts_) apply_store_events();
   }
   void run_due_work();
+  // Appends the changes that were made outside the sessions' turns to the open batch.
+  void record_changed_accounts();
   void handle_directory_change();
   // No later change would commit, so the application gets no account from now on.
   void destroy_accounts();

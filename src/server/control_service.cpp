@@ -53,6 +53,16 @@ MoveProgress list_remaining_connections(const MoveProgress& progress, const Sess
   return remaining;
 }
 
+MoveProgress list_resumable_sessions(const EndedSessions& sessions) {
+  MoveProgress remaining;
+  for (const SessionHost* host : sessions.list_resumable_hosts()) {
+    if (remaining.unmoved_count++ >= MoveProgress::kMaxListSize) continue;
+    remaining.unmoved.push_back({host->connection_id, host->state.account,
+                                 "it has timed out, and can resume until resume_timeout or a disconnect"});
+  }
+  return remaining;
+}
+
 // `ended` is a result of Drainer::start_count().
 MoveProgress make_drain_counts(const MoveProgress& ended, const SessionTable& sessions) {
   return {.selected_count = ended.moved_count + ended.lost_count + sessions.get_count(),
@@ -277,8 +287,10 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result() {
   if (copy_monitor_) {
     // resume_timeout bounds this wait, during which the session's account stays.
     if (context_.accounts.has_ended_sessions() && context_.ended_sessions.awaits_resume() &&
-        context_.can_commit())
-      return std::nullopt;
+        context_.can_commit()) {
+      if (waits_for_resumes_) return std::nullopt;
+      return list_resumable_sessions(context_.ended_sessions);
+    }
     if (!copy_monitor_->poll_stall(context_.get_time(), drainer_.get_policy().timeout)) return std::nullopt;
     return RequestFailed{
         "all connections have left, but the copying of the node's logs made no progress within the timeout"};
@@ -368,6 +380,7 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Revoca
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
   drainer_.start_drain(request.policy);
+  waits_for_resumes_ = request.waits_for_resumes;
   // The operator's UpdateDirectoryRequest follows, and reports a failure to save the mark.
   if (request.sets_drain_mark)
     config_.directory_change_callback({.drain_marks = {{context_.self.name, true}}},

@@ -97,6 +97,7 @@ class ControlService {
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
   std::vector<std::pair<Requester, std::shared_ptr<const MoveProgress>>> drain_requesters_;
   std::optional<CopyMonitor> copy_monitor_;  // Set while those wait only for the logs.
+  bool waits_for_resumes_ = true;            // Of the latest DrainRequest.
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
   Timer progress_timer_{context_.timers, [this] { report_progress(); }};
 };

@@ -46,6 +46,11 @@ void EndedSessions::handle_activation(const SessionHost& host) {
   if (const Key key{host.state.account, host.connection_id}; entries_.contains(key)) end_session(key);
 }
 
+void EndedSessions::stop_awaiting_resumes() {
+  stop_time_ = TimePoint::min();
+  check_sessions();
+}
+
 void EndedSessions::end_sessions() {
   while (!entries_.empty()) end_session(Key{entries_.begin()->first});
 }
@@ -64,6 +69,14 @@ bool EndedSessions::needs_account(const std::string& account) const {
   return std::ranges::any_of(list_connections(account), [&](ConnectionId connection) {
     return !entries_.at({account, connection}).may_resume;
   });
+}
+
+std::vector<const SessionHost*> EndedSessions::list_resumable_hosts() const {
+  std::vector<const SessionHost*> hosts;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.may_resume) hosts.push_back(entry.host.get());
+  }
+  return hosts;
 }
 
 std::vector<ConnectionId> EndedSessions::list_connections(const std::string& account) const {

@@ -22,6 +22,8 @@ class EndedSessions {
   void handle_activation(const SessionHost& host);
   // A session whose client can resume beyond `stop_time` ends without waiting for that.
   void set_stop_time(TimePoint stop_time) { stop_time_ = stop_time; }
+  // Ends the sessions whose clients may still resume. The others keep waiting for their accounts.
+  void stop_awaiting_resumes();
   // For a node that can wait no longer.
   void end_sessions();
   // Ends the sessions that wait for `account`, until an exception has cost this node the account again.
@@ -34,6 +36,7 @@ class EndedSessions {
   bool needs_account(const std::string& account) const;
   // Whether a client may still resume.
   bool awaits_resume() const { return resumable_count_ > 0; }
+  std::vector<const SessionHost*> list_resumable_hosts() const;
 
  private:
   using Key = std::pair<std::string, ConnectionId>;  // The string is the account.

@@ -201,13 +201,17 @@ void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finis
 
 void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   log_connection_end(host, closed);
-  ++context.metrics.closes_by_cause[to_string(closed.cause)];
+  remove_host(host, {.cause = closed.cause, .unsaved_size = host.get_unsaved_size(closed.saved_offset)},
+              closed.reason_code);
+}
+
+void EventRouter::remove_host(SessionHost& host, const SessionEnd& end, ReasonCode reason_code) const {
+  ++context.metrics.closes_by_cause[to_string(end.cause)];
   host.phase = SessionPhase::kClosing;
-  const SessionEnd end{.cause = closed.cause, .unsaved_size = host.get_unsaved_size(closed.saved_offset)};
-  const bool is_deferred = EndedSessions::accepts_session(host, closed.cause);
+  const bool is_deferred = EndedSessions::accepts_session(host, end.cause);
   if (!is_deferred) runner.end_session(host, /*was_frozen=*/false, end);
   admission.handle_close(host);
-  const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
+  const MoveResult result = scheduler.handle_close(host, {end.cause, reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
   context.accounts.handle_close(host);

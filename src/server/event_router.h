@@ -12,6 +12,9 @@ struct EventRouter {
   void handle_event(const Event& event) const;
   // The EndpointConfig::state_validator. It creates or restores the session, and does not call the Endpoint.
   std::optional<Reason> validate_state(ConnectionHandle handle, const HandoffActivated& activated) const;
+  // Ends the session of a closed connection, or passes it to EndedSessions. Later events of `host.handle` are
+  // ignored.
+  void remove_host(SessionHost& host, const SessionEnd& end, ReasonCode reason_code) const;
 
   const Context& context;
   SessionRunner& runner;

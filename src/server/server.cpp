@@ -104,9 +104,9 @@ class Server::Implementation {
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
-  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
   const server::EventRouter router{context, runner,     targets, scheduler,   admission,
                                    drainer, reconciler, control, disconnector};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner, router};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {

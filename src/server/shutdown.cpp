@@ -9,7 +9,8 @@ namespace {
 
 // A node waits this long even if every other gateway has a drain mark or is shutting down.
 constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
-// How long an exiting node waits for its peers to confirm that their connections are closed.
+// How long an exiting node waits for its peers to confirm that their connections are closed, and for the
+// accounts of those sessions.
 constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 
 }  // namespace
@@ -49,7 +50,9 @@ void Shutdown::advance_phase() {
   if (phase_ == Phase::kDraining && (is_expired() || is_drain_finished())) close_connections();
   if (phase_ == Phase::kClosingConnections && !std::exchange(has_ended_sessions_, true))
     end_closed_sessions();
-  if (phase_ == Phase::kClosingConnections && (is_expired() || context_.endpoint.is_quiescent())) {
+  if (phase_ == Phase::kClosingConnections && (is_expired() || are_sessions_ended())) {
+    context_.ended_sessions.end_sessions();
+    context_.accounts.record_changed_accounts();
     context_.accounts.destroy_accounts();
     if (log != nullptr) log->start_close();
     // The log may wait for the seal of a failed owner, which has no quorum after this node's exit.
@@ -72,17 +75,29 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
 }
 
 // It does not wait for the clients' confirmations, by which time the log group may have stopped too. The
-// handler's changes commit together with the end of the connection, which prevents a resume.
+// handler's changes commit with or after the end of the connection, which prevents a resume.
 void Shutdown::end_closed_sessions() {
+  std::vector<SessionHost*> deferred_hosts;
   for (SessionHost& host : context_.sessions.get_hosts()) {
     if (host.phase != SessionPhase::kClosing || context_.endpoint.end_session(host.handle) != Status::kOk)
       continue;
-    runner_.end_session(
-        host, /*was_frozen=*/false,
-        {host.changes && !context_.can_commit() ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally});
+    const CloseCause cause =
+        host.changes && !context_.can_commit() ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
+    if (EndedSessions::accepts_session(host, cause)) {
+      deferred_hosts.push_back(&host);
+    } else {
+      runner_.end_session(host, /*was_frozen=*/false, {cause});
+    }
   }
-  context_.ended_sessions.end_sessions();
+  for (SessionHost* host : deferred_hosts)
+    router_.remove_host(*host, {CloseCause::kClosedLocally}, ReasonCode::kShuttingDown);
+  context_.ended_sessions.stop_awaiting_resumes();
   context_.accounts.run_due_work();
+}
+
+// A node that cannot commit acquires no account for the remaining handlers.
+bool Shutdown::are_sessions_ended() const {
+  return context_.endpoint.is_quiescent() && (context_.ended_sessions.is_empty() || !context_.can_commit());
 }
 
 // The remaining sessions were frozen or had failed when the connections were closed, or have resumed here

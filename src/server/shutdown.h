@@ -1,7 +1,6 @@
 #pragma once
 
-#include "server/control_service.h"
-#include "server/session_runner.h"
+#include "server/event_router.h"
 
 namespace hst::server {
 
@@ -9,13 +8,14 @@ namespace hst::server {
 class Shutdown {
  public:
   Shutdown(const Context& context, const TargetSelector& targets, HandoffScheduler& scheduler,
-           Drainer& drainer, ControlService& control, SessionRunner& runner)
+           Drainer& drainer, ControlService& control, SessionRunner& runner, const EventRouter& router)
       : context_(context),
         targets_(targets),
         scheduler_(scheduler),
         drainer_(drainer),
         control_(control),
-        runner_(runner) {}
+        runner_(runner),
+        router_(router) {}
 
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
@@ -36,6 +36,7 @@ class Shutdown {
   void end_closed_sessions();
   void stop_application();
   bool is_drain_finished() const;
+  bool are_sessions_ended() const;
 
   const Context& context_;
   const TargetSelector& targets_;
@@ -43,6 +44,7 @@ class Shutdown {
   Drainer& drainer_;
   ControlService& control_;
   SessionRunner& runner_;
+  const EventRouter& router_;
   Phase phase_ = Phase::kRunning;
   bool has_ended_sessions_ = false;
   bool is_immediate_ = false;
