@@ -8,6 +8,6 @@
 
 **Fix.** Replay returns such entries if the next committed one has the same generation and term as the last of them: one leader then wrote both. No cost.
 
-**Limit.** If a new term or generation begins exactly there, the entries are still omitted, and replay reports damage.
+**Limit.** That left entries before a gap, a new term or a new generation, which [a later fix](archive-unmarked-entries.md) covers.
 
 **Tests.** `ArchiveReplayTest.ReplacedDiskIsNoDamageIfNoEntryIsMissing` and `EntryWithoutACommitMarkIsOmittedIfAnotherTermFollows`.

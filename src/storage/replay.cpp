@@ -42,6 +42,21 @@ bool is_start_of_other_history(const Batch& batch, const Predecessor& scanned_en
   return incarnation != scanned_end.incarnation || end_position != scanned_end.end_position;
 }
 
+// The incarnation and position of the batch that follows `batch` on its disk.
+Predecessor find_batch_end(const SegmentHeader& segment, const Batch& batch) {
+  const BatchKind kind = batch.header.kind;
+  const bool has_position =
+      kind != BatchKind::kSegmentEnd && kind != BatchKind::kEntries && kind != BatchKind::kTable;
+  return {segment.incarnation, batch.header.position + (has_position ? 1 : 0)};
+}
+
+// Whether batches are missing between `scanned_end` and `batch`, which starts no process.
+bool follows_gap(const SegmentHeader& segment, const Batch& batch, const Predecessor& scanned_end) {
+  return has_items(batch.header.kind) && !is_incarnation_start(batch.header.kind) &&
+         (segment.incarnation != scanned_end.incarnation ||
+          batch.header.position != scanned_end.end_position);
+}
+
 class Replay {
  public:
   explicit Replay(const ReplayCallback& callback) : callback_(callback), replayer_(callback, summary_) {}
@@ -55,7 +70,8 @@ class Replay {
         for (const LogDescription& log : list_logs()) replayer_.replay_remainder(log);
       } else if (batch.header.kind == BatchKind::kSegmentEnd) {
         for (const LogDescription& log : list_logs()) {
-          if (!replayer_.replay_prefix(log)) break;
+          // An archive's later segments may be from a disk to which repair has copied the expired entries.
+          if (!replayer_.replay_prefix(log, /*skips_expired_entries=*/!file_system.has_archive())) break;
         }
       }
       if (batch.header.kind == BatchKind::kRecords) scanned_logs_.insert(segment.incarnation);
@@ -91,22 +107,32 @@ class Replay {
     } catch (const Error& error) {
       summary_.warnings.emplace_back(error.what());  // As on some read-only file systems.
     }
+    ReplaySource* source = nullptr;
     Catalog* catalog = nullptr;
     const auto start_catalog = [&] {
       if (catalog != nullptr) catalog->remove_missing_segments(numbers);
-      catalog = &replayer_.add_directory(file_system);
+      source = &replayer_.add_source(file_system);
+      catalog = &source->get_catalog();
       if (expiry_mark) catalog->set_max_expired_number(max_expired_number);
     };
     start_catalog();
     bool is_first_batch = true;
+    bool has_gap = false;
     Predecessor scanned_end;
     LogSummary log =
         scan_log(file_system, numbers, is_live, [&](const SegmentHeader& segment, const Batch& batch) {
-          // An archive outlives its disk. The next disk's checkpoint would drop the open generations.
-          if (!is_first_batch && is_start_of_other_history(batch, scanned_end)) start_catalog();
-          scanned_end = {segment.incarnation,
-                         batch.header.position + (batch.header.kind == BatchKind::kSegmentEnd ? 0 : 1)};
-          catalog->apply_batch(segment, batch);
+          // A checkpoint drops the generations whose release is in the missing batches, as on a replaced
+          // disk.
+          has_gap |= !is_first_batch && follows_gap(segment, batch, scanned_end);
+          const bool is_checkpoint =
+              has_items(batch.header.kind) && batch.offset == segment.get_first_batch_offset();
+          if ((has_gap && is_checkpoint) ||
+              (!is_first_batch && is_start_of_other_history(batch, scanned_end))) {
+            start_catalog();
+            has_gap = false;
+          }
+          scanned_end = find_batch_end(segment, batch);
+          source->apply_batch(segment, batch);
           // The first checkpoint refers to segments that have expired.
           if (std::exchange(is_first_batch, false)) {
             catalog->remove_missing_segments(numbers);
