@@ -263,9 +263,9 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   for (const SelectedEvent& event : entry.events) {
     if (event.record_index < position.record_index || !event_callback_) continue;
     position.record_index = event.record_index + 1;
-    status_.has_skipped_records |= is_skipped;
-    if (is_skipped) continue;
-    if (streams_ && event.is_end) track_session_end(event);
+    const bool is_overtaken = is_skipped || (streams_ && track_event(event));
+    status_.has_skipped_records |= is_overtaken;
+    if (is_overtaken) continue;
     fix_start();
     event_callback_({event.is_end ? SessionEvent::Kind::kEnd : SessionEvent::Kind::kStart, event.account,
                      event.connection, event.offset, event.is_end ? event.cause : CloseCause::kCompleted,

@@ -112,16 +112,23 @@ class FeedReader {
   bool has_scanned_links() const { return link_round_ > 0 && scanned_round_ >= link_round_; }
   bool are_logs_replicated() const;
 
-  // feed_reader_overtakes.cpp: the order of records whose node returns after a skip.
+  // feed_reader_overtakes.cpp: the order of records whose node or disk returns after a skip.
   // Adds `record` to the stream tracker and the cursor. Returns whether a later record has overtaken it.
   bool track_record(const ActiveLog& log, const SelectedRecord& record);
-  void track_session_end(const SelectedEvent& event);
+  bool track_event(const SelectedEvent& event);
+  bool precedes_overtaking_offset(ConnectionId connection, StreamOffset offset) const;
+  // Call it for a skip of records that may return.
+  void start_overtaking();
+  // For a gap that no unreachable node or missing log explains.
+  void add_unidentified_log();
   // Creates cursor_.overtaking_offsets if it is absent.
   std::map<ConnectionId, StreamOffset>& enable_overtaking_offsets();
   void add_overtaking_offset(ConnectionId connection, StreamOffset offset);
-  // Whether the consumer may pass records that exist only on unreachable nodes.
+  bool has_absent_nodes() const;
+  // Whether the consumer may pass records that exist only on unreachable nodes, or on disks that are absent.
   bool may_miss_predecessors() const;
   void update_overtaking_offsets();
+  void try_discard_missing_logs();
 
   // feed_reader_status.cpp: completeness, lag and blockers.
   void update_read_time(Incarnation id, ActiveLog& log) const;

@@ -1,29 +1,53 @@
-// A record that a skip has let a later one of its connection overtake must not follow when its node returns:
-// docs/feed.md, "What blocks the feed". The cursor has the offset of each connection that may have overtaken
-// one, because the overtaking record may be unreachable or expired by then.
+// A record or session start that a skip has let a later item of its connection overtake must not follow when
+// its node or disk returns: docs/feed.md, "What blocks the feed". The cursor has the offset of each
+// connection that may have overtaken one, because the overtaking record may be unreachable or expired by
+// then.
 #include <algorithm>
 
 #include "feed/feed_reader.h"
 
 namespace hst::feed {
+namespace {
+
+// A log that is missing on every node may never return. This bounds its cost at about 100 KB of cursor.
+constexpr std::size_t kMaxMissingLogOffsetCount = 4096;
+
+}  // namespace
 
 bool FeedReader::track_record(const ActiveLog& log, const SelectedRecord& record) {
-  const auto& offsets = cursor_.overtaking_offsets;
-  bool is_overtaken =
-      (skips_missing_records_ || log.was_abandoned || offsets) && streams_->is_overtaken(record);
-  if (offsets) {
-    const auto entry = offsets->find(record.connection);
-    is_overtaken |= entry != offsets->end() && record.begin_offset < entry->second;
-  }
+  const bool is_overtaken = ((skips_missing_records_ || log.was_abandoned || cursor_.overtaking_offsets) &&
+                             streams_->is_overtaken(record)) ||
+                            precedes_overtaking_offset(record.connection, record.begin_offset);
   // An earlier process may have delivered the records that follow an overtaken one.
   if (streams_->add_delivered_record(record, cursor_.has_skipped_links || is_overtaken, is_scan_partial_))
     add_overtaking_offset(record.connection, record.end_offset);
   return is_overtaken;
 }
 
-void FeedReader::track_session_end(const SelectedEvent& event) {
+// An end counts as one more byte, because a session without orders starts and ends at the same offset.
+bool FeedReader::track_event(const SelectedEvent& event) {
+  if (!event.is_end) return precedes_overtaking_offset(event.connection, event.offset);
   if (is_scan_partial_ && !streams_->has_delivered_prefix(event.connection, event.offset))
-    add_overtaking_offset(event.connection, event.offset);
+    add_overtaking_offset(event.connection, event.offset + 1);
+  return false;
+}
+
+bool FeedReader::precedes_overtaking_offset(ConnectionId connection, StreamOffset offset) const {
+  if (!cursor_.overtaking_offsets) return false;
+  const auto entry = cursor_.overtaking_offsets->find(connection);
+  return entry != cursor_.overtaking_offsets->end() && offset < entry->second;
+}
+
+void FeedReader::start_overtaking() {
+  enable_overtaking_offsets();
+  is_scan_partial_ = true;
+}
+
+// No log has the incarnation zero, so it stays missing.
+void FeedReader::add_unidentified_log() {
+  cursor_.positions[Incarnation{}] = {.is_abandoned = true};
+  activate_log(Incarnation{});
+  start_overtaking();
 }
 
 std::map<ConnectionId, StreamOffset>& FeedReader::enable_overtaking_offsets() {
@@ -35,15 +59,40 @@ void FeedReader::add_overtaking_offset(ConnectionId connection, StreamOffset off
   stored_offset = std::max(stored_offset, offset);
 }
 
+bool FeedReader::has_absent_nodes() const {
+  return !cluster_.list_unreachable_nodes().empty() || !cluster_.list_unknown_members().empty();
+}
+
 bool FeedReader::may_miss_predecessors() const {
   if (!skips_missing_records_ && !cursor_.overtaking_offsets) return false;
-  if (cluster_.list_unreachable_nodes().empty() && cluster_.list_unknown_members().empty()) return false;
+  if (!has_absent_nodes() &&
+      std::ranges::none_of(logs_, [&](const auto& entry) { return is_log_missing(entry.first); }))
+    return false;
   return cursor_.overtaking_offsets || !are_logs_replicated() || !cluster_.knows_all_logs();
 }
 
-// The offsets are obsolete once every node has returned, and the consumer has passed all that they held then.
+// The offsets become obsolete if the skipped logs that no node holds are never read again.
+void FeedReader::try_discard_missing_logs() {
+  if (!cursor_.overtaking_offsets || cursor_.overtaking_offsets->size() <= kMaxMissingLogOffsetCount ||
+      !cluster_.has_current_inventories() || has_absent_nodes())
+    return;
+  const std::size_t discarded_count = std::erase_if(logs_, [&](const auto& entry) {
+    FeedCursor::Position& position = cursor_.positions.at(entry.first);
+    if (!position.is_abandoned || !is_log_missing(entry.first)) return false;
+    position = {.is_complete = true};
+    due_logs_.erase(entry.first);
+    return true;
+  });
+  if (discarded_count == 0) return;
+  skip_lost_entries();
+  ++status_.entry_count;
+}
+
+// The offsets are obsolete once every node and log has returned, and the consumer has passed all that they
+// held then.
 void FeedReader::update_overtaking_offsets() {
   if (!streams_) return;
+  try_discard_missing_logs();
   if (may_miss_predecessors()) {
     is_scan_partial_ = true;
     return_round_ = cluster_.get_next_round();

@@ -128,7 +128,9 @@ bool FeedReader::check_stream_order(Incarnation id, const ActiveLog& log) {
   requested_round_ = std::max(requested_round_, entry.next_round);
   if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
     return false;
-  status_.has_skipped_records |= continuity == Continuity::kGap;
+  if (continuity != Continuity::kGap) return true;
+  status_.has_skipped_records = true;
+  if (!is_scan_partial_ && !cursor_.has_skipped_links) add_unidentified_log();
   return true;
 }
 

@@ -111,10 +111,7 @@ bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t
     return false;
   position.skipped_position = dependency.position;
   // That log's own links are unknown, so any later record may overtake one.
-  if (!cluster_.list_unreachable_nodes().empty()) {
-    enable_overtaking_offsets();
-    is_scan_partial_ = true;
-  }
+  start_overtaking();
   mark_skipped_links();
   status_.has_skipped_records = true;
   ++status_.entry_count;
@@ -128,6 +125,8 @@ void FeedReader::update_abandonment(Incarnation id, ActiveLog& log) {
       has_all_records || ((position.is_abandoned || may_skip(id)) && is_log_missing(id));
   if (std::exchange(position.is_abandoned, is_abandoned) == is_abandoned) return;
   log.was_abandoned = true;
+  // Without replication, no link shows which records follow this log's.
+  if (is_abandoned && !has_all_records && !are_logs_replicated()) start_overtaking();
   status_.has_skipped_records |= is_abandoned && !has_all_records;
   ++status_.entry_count;
 }

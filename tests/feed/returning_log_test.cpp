@@ -44,6 +44,8 @@ TEST_P(ReturningLogTest, OrderHoldsAfterTheExpiryOfTheOvertakingRecords) {
   restart_consumer();
   run_for(2s);
   EXPECT_EQ(received["alice"], "c");
+  EXPECT_EQ(received["bob"], "x");
+  EXPECT_TRUE(reader->is_caught_up());
   restart_consumer({.skip_missing_records = true});
   run_for(2s);
   EXPECT_EQ(received["alice"], "c");
