@@ -156,15 +156,8 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number, bool requires_cons
     const std::optional<Extent> oldest = generation.extents.find_extent(generation.begin_index);
     if (oldest && oldest->location.segment_number <= number) expiry.blocking_generations.push_back(id);
   }
-  const auto has_consent = [&](const auto& entry) {
-    const Log& log = entry.second;
-    std::vector<Extent> extents;
-    log.closed_extents.copy_extents(number, number, extents);
-    return extents.empty() ||
-           extents.back().range.end <= std::max(log.consent_index, log.facts.expired_index);
-  };
-  expiry.is_expired =
-      expiry.blocking_generations.empty() && (!requires_consent || std::ranges::all_of(logs_, has_consent));
+  expiry.is_expired = expiry.blocking_generations.empty() &&
+                      (!requires_consent || is_segment_below(number, &Log::consent_index));
   if (!expiry.is_expired) return expiry;
   expired_segment_number_ = number;
   partly_expired_segment_numbers_.erase(number);
@@ -185,6 +178,25 @@ bool Catalog::expire_unneeded_segment(std::uint64_t number) {
 void Catalog::set_consent_index(Incarnation log, std::uint64_t index) {
   const std::lock_guard lock(mutex_);
   if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.consent_index = index;
+}
+
+void Catalog::set_confirmed_index(Incarnation log, std::uint64_t index) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.confirmed_index = index;
+}
+
+bool Catalog::is_age_confirmed(std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  return is_segment_below(number, &Log::confirmed_index);
+}
+
+bool Catalog::is_segment_below(std::uint64_t number, std::uint64_t Log::* limit) const {
+  return std::ranges::all_of(logs_, [&](const auto& entry) {
+    const Log& log = entry.second;
+    std::vector<Extent> extents;
+    log.closed_extents.copy_extents(number, number, extents);
+    return extents.empty() || extents.back().range.end <= std::max(log.*limit, log.facts.expired_index);
+  });
 }
 
 std::uint64_t Catalog::find_first_index_after(Incarnation log, std::uint64_t number,

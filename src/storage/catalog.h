@@ -87,6 +87,10 @@ class Catalog {
   bool expire_unneeded_segment(std::uint64_t number);
   // By the other holders' clocks, the entries of `log` before `index` may expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index);
+  // A clock in another failure domain has confirmed the age of the entries of `log` before `index`.
+  void set_confirmed_index(Incarnation log, std::uint64_t index);
+  // Whether each closed entry in segment `number` has such a confirmation, or has expired elsewhere.
+  bool is_age_confirmed(std::uint64_t number) const;
   // The first entry of `log` that is stored in a segment after `number`, or UINT64_MAX.
   std::uint64_t find_first_index_after(Incarnation log, std::uint64_t number, bool includes_copies) const;
   // Forgets the first run of a log, whose segment remains. The result must be durable before compaction
@@ -158,10 +162,13 @@ class Catalog {
     std::uint64_t removed_index =
         0;  // Of expire_prefix(). A checkpoint in progress may have earlier entries.
     std::uint64_t consent_index = 0;
+    std::uint64_t confirmed_index = 0;
     std::optional<std::uint64_t> end_position;
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 
+  // Whether the closed entries in segment `number` precede their log's `limit` or its expired index.
+  bool is_segment_below(std::uint64_t number, std::uint64_t Log::* limit) const;
   void apply_item(const EntryItem& item, Location location);
   void apply_item(const CommitItem& item, Location);
   void apply_item(const OpenItem& item, Location);

@@ -8,7 +8,8 @@ namespace hst::storage {
 // It is stored as the name of an empty file, so it changes atomically, and on a full disk too.
 struct ExpiryMark {
   std::uint64_t segment_number = 0;  // A later segment that is missing was lost.
-  // When the newest of the segments that were removed for their age reached retention_age.
+  // When the newest of the segments that were removed for their age reached retention_age. Those whose age
+  // another failure domain has confirmed do not count: a holder whose clock is behind would restore them.
   SystemTime due_time;
 
   auto operator<=>(const ExpiryMark&) const = default;

@@ -325,6 +325,8 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
   }
   const std::vector<Holder> holders = list_holders(log, now);
   const RepairPlan plan = plan_repair(holders, begin_index, host_.get_failure_domains());
+  storage_.set_confirmed_index(log.log,
+                               find_confirmed_index(holders, begin_index, host_.get_failure_domains()));
   storage_.set_consent_index(
       log.log, find_consent_index(holders, begin_index, storage_.find_proven_old_end_index(log.log),
                                   host_.get_failure_domains()));

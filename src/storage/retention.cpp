@@ -123,7 +123,7 @@ Retention::Result Retention::expire_segments() {
     }
     // Before the catalog reports the expiry.
     const SystemTime previous_expiry_time = expiry_time_;
-    if (is_replicated_ && is_too_old(segment))
+    if (is_replicated_ && is_too_old(segment) && !catalog_.is_age_confirmed(segment.number))
       expiry_time_ = std::max(expiry_time_.load(), segment.last_write_time + max_age_);
     if (Catalog::Expiry expiry = catalog_.expire_segment(segment.number, is_coordinated && !is_due_by_size);
         !expiry.is_expired) {

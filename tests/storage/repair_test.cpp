@@ -136,6 +136,18 @@ struct RepairTest : testing::Test {
     return text;
   }
 
+  // Writes "x" as a closed generation of kLog.
+  void write_dated_entry(const std::string& name, std::uint64_t index, SystemTime time) {
+    storage::GroupStorage& group = *nodes.at(name).group;
+    storage::Entry entry = make_entry("x");
+    entry.time = time;
+    group.open_generation({kLog, 2}, index, {"a", "b", "c"});
+    group.append_entry({kLog, 2}, index, view_entry(entry));
+    group.mark_committed({kLog, 2}, index + 1);
+    group.release_generation({kLog, 2});
+    group.flush_changes();
+  }
+
   void expire_entries(const std::string& name) {
     Node& node = nodes.at(name);
     const auto retention_age = std::exchange(node.config.retention_age, 5s);
@@ -472,16 +484,7 @@ TEST_F(RepairTest, RangeThatExpiredByAWrongClockIsRestored) {
 }
 
 TEST_F(RepairTest, CopyStoredWhileTheClockWasBehindExpiresByTheTimeOfItsEntries) {
-  for (const char* name : {"b", "c"}) {
-    storage::GroupStorage& group = *nodes.at(name).group;
-    storage::Entry entry = make_entry("x");
-    entry.time = group.get_time();
-    group.open_generation({kLog, 2}, kText.size(), {"a", "b", "c"});
-    group.append_entry({kLog, 2}, kText.size(), view_entry(entry));
-    group.mark_committed({kLog, 2}, kText.size() + 1);
-    group.release_generation({kLog, 2});
-    group.flush_changes();
-  }
+  for (const char* name : {"b", "c"}) write_dated_entry(name, kText.size(), nodes.at(name).group->get_time());
   Node& node = nodes.at("a");
   node.config.retention_age = kRetentionAge;
   node.disk.set_clock_offset(-kRetentionAge - 24h);
@@ -559,6 +562,16 @@ TEST_F(RepairTest, EntriesExpireAlthoughTheOtherDisksAreReplacedWithinEachRetent
   }
   run_for(25s);
   EXPECT_EQ(nodes.at("a").read_text(kLog), "");
+}
+
+TEST_F(RepairTest, HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed) {
+  restart_with_clock_behind("c");
+  for (const char* name : {"a", "b", "c"}) write_dated_entry(name, 0, nodes.at("a").group->get_time());
+  for (const char* name : {"a", "b"}) restart_with_clock_offset(name, 2 * kCorrectClockOffset);
+  restart_with_clock_offset("c", kCorrectClockOffset);
+  run_for(25s);
+  EXPECT_EQ(list_holders("x"), "c");
+  EXPECT_EQ(list_reporters(), "");
 }
 
 // Each copy from repair counts from its arrival.
