@@ -15,8 +15,8 @@ That leaves the nodes that never left a quorum, as in a cluster of three, and lo
 | Let the owner drop a voter that has left the directory | Rejected: that is a forced recovery without the operator's assertion |
 | Take the vote from every drained node, also in a cluster of three | Rejected: one crash during the drain would then stop all commits |
 
-**Cost.** While a drained node is the only other machine that runs, commits wait for the absent one. `undrain` before that machine stops, or a drain with `--keep-logs`, avoids it.
+**Cost.** While a drained node is the only other machine that runs, commits wait for the absent one. `undrain` before that machine stops, or a drain with `--keep-logs`, avoids it. `hst ctl drain --keep-logs` of that machine is refused with this advice.
 
 **Limit.** An operator who removes the node in spite of that status still needs `hst ctl recover`.
 
-**Tests.** `DrainedQuorumTest` and `test_stop_of_a_drained_node_fails_while_a_log_needs_it`.
+**Tests.** `DrainedQuorumTest` and `tests/regression/removal_cases.py`.

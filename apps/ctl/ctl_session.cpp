@@ -99,6 +99,25 @@ std::string find_quorum_problem(const Directory& directory, const std::vector<st
   return {};
 }
 
+// A node that was drained without --keep-logs does not rejoin as the second failure domain of a log group.
+std::string find_replacement_problem(const Directory& directory,
+                                     const std::vector<std::string>& drained_names) {
+  std::vector<LogNode> nodes = list_log_nodes(directory.get_state());
+  const auto has_single_domain = [&] {
+    return !check_second_domain_remains(nodes, drained_names, ReturningNodes::kIncluded).empty();
+  };
+  if (!has_single_domain()) return {};
+  for (LogNode& node : nodes) {
+    node.keeps_logs = true;
+    if (has_single_domain()) continue;
+    return fmt::format(
+        "only {0} could be the second failure domain, but it is drained; first undrain {0}, drain it with "
+        "--keep-logs, or remove it",
+        node.name);
+  }
+  return {};
+}
+
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
@@ -130,11 +149,13 @@ int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
   const std::size_t replica_count = cluster_.settings.replica_count;
   const bool needs_quorum = !options_.keeps_logs && replica_count > 1;
-  if (needs_quorum) {
+  if (replica_count > 1) {
     // This machine's file can lack the marks of another operator.
     controller_.request_directory_reports(/*lists_directory=*/true);
     controller_.merge_directory_reports();
-    const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
+    const std::string problem = needs_quorum
+                                    ? find_quorum_problem(controller_.get_directory(), nodes, replica_count)
+                                    : find_replacement_problem(controller_.get_directory(), nodes);
     if (!problem.empty()) throw Error(ErrorKind::kSystem, problem);
   }
   options_.policy.timeout = options_.drain_timeout.value_or(options_.policy.timeout);

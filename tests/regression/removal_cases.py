@@ -22,3 +22,15 @@ def test_stop_of_a_drained_node_fails_while_a_log_needs_it(cluster: Cluster) -> 
     assert wait_until(lambda: get_state() == "draining")
     assert cluster.stop_nodes(["gateway-0"], signal.SIGTERM) == [1]
     assert "a log has no quorum without it" in cluster.nodes["gateway-0"].errors
+
+
+@register_case
+def test_drain_that_keeps_logs_does_not_count_a_removable_node(cluster: Cluster) -> None:
+    cluster.domains = {"admission-0": "first", "gateway-0": "first"}
+    cluster.start_cluster()
+    drain = ["ctl", "--reply-timeout", "20s", "drain"]
+    cluster.check_hst(*drain, "gateway-1")
+    result = cluster.run_hst(*drain, "--keep-logs", "gateway-2")
+    assert result.wait_for_exit() == 1 and "first undrain gateway-1" in result.errors, result.errors
+    for name in ["gateway-1", "gateway-2"]:
+        cluster.check_hst(*drain, "--keep-logs", name)
