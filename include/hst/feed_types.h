@@ -52,6 +52,9 @@ struct FeedCursor {
     // The begin and end index of each later range that precedes the starting point, or was skipped as
     // missing.
     std::map<std::uint64_t, std::uint64_t> skipped_ranges{};
+    // Unless zero, the hash of the name of the node that has announced that no record follows. Nothing waits
+    // for the log while that node is down or removed.
+    std::uint64_t final_writer_hash = 0;
 
     bool operator==(const Position&) const = default;
   };
@@ -63,8 +66,9 @@ struct FeedCursor {
   std::uint32_t share_index = 0;
   std::uint32_t share_count = 1;
   std::uint64_t account_hash = 0;  // Zero for all accounts.
-  // Set from a skip that has not waited for a node until all nodes have returned. It has each connection that
-  // was continued without its previous record meanwhile: the records before that offset are skipped.
+  // Set from a skip that has not waited for a node or a missing log until all have returned. It has each
+  // connection that was continued without its previous record meanwhile: the records before that offset are
+  // skipped.
   std::optional<std::map<ConnectionId, StreamOffset>> overtaking_offsets{};
 
   bool operator==(const FeedCursor&) const = default;

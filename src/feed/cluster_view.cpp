@@ -232,6 +232,13 @@ std::vector<std::string> ClusterView::list_unreachable_nodes() const {
   return names;
 }
 
+bool ClusterView::has_inventory(std::uint64_t name_hash) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const auto& [name, node] = entry;
+    return node.answered_round > 0 && !is_unreachable(node) && hash_node_name(name) == name_hash;
+  });
+}
+
 std::vector<std::string> ClusterView::list_older_nodes() const {
   std::vector<std::string> names;
   for (const auto& [name, node] : nodes_) {

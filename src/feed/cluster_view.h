@@ -48,6 +48,10 @@ struct ReadProgress {
   SystemTime unread_time = SystemTime::max();  // By the clock of an entry's writer.
 };
 
+inline std::uint64_t hash_node_name(std::string_view name) {
+  return storage::compute_checksum(to_bytes(name));
+}
+
 // A consumer's connections to the nodes, and their inventories.
 class ClusterView {
  public:
@@ -94,6 +98,8 @@ class ClusterView {
   // Likewise, but false if the consumer is cut off from all nodes.
   bool has_current_inventories() const;
   std::vector<std::string> list_unreachable_nodes() const;
+  // Whether a node whose name has that hash is reachable, and has sent an inventory.
+  bool has_inventory(std::uint64_t name_hash) const;
   // The connected nodes that do not serve session events.
   std::vector<std::string> list_older_nodes() const;
   // Whether the reachable nodes know of every committed entry of `log`.

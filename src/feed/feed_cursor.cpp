@@ -52,6 +52,7 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
     if (position.is_abandoned) text += kAbandonedFlag;
     if (position.skipped_position > 0) text += fmt::format("@{}", position.skipped_position);
     for (const auto& [begin, end] : position.skipped_ranges) text += fmt::format("+{}-{}", begin, end);
+    if (position.final_writer_hash != 0) text += fmt::format("={:016x}", position.final_writer_hash);
   }
   if (cursor.overtaking_offsets) {
     text += kOvertakingFlag;
@@ -80,6 +81,7 @@ FeedCursor parse_feed_cursor(std::string_view text) {
     position.skipped_position = parse_cursor_field(rest, '@', 10).value_or(0);
     while (const std::optional<std::uint64_t> begin = parse_cursor_field(rest, '+', 10))
       position.skipped_ranges[*begin] = parse_cursor_field(rest, '-', 10).value_or(0);
+    position.final_writer_hash = parse_cursor_field(rest, '=', 16).value_or(0);
   }
   if (consume_flag(rest, kOvertakingFlag)) {
     auto& offsets = cursor.overtaking_offsets.emplace();

@@ -178,8 +178,11 @@ void FeedReader::handle_inventory(const std::string& node_name, const Inventory&
   // has.
   const auto live_log = logs_.find(inventory.live_log);
   if (live_log != logs_.end() && !live_log->second.is_replicated && inventory.extension &&
-      inventory.extension->extension && inventory.extension->extension->has_last_record)
-    activate_log(inventory.live_log).final_index = cluster_.get_log(inventory.live_log).get_committed_index();
+      inventory.extension->extension && inventory.extension->extension->has_last_record) {
+    ActiveLog& log = activate_log(inventory.live_log);
+    log.final_index = cluster_.get_log(inventory.live_log).get_committed_index();
+    log.writer_hash = hash_node_name(node_name);
+  }
 }
 
 void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply, TimePoint now) {
@@ -248,6 +251,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   FeedCursor::Position& position = cursor_.positions.at(id);
   const bool is_skipped = position.skipped_position > 0 && entry.position <= position.skipped_position;
   position.is_abandoned = false;
+  position.final_writer_hash = 0;
   for (const SelectedRecord& record : entry.records) {
     if (record.record_index < position.record_index) continue;  // The callback has thrown before.
     position.record_index = record.record_index + 1;

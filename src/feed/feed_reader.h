@@ -49,6 +49,7 @@ class FeedReader {
     bool is_replicated = true;
     bool was_abandoned = false;              // In the initial cursor, or since then.
     std::uint64_t final_index = UINT64_MAX;  // Its writer has announced that no record follows.
+    std::uint64_t writer_hash = 0;           // Of that writer's name.
     // What it must have fetched or scanned before `resolution_round_` resolves an unknown predecessor.
     std::uint64_t resolution_index = 0;
     // The entries before `link_source_index` were committed before `link_round_`. Links in such entries of
@@ -91,6 +92,11 @@ class FeedReader {
   void update_abandonment(Incarnation id, ActiveLog& log);
   // Whether no reachable node holds the log, or knows of the entries that the cursor has passed.
   bool is_log_missing(Incarnation id) const;
+  // Whether the cursor has passed the log's last record, and its writer is down or removed. A running writer
+  // that lacks the log has lost its disk, or was restored from an older backup.
+  bool has_writer_left(Incarnation id) const;
+  // Whether nothing waits for the log while it is missing.
+  bool may_be_missing(Incarnation id) const;
   // Whether nothing waits for those entries of the log that no reachable node holds.
   bool may_skip(Incarnation id) const;
   // Whether may_skip() holds, and the reachable nodes will provide no entry from `index` on.

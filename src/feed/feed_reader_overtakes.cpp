@@ -65,8 +65,9 @@ bool FeedReader::has_absent_nodes() const {
 
 bool FeedReader::may_miss_predecessors() const {
   if (!skips_missing_records_ && !cursor_.overtaking_offsets) return false;
-  if (!has_absent_nodes() &&
-      std::ranges::none_of(logs_, [&](const auto& entry) { return is_log_missing(entry.first); }))
+  if (!has_absent_nodes() && std::ranges::none_of(logs_, [&](const auto& entry) {
+        return is_log_missing(entry.first) && !has_writer_left(entry.first);
+      }))
     return false;
   return cursor_.overtaking_offsets || !are_logs_replicated() || !cluster_.knows_all_logs();
 }

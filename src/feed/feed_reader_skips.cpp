@@ -120,14 +120,16 @@ bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t
 
 void FeedReader::update_abandonment(Incarnation id, ActiveLog& log) {
   FeedCursor::Position& position = cursor_.positions.at(id);
-  const bool has_all_records = position.entry_index >= log.final_index;
+  if (position.entry_index >= log.final_index &&
+      std::exchange(position.final_writer_hash, log.writer_hash) != log.writer_hash)
+    ++status_.entry_count;
   const bool is_abandoned =
-      has_all_records || ((position.is_abandoned || may_skip(id)) && is_log_missing(id));
+      (position.is_abandoned || (may_skip(id) && !has_writer_left(id))) && is_log_missing(id);
   if (std::exchange(position.is_abandoned, is_abandoned) == is_abandoned) return;
   log.was_abandoned = true;
   // Without replication, no link shows which records follow this log's.
-  if (is_abandoned && !has_all_records && !are_logs_replicated()) start_overtaking();
-  status_.has_skipped_records |= is_abandoned && !has_all_records;
+  if (is_abandoned && !are_logs_replicated()) start_overtaking();
+  status_.has_skipped_records |= is_abandoned;
   ++status_.entry_count;
 }
 
@@ -137,11 +139,19 @@ bool FeedReader::is_log_missing(Incarnation id) const {
                                   cluster_.get_saved_index(id) < cursor_.positions.at(id).entry_index);
 }
 
-bool FeedReader::may_skip(Incarnation id) const {
+bool FeedReader::has_writer_left(Incarnation id) const {
+  const std::uint64_t hash = cursor_.positions.at(id).final_writer_hash;
+  return hash != 0 && !cluster_.has_inventory(hash);
+}
+
+bool FeedReader::may_be_missing(Incarnation id) const {
   const auto position = cursor_.positions.find(id);
-  const bool is_abandoned =
-      position != cursor_.positions.end() && position->second.is_abandoned && is_log_missing(id);
-  return (skips_missing_records_ || is_abandoned) && cluster_.has_current_inventories();
+  return position != cursor_.positions.end() && (position->second.is_abandoned || has_writer_left(id));
+}
+
+bool FeedReader::may_skip(Incarnation id) const {
+  return (skips_missing_records_ || (may_be_missing(id) && is_log_missing(id))) &&
+         cluster_.has_current_inventories();
 }
 
 bool FeedReader::may_skip_remainder(Incarnation id, std::uint64_t index) const {

@@ -46,7 +46,7 @@ void FeedReader::update_catch_up() {
   for (auto& [id, log] : logs_) {
     const LogView& view = cluster_.get_log(id);
     if (is_log_missing(id)) {
-      is_complete = is_complete && cursor_.positions.at(id).is_abandoned;
+      is_complete = is_complete && may_be_missing(id);
       continue;
     }
     if (!cluster_.covers_log(id) && !skips_missing_records_) {
@@ -111,7 +111,7 @@ std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id
                                                                   const ActiveLog& log) const {
   const LogView& view = cluster_.get_log(id);
   if (is_log_missing(id)) {
-    if (cursor_.positions.at(id).is_abandoned) return std::nullopt;
+    if (may_be_missing(id)) return std::nullopt;
     if (!cluster_.list_unreachable_nodes().empty()) return "no reachable node holds it";
     return "it is missing on every node, so disks were lost, removed or restored from a backup that is older "
            "than the cursor; restore the consumer too, or skip the missing records";

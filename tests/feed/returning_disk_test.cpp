@@ -130,6 +130,26 @@ TEST_F(ReturningDiskTest, SkipBecomesFinalWhenTheOffsetsExceedTheirLimit) {
   EXPECT_TRUE(reader->is_caught_up());
 }
 
+TEST_F(ReturningDiskTest, CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedLastRecord) {
+  commit_orders("a", "alice", "u");
+  run_consumer(/*skips_missing_records=*/false);
+  nodes.at("a").session->announce_last_record();
+  run_for(100ms);
+  nodes.at("a").is_paused = true;
+  disconnect_node("a");
+  run_for(5s);
+  swap_disk();
+  const auto has_blocker = testing::Contains(testing::HasSubstr("older than the cursor"));
+  run_for(1s);
+  EXPECT_THAT(reader->get_status().blockers, has_blocker);
+  run_consumer(/*skips_missing_records=*/false);
+  EXPECT_THAT(reader->get_status().blockers, has_blocker);
+  EXPECT_FALSE(reader->is_caught_up());
+  run_consumer(/*skips_missing_records=*/true);
+  run_consumer(/*skips_missing_records=*/false);
+  EXPECT_TRUE(reader->is_caught_up());
+}
+
 using ReturningDiskExpectedFailureTest = ReturningDiskTest;
 
 // It shows an open defect, and fails once that is fixed. The consumer has never seen the disk, and attributes
