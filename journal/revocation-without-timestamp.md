@@ -1,6 +1,7 @@
 # A node's `unrevoke` hid a later revocation that had no timestamp
 
 **Found** by an independent model testing the fixes to access control. An upgraded node received an `unrevoke`, and was down when the nodes of 2aa85e4 received the next `revoke`. It never copied the entry, and the account traded.
+Another found that two nodes with an old file spread a lifted entry to all.
 
 **Cause.** A missing timestamp compared as the earliest. An entry from an edited file also kept the timestamp of the `unrevoke` before it.
 
