@@ -67,7 +67,8 @@ std::string check_second_domain_remains(const std::vector<LogNode>& nodes,
       *remaining_domains.begin());
 }
 
-// A drained node stays a voter where no other node can replace it. One node alone is no cluster to preserve.
+// A drained node stays a voter where no other node can replace it. Without any remaining node, the drain
+// fails for lack of a holder.
 std::string check_majority_remains(const std::vector<LogNode>& nodes,
                                    const std::vector<std::string>& drained_names, std::size_t replica_count,
                                    ReturningNodes returning_nodes) {
@@ -77,10 +78,11 @@ std::string check_majority_remains(const std::vector<LogNode>& nodes,
   };
   const std::size_t remaining_count = count_nodes(returning_nodes);
   const std::size_t member_count = std::min(replica_count, nodes.size());
-  if (count_nodes(ReturningNodes::kIncluded) < 2 || 2 * remaining_count > member_count) return {};
+  if (count_nodes(ReturningNodes::kIncluded) == 0 || 2 * remaining_count > member_count) return {};
   return fmt::format(
       "only {} of the {} members of each log group would remain, which cannot commit without "
-      "the drained nodes; use --keep-logs if they will return, or drain and remove fewer nodes at a time",
+      "the drained nodes; use --keep-logs if they will return, or first add nodes, or drain and remove fewer "
+      "at a time",
       remaining_count, member_count);
 }
 
@@ -147,7 +149,7 @@ int CtlSession::locate_account() {
 
 int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
-  const std::size_t replica_count = cluster_.settings.replica_count;
+  const std::size_t replica_count = cluster_.settings.is_log_enabled ? cluster_.settings.replica_count : 1;
   const bool needs_quorum = !options_.keeps_logs && replica_count > 1;
   if (replica_count > 1) {
     // This machine's file can lack the marks of another operator.

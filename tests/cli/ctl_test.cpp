@@ -82,7 +82,7 @@ TEST_F(CtlTest, RebalanceFollowsTheHashOnceTheOverrideIsCleared) {
 
 TEST_F(CtlTest, DrainTimeoutNamesTheUnmovedConnection) {
   run_ctl({"drain", "gateway-[1-2]"});
-  Json unmoved = run_ctl({"drain", "gateway-0", "--timeout", "300ms"}, 1)["unmoved"][0];
+  Json unmoved = run_ctl({"drain", "gateway-0", "--keep-logs", "--timeout", "300ms"}, 1)["unmoved"][0];
   EXPECT_EQ(unmoved["account"], "alice");
   EXPECT_NE(unmoved["reason"], "");
   EXPECT_EQ(get_gateway_status(0)["state"], "draining");

@@ -34,3 +34,13 @@ def test_drain_that_keeps_logs_does_not_count_a_removable_node(cluster: Cluster)
     assert result.wait_for_exit() == 1 and "first undrain gateway-1" in result.errors, result.errors
     for name in ["gateway-1", "gateway-2"]:
         cluster.check_hst(*drain, "--keep-logs", name)
+
+
+@register_case
+def test_drain_of_all_nodes_but_one_is_refused(cluster: Cluster) -> None:
+    cluster.domains = dict.fromkeys(["admission-0", "gateway-0", "gateway-1", "gateway-2"], "first")
+    cluster.start_cluster()
+    drain = ["ctl", "--reply-timeout", "20s", "drain", "gateway-[0-2]"]
+    result = cluster.run_hst(*drain)
+    assert result.wait_for_exit() == 1 and "only 1 of the 3 members" in result.errors, result.errors
+    cluster.check_hst(*drain, "--keep-logs")
