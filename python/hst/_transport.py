@@ -173,6 +173,7 @@ class Transport(asyncio.Transport):
             self._is_aborted = self._is_eof_requested = True
             _native.abort(self._endpoint, self._connection, b"the client aborted the connection")
             self._driver.request_run()
+            self._loop.call_soon(self._report_pending_failure)
 
     def is_closing(self) -> bool:
         return self._has_ended or self._is_close_requested or self._is_aborted
@@ -313,6 +314,12 @@ class Transport(asyncio.Transport):
                 )
             )
         self._final_offset.set_result(None)
+
+    def _report_pending_failure(self) -> None:
+        """No resume follows abort(), and a connection that has failed gets no further HST_EVENT_CLOSED."""
+        failure, self._pending_failure = self._pending_failure, None
+        if failure is not None and not self._has_ended:
+            self._report_failure_after_input(failure)
 
     def _report_failure_after_input(self, failure: ConnectionFailedError) -> None:
         """The reader's buffer takes every byte that has arrived, even beyond its limit."""

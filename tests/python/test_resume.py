@@ -1,6 +1,10 @@
 """Resumes after a gateway is killed and its disk is deleted."""
 
 import asyncio
+import dataclasses
+import json
+import os
+import signal
 from unittest import mock
 
 import hst
@@ -68,6 +72,28 @@ class ResumeTest(ClusterTestCase):
         writer.close()
         await writer.wait_closed()
         self.assertEqual(await self.run_command("log", "--raw"), b"order")
+
+    async def test_an_abort_does_not_wait_for_the_final_offset(self) -> None:
+        await self.start_cluster("--application", "echo")
+        config = dataclasses.replace(self.config, liveness_timeout=3)
+        reader, writer = await hst.log_on(
+            self.addresses, config, self.token, failover_timeout=1, resume_callback=lambda _: True
+        )
+        transport = writer.transport
+        assert isinstance(transport, _transport.Transport)
+        status = json.loads(await self.run_command("ctl", "--reply-timeout", "20s", "--json", "status"))
+        for node in status["nodes"]:
+            os.kill(node["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, node["pid"], signal.SIGCONT)
+        async with asyncio.timeout(30):
+            while transport._pending_failure is None:
+                await asyncio.sleep(0.05)
+        transport.abort()
+        with self.assertRaises(hst.ConnectionFailedError) as caught:
+            await asyncio.wait_for(reader.read(), 10)
+        for node in status["nodes"]:
+            os.kill(node["pid"], signal.SIGCONT)
+        self.assertEqual(await caught.exception.resolve_final_offset(), 0)
 
     async def test_a_declined_resume_fails_with_the_final_offset(self) -> None:
         await self.start_cluster("--application", "echo")
