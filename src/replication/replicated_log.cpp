@@ -434,6 +434,7 @@ void ReplicatedLog::append_record(const DeliveryRecord& record) {
 
 void ReplicatedLog::append_ownership_record(const OwnershipRecord& record) {
   implementation_->owner.append_record(record);
+  implementation_->sessions.handle_record(record);
 }
 
 std::size_t ReplicatedLog::take_own_record_size() { return implementation_->owner.take_own_record_size(); }

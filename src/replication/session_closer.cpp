@@ -76,7 +76,14 @@ bool SessionCloser::has_pending_end(std::string_view account) const {
   });
 }
 
+void SessionCloser::handle_record(const OwnershipRecord& record) {
+  const auto* session = std::get_if<SessionRecord>(&record.details);
+  if (session && session->kind == SessionRecord::Kind::kEnd && session->cause == CloseCause::kClosedByPeer)
+    client_closes_[{record.connection, record.epoch, context_.incarnation}] = session->reason_code;
+}
+
 void SessionCloser::run_tick() {
+  std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
   add_tasks();
   query_count_ = 0;
   for (auto task = tasks_.begin(); task != tasks_.end();)
@@ -114,7 +121,9 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     task.is_successor_void = false;
   }
   // A later successor gets its full time, or the members would fence each other's resumes for ever.
-  if (task.request_epoch == get_successor_epoch(*row)) task.due_time = std::min(task.due_time, now);
+  if (task.request_epoch == get_successor_epoch(*row) ||
+      (client_closes_.contains(ownership) && !row->successor))
+    task.due_time = std::min(task.due_time, now);
   if (successor && is_activated(ownership.connection, *successor)) return false;
   if (!is_responsible) {
     task.due_time = std::max(task.due_time, now);
@@ -135,7 +144,7 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     const LogPosition predecessor{ownership.incarnation,
                                   row->has_ended() ? row->end_position : log->get_table().get_position()};
     owner_.append_own_record({key.connection, key.epoch, ActivationRecord{row->end_offset, predecessor}}, 0);
-    append_end(key, *row);
+    append_end(ownership, key, *row);
   } else if (now >= task.due_time && successor && !task.is_successor_void) {
     send_queries(ownership, task);
   } else if (now >= task.due_time && owner_.can_commit()) {
@@ -148,7 +157,7 @@ void SessionCloser::end_session(HeldLog& log, const OwnershipKey& key, const Own
   if (!log.get_table().is_fenced(key)) {
     // The owner needs no resume. A fence that precedes these records voids them.
     if (log.get_id() == context_.incarnation && !std::exchange(task.has_appended_end, true))
-      append_end(key, row);
+      append_end({key.connection, key.epoch, log.get_id()}, key, row);
     return;
   }
   if (!log.get_group().get_local_slot() || log.get_consensus().may_lack_entries()) return;
@@ -159,9 +168,15 @@ void SessionCloser::end_session(HeldLog& log, const OwnershipKey& key, const Own
   log.propose_command(ResumeCommand{key, replaced_epoch, std::move(successor)});
 }
 
-void SessionCloser::append_end(const OwnershipKey& key, const OwnershipRow& row) {
-  const SessionRecord end{SessionRecord::Kind::kEnd, row.session->account, row.end_offset, row.session->cause,
-                          decode_reason_code(*row.session)};
+// `row` belongs to `ownership`, and `key` is either that or its successor.
+void SessionCloser::append_end(const OwnershipId& ownership, const OwnershipKey& key,
+                               const OwnershipRow& row) {
+  SessionRecord end{SessionRecord::Kind::kEnd, row.session->account, row.end_offset, row.session->cause,
+                    decode_reason_code(*row.session)};
+  if (const auto close = client_closes_.find(ownership); close != client_closes_.end()) {
+    end.cause = CloseCause::kClosedByPeer;
+    end.reason_code = close->second;
+  }
   owner_.append_own_record({key.connection, key.epoch, EndRecord{EndRecord::Retention::kEndOffset}}, 0);
   owner_.append_own_record({key.connection, key.epoch, end}, end.account.size());
 }

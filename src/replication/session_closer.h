@@ -19,6 +19,8 @@ class SessionCloser {
       : context_(context), registry_(registry), owner_(owner) {}
 
   void run_tick();
+  // For each record that the Endpoint appends to this node's log.
+  void handle_record(const OwnershipRecord& record);
   // See ReplicatedLog::end_interrupted_sessions() and is_ending_sessions().
   std::size_t request_end(std::string_view account);
   bool has_pending_end(std::string_view account) const;
@@ -47,7 +49,7 @@ class SessionCloser {
   bool advance_task(const OwnershipId& ownership, Task& task);
   bool can_finish_task(const HeldLog& log, const Task& task) const;
   void end_session(HeldLog& log, const OwnershipKey& key, const OwnershipRow& row, Task& task);
-  void append_end(const OwnershipKey& key, const OwnershipRow& row);
+  void append_end(const OwnershipId& ownership, const OwnershipKey& key, const OwnershipRow& row);
   void send_queries(const OwnershipId& ownership, Task& task);
   SuccessorReply make_reply(const SuccessorQuery& query);
   bool is_activated(ConnectionId connection, const Successor& successor) const;
@@ -57,6 +59,8 @@ class SessionCloser {
   LogOwner& owner_;
   HistoryScanner history_{context_};  // The clients have another, because they choose their positions.
   std::map<OwnershipId, Task> tasks_;
+  // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.
+  std::map<OwnershipId, ReasonCode> client_closes_;
   std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this tick.
   std::vector<SuccessorReply> local_replies_;
   std::size_t query_count_ = 0;  // In this tick.

@@ -132,6 +132,25 @@ TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatClosedDuringAHandoff) {
   EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
 }
 
+TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterItsClose) {
+  HandoffFixture group;
+  group.source.record_handoff_abort();
+  group.commit_batch(0);
+  group.cluster.get_process(0).is_paused = true;
+  const OwnershipId ownership{kSessionConnection, Epoch{1}, group.ownership.incarnation};
+  const auto query_member = [&](std::size_t slot) {
+    return group.cluster.get_log(group.members[slot]).answer_query(ownership, {}, QueryKind::kFence, {});
+  };
+  for (const std::size_t slot : {1, 2}) query_member(slot);
+  group.cluster.run_for(1500ms);
+  ASSERT_NE(query_member(1).state, DeliveryState::kPending);
+  group.source.record_end(CloseCause::kClosedByPeer, ReasonCode::kShuttingDown);
+  group.cluster.get_process(0).is_paused = false;
+  group.commit_batch(0);
+  group.cluster.run_for(1500ms);
+  EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
+}
+
 TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEndsTheSession) {
   HandoffFixture group;
   TestCluster& cluster = group.cluster;
