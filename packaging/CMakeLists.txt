@@ -7,6 +7,8 @@ foreach(linkage shared static)
   install(TARGETS hst_${linkage} EXPORT hst-${linkage}-targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
   install(EXPORT hst-${linkage}-targets NAMESPACE hst:: DESTINATION ${config_directory})
 endforeach()
+set_target_properties(hst_c_shared PROPERTIES EXCLUDE_FROM_ALL OFF)
+install(TARGETS hst_c_shared)
 install(DIRECTORY ../include/hst TYPE INCLUDE)
 write_basic_package_version_file(hst-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES hst-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/hst-config-version.cmake

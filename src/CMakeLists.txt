@@ -38,7 +38,11 @@ hst_add_layer(c_api hst_io hst_storage)
 # src/. A new dependency must also be added to packaging/hst.pc.in and packaging/hst-config.cmake.
 add_library(hst_static STATIC ${layer_objects})
 add_library(hst_shared SHARED EXCLUDE_FROM_ALL ${layer_objects})
-foreach(linkage static shared)
+# The C ABI is still that of version 1, so this library serves the Python package and programs that were linked
+# against that version. It omits the C++ symbols, whose types have changed.
+add_library(hst_c_shared SHARED EXCLUDE_FROM_ALL ${layer_objects})
+add_dependencies(hst_shared hst_c_shared)
+foreach(linkage static shared c_shared)
   add_library(hst::${linkage} ALIAS hst_${linkage})
   set_target_properties(hst_${linkage} PROPERTIES OUTPUT_NAME hst LINKER_LANGUAGE CXX)
   target_compile_features(hst_${linkage} INTERFACE cxx_std_20)
@@ -46,9 +50,12 @@ foreach(linkage static shared)
   target_link_libraries(hst_${linkage} PRIVATE absl::btree absl::flat_hash_map absl::inlined_vector absl::strings
                                                fmt::fmt OpenSSL::SSL Threads::Threads ${HST_ISAL_LIBRARY})
 endforeach()
-set_target_properties(hst_shared PROPERTIES SOVERSION 1)
+set_target_properties(hst_shared PROPERTIES SOVERSION 2)
 target_link_options(hst_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
+set_target_properties(hst_c_shared PROPERTIES SUFFIX .so.1)
+target_link_options(hst_c_shared PRIVATE LINKER:--as-needed
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_c_symbols.map)
 add_library(hst::hst ALIAS hst_static)
 
 # ipsec-mb protects a packet in a third of OpenSSL's time (journal/packet-cipher.md), but exists only for x86-64.
@@ -60,7 +67,7 @@ if(HST_USE_IPSEC_MB)
   find_library(HST_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_sources(hst_crypto PRIVATE crypto/aes_gcm/ipsec_mb.cpp)
   target_compile_definitions(hst_crypto PRIVATE HST_USE_IPSEC_MB)
-  foreach(target hst_crypto hst_static hst_shared)
+  foreach(target hst_crypto hst_static hst_shared hst_c_shared)
     target_link_libraries(${target} PRIVATE ${HST_IPSEC_MB_LIBRARY})
   endforeach()
 endif()

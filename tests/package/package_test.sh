@@ -39,6 +39,12 @@ check_pkg_config() {
   [[ $(./static_client 2>&1) == *usage:* ]]
 }
 
+# A C++ program that was linked against version 1 must not bind to the changed classes.
+check_sonames() {
+  [[ $(nm -D --defined-only "$library_directory/libhst.so.1") != *" _Z"* ]]
+  [[ ! -e $library_directory/libhst-server.so.1 ]]
+}
+
 # Starts the command in the background, and waits for its first line.
 start_server() {
   local descriptor
@@ -79,6 +85,7 @@ test_cmake_install() {
   check_project prefix/share/doc/hst/examples -DCMAKE_PREFIX_PATH="$PWD/prefix"
   check_project "$test_directory/consumer" -DCMAKE_PREFIX_PATH="$PWD/prefix"
   [[ ! $(ldd "$library_directory/libhst.so") =~ httplib|prometheus|spdlog|toml ]]
+  check_sonames
   cp -r "$test_directory/../../python" .
   /usr/bin/python3 -m pip install --no-index --no-build-isolation --target site-packages ./python
   check_python_example prefix site-packages
