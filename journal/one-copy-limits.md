@@ -9,5 +9,5 @@ A model reviewed four open cases with `replica_count = 1`. In each, two historie
 | A node is removed while a current consumer is stopped | The node was undrained, saved an order, and was then removed | Blocked until a skip. No other node holds any part of that log. A running consumer gets the node's last message instead |
 | Another cluster's directory, last written by e07677a or earlier | The node's own directory at an upgrade | Adopted with a warning. No stored byte depends on the cluster, and a refusal would stop every such upgrade. One start of 2aa85e4 or later marks the directory |
 
-Each needs a second machine's evidence, which is what a higher `replica_count` provides. `tests/regression/one_copy_cases.py` has expected failures for the last three, and `CrashTest.FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes` covers the first with an acknowledgement.
+Each needs a second machine's evidence, which is what a higher `replica_count` provides. `tests/regression/one_copy_cases.py` has expected failures for the last three, and `CrashTest.FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes` covers the first with an acknowledgement. `ExpectedFailureTest.DiskImageBeforeAnUnacknowledgedCommitGivesNoLowOffset` shows it without one.
 `DiskFaultTest.BlockLevelRestoreWithoutAClientPositionGivesNoLowOffset` is its expected failure without one.

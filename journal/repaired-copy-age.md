@@ -13,6 +13,6 @@ statement that it is old, or another holder's expiry. A holder of an earlier rel
 
 **Cost.** After the replacement of all disks in the other domains, or a change from one copy to several, a node keeps entries for up to twice `log_retention`. The first fix had avoided that, but the receivers of those copies already kept them as long.
 
-**Limit.** A node whose other holders have all been silent for `repair_delay` follows its own clock, because otherwise their absence would fill its disk.
+**Limit.** A node whose other holders had all been silent for `repair_delay` followed its own clock, until [a later fix](clock-step-beside-silent-holders.md).
 
 **Tests.** `RepairTest.CopyFromRepairDoesNotOverruleAHolderThatCallsEntriesRecent` and `EntriesThatOnlyOneClockHasDatedStayUntilTheirCopiesAreOld`.

@@ -385,6 +385,8 @@ std::vector<Holder> RangeRepairer::list_holders(const LogDescription& log, TimeP
           {examined == peer.examined_indexes.end() ? 0 : examined->second, UINT64_MAX});
       for (const auto& range : holder.indexes) holder.presumed_indexes.erase(range);
       for (const auto& range : holder.presumed_indexes) holder.indexes.insert(range);
+    } else if (std::ranges::count(log.holder_names, name) > 0) {
+      holders.push_back({name, Holder::State::kLost});
     }
   }
   return holders;

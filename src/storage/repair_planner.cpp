@@ -103,7 +103,7 @@ std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t 
   for (const Holder& holder : holders.subspan(1)) {
     const auto mark_recent = [&](const auto& range) { recent_indexes.insert(range); };
     holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX}, mark_recent);
-    if (holder.state == Holder::State::kServing && !domains.share_domain(own.name, holder.name))
+    if (!domains.share_domain(own.name, holder.name))
       own.indexes.visit_intersection({proven_old_end_index, UINT64_MAX}, mark_recent);
   }
   return find_first_unconfirmed(std::move(recent_indexes), holders, begin_index, domains);

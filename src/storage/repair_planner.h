@@ -11,6 +11,7 @@ struct Holder {
     kServing,
     kLeaving,  // It can send copies, and its own do not count.
     kAbsent,   // For less than repair_delay, so its copies are not replaced yet.
+    kLost,     // Any other silent one. It has no `indexes`.
   };
   std::string name;
   State state = State::kServing;
@@ -41,7 +42,7 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
                        const FailureDomains& domains);
 
 // The index before which this node may expire entries for their age. Its own clock may have been wrong, so an
-// entry stays until a holder in another domain calls it old. If no such holder serves, or before
+// entry stays until a holder in another domain calls it old. If no holder is in another domain, or before
 // `proven_old_end_index`, it stays only while another holder calls it recent or is absent.
 std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
                                  std::uint64_t proven_old_end_index, const FailureDomains& domains);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/testbed.h"
 
 namespace hst::sim {
@@ -91,6 +93,19 @@ TEST(CrashTest, FinalOffsetIsUnknownIfTheDiskLacksAcknowledgedBytes) {
     testbed.run_to_completion();
     EXPECT_EQ(history.get_resolution()->final_offset, std::nullopt);
   }
+}
+
+// With one copy, the disk and the client are then the same as after a power loss before the second order.
+TEST(ExpectedFailureTest, DiskImageBeforeAnUnacknowledgedCommitGivesNoLowOffset) {
+  Testbed testbed;
+  const ConnectionHistory& history = send_second_order(testbed);
+  testbed.source.get_storage()->take_snapshot();
+  testbed.get_network().cut_link(testbed.source.get_index(), kAnyHost, 1s);
+  testbed.wait_until([&] { return history.get_stream(Side::kClient).acknowledged_offset == 2 * kOrderSize; });
+  testbed.source.crash_process(1s, DiskFault::kStaleImage);
+  ASSERT_TRUE(testbed.run_until([&] { return history.get_resolution().has_value(); }, 10s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(history.get_resolution()->final_offset, StreamOffset{kOrderSize}),
+                          "final_offset");
 }
 
 TEST(CrashTest, ConnectionSurvivesTheSourceOnceStateHasLeft) {

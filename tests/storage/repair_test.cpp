@@ -599,6 +599,28 @@ TEST_F(RepairTest, OneStepOfTheClockDoesNotProveThatEntriesAreOld) {
   EXPECT_EQ(list_holders(), "abc");
 }
 
+TEST_F(RepairTest, StepOfTheClockExpiresNothingWhileTheOtherDomainsAreSilent) {
+  restart_with_clock_behind("");
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  for (const char* name : {"b", "c", "d", "e"}) nodes.at(name).kill_process();
+  restart_with_clock_offset("a", 10 * kRetentionAge);
+  run_for(2 * kRepairDelay);
+  EXPECT_EQ(list_holders(), "a");
+
+  restart_with_clock_offset("a", 12 * kRetentionAge);
+  run_for(2 * kRepairDelay);
+  EXPECT_EQ(list_holders(), "") << "the absence of the other holders must not stop expiry for good";
+}
+
+// As on one machine. The holders' files are the same as after an outage of that length.
+TEST_F(RepairTest, ExpectedFailureStepOfAllClocksExpiresNothing) {
+  restart_with_clock_behind("");
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  replace_disks_after("", kCorrectClockOffset);
+  run_for(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_holders(), "abc"), "list_holders");
+}
+
 TEST_F(RepairTest, OnlyAStartOnAFullDiskExpiresSegmentsWithoutConsent) {
   Node& node = nodes.at("a");
   node.config.retention_age = 1s;
