@@ -18,8 +18,13 @@ HST_EVENT_LOGON_REJECTED = 11
 HST_EVENT_RESUMED = 12
 HST_CLOSE_COMPLETED = 0
 HST_CLOSE_CLOSED_LOCALLY = 1
+HST_REASON_SHUTTING_DOWN = 2
 HST_LOGON_PARAMETERS_SIZE = 16
 HST_UNKNOWN_OFFSET = 2**64 - 1
+
+
+class Reason(ctypes.Structure):
+    _fields_ = [("code", c_uint16), ("text", c_char_p), ("retry_delay_ms", c_uint32)]
 
 
 class Event(ctypes.Structure):
@@ -142,7 +147,7 @@ write = _declare_function("hst_write", c_int, c_void_p, c_uint64, c_void_p, c_si
 peek = _declare_function("hst_peek", Input, c_void_p, c_uint64)
 consume = _declare_function("hst_consume", c_int, c_void_p, c_uint64, c_size_t, c_void_p, c_size_t)
 finish = _declare_function("hst_finish", c_int, c_void_p, c_uint64)
-close = _declare_function("hst_close", c_int, c_void_p, c_uint64, c_char_p)
+close = _declare_function("hst_close_with_reason", c_int, c_void_p, c_uint64, Reason)
 abort = _declare_function("hst_abort", c_int, c_void_p, c_uint64, c_char_p)
 get_info = _declare_function("hst_get_info", c_int, c_void_p, c_uint64, POINTER(ConnectionInfo))
 

@@ -256,7 +256,9 @@ class Transport(asyncio.Transport):
     def _end_output(self) -> None:
         _native.finish(self._endpoint, self._connection)
         if self._is_close_requested:
-            _native.close(self._endpoint, self._connection, b"the client closed the connection")
+            # The code distinguishes this logoff from an abort in the session's end event.
+            reason = _native.Reason(_native.HST_REASON_SHUTTING_DOWN, b"the client closed the connection")
+            _native.close(self._endpoint, self._connection, reason)
 
     def _handle_close(self, event: _native.Event) -> None:
         is_closed_locally = event.cause == _native.HST_CLOSE_CLOSED_LOCALLY

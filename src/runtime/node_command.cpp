@@ -35,7 +35,8 @@ Command make_server_command(const std::string& name, const std::string& command_
       .details =
           "Prints \"ready\" when it listens. SIGTERM moves the connections to other gateways and then "
           "exits,\n"
-          "with status 1 if it had to close any. SIGINT closes them and exits.\n"
+          "with status 1 if it had to close any, or if a log still needs this drained node.\n"
+          "SIGINT closes the connections and exits.\n"
           "SIGHUP reloads the certificates and token keys.\n\n"
           "Example:\n  " +
           command_line + " --cluster cluster.toml --name gateway-0",

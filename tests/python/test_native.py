@@ -13,6 +13,7 @@ STRUCTURES: dict[str, type[ctypes.Structure]] = {
     "hst_event": _native.Event,
     "hst_input": _native.Input,
     "hst_logon_options": _native.LogonOptions,
+    "hst_reason": _native.Reason,
     "hst_server": _native.Server,
 }
 

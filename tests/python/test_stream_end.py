@@ -48,6 +48,17 @@ class StreamEndTest(ClusterTestCase):
             await error.resolve_final_offset()
         self.assertEqual(await reader.readexactly(2**20), bytes(2**20))
 
+    async def test_close_is_a_logoff_in_the_end_event(self) -> None:
+        _, writer = await self.log_on(send_buffer_size=2**20, receive_buffer_size=2**16)
+        writer.write(bytes(2**19))  # The echo exceeds the receive buffer, so the stream cannot complete.
+        writer.close()
+        await writer.wait_closed()
+        end_event = b""
+        async with asyncio.timeout(60):
+            while not end_event:
+                end_event = (await self.run_command("log", "--events")).partition(b"event=session_end")[2]
+        self.assertRegex(end_event, b"cause=closed_by_peer.*reason=shutting_down")
+
     async def test_a_failure_inside_a_message_keeps_its_header(self) -> None:
         reader, writer = await self.log_on()
         truncated_reply = struct.pack("<IHHQII", 100, 1, 4, 7, 0, 0) + b"body"
