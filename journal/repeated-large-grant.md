@@ -8,7 +8,7 @@
 
 **Fix.** A grant of 64 KiB or more is not repeated for 30 s while its link has a large backlog, nor for the first claim after that, which may have crossed the grant's last bytes. The test found that second copy.
 
-**Cost.** A lost large grant on a saturated link is repeated later.
+**Cost.** A lost large grant on a saturated link is repeated later. The rule [now depends on the backlog](repeated-small-grants.md) instead of the state's size.
 
 **Check.** The same move now sends 33 MiB (one run).
 

@@ -7,8 +7,8 @@ namespace {
 constexpr Duration kClaimLifetime = 30s;
 // A claim that has not been repeated for this long starts no further command.
 constexpr Duration kRecentClaimAge = 2 * core::kMaxRepeatInterval;
-// The transfer of such a state can outlast the interval between claims.
-constexpr std::size_t kMinLargeStateSize = std::size_t{64} << 10;
+// Of the grants in one link's backlog. The acknowledgements for the claimant's log wait behind them.
+constexpr std::size_t kGrantWindowSize = std::size_t{2} << 20;
 
 ClaimReply make_claim_reply(const Claim& claim, ClaimResult result, Epoch known_epoch = {},
                             std::vector<std::string> holder_names = {}) {
@@ -92,6 +92,12 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   RowReference reference = context_.make_reference(log.get_id(), epoch, table.get_position());
   const Successor* recorded = row.successor.get();
   if (recorded && is_same_row(*recorded, claim.successor)) {
+    const auto window = grant_windows_.find(claimant_name);
+    if (window != grant_windows_.end() && !poll_capacity(claimant_name, window->second)) {
+      window->second.deferred_accounts.insert(claim.account);
+      context_.log_context.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
+      return make_claim_reply(claim, ClaimResult::kPending);
+    }
     send_grant(claimant_name, row, std::move(reference));
     return std::nullopt;
   }
@@ -121,23 +127,49 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
   return make_claim_reply(claim, ClaimResult::kPending);
 }
 
-// A large grant is not repeated while the link may still be sending it, or for a claim that has crossed its
-// end.
+// A grant in a large backlog is not repeated while the link is still sending it, or for a claim that has
+// crossed its end. Many small states fill a link like one large state.
 void AccountHolder::send_grant(const std::string& claimant_name, const OwnershipRow& row,
                                RowReference reference) {
   const OwnershipId successor{kAccountConnection, row.successor->epoch, row.successor->log};
   PeerTable& peers = context_.log_context.peers;
+  const Peer& claimant = peers.get_peer(claimant_name);
   if (const auto earlier = large_grants_.find(successor); earlier != large_grants_.end()) {
-    if (peers.has_large_backlog(peers.get_peer(claimant_name)) ||
+    if (peers.is_in_backlog(claimant, earlier->second.end_position) ||
         !std::exchange(earlier->second.has_skipped_claim, true))
       return;
   }
   Grant grant{successor.epoch, successor.incarnation, decode_account_state(*row.state)};
   grant.state.predecessors.push_back(std::move(reference));
+  const SendPosition begin = peers.get_send_position(claimant);
   context_.send_message(claimant_name, grant);
-  std::size_t state_size = grant.state.checkpoint.size();
-  for (const Bytes& change : grant.state.changes) state_size += change.size();
-  if (state_size >= kMinLargeStateSize) large_grants_[successor] = {context_.get_time()};
+  if (!peers.has_large_backlog(claimant)) return;
+  const SendPosition end = peers.get_send_position(claimant);
+  large_grants_[successor] = {context_.get_time(), end};
+  GrantWindow& window = grant_windows_[claimant_name];
+  window.sent_size += window.sent_grants.emplace_back(end, end.offset - begin.offset).second;
+}
+
+bool AccountHolder::poll_capacity(const std::string& claimant_name, GrantWindow& window) {
+  PeerTable& peers = context_.log_context.peers;
+  const Peer& claimant = peers.get_peer(claimant_name);
+  auto& grants = window.sent_grants;
+  for (; !grants.empty() && !peers.is_in_backlog(claimant, grants.front().first); grants.pop_front())
+    window.sent_size -= grants.front().second;
+  return window.sent_size < kGrantWindowSize;
+}
+
+void AccountHolder::send_deferred_grants() {
+  for (auto entry = grant_windows_.begin(); entry != grant_windows_.end();) {
+    auto& [claimant_name, window] = *entry;
+    std::set<std::string>& accounts = window.deferred_accounts;
+    while (poll_capacity(claimant_name, window) && !accounts.empty())
+      serve_recent_claims(accounts.extract(accounts.begin()).value());
+    // No event reports that a backlog has shrunk.
+    if (!accounts.empty())
+      context_.log_context.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
+    entry = window.sent_grants.empty() ? grant_windows_.erase(entry) : std::next(entry);
+  }
 }
 
 void AccountHolder::serve_recent_claims(const std::string& account) {

@@ -24,6 +24,7 @@ class AccountHolder {
   // A command for the row has committed.
   void handle_commit(const OwnershipId& row);
   void remove_expired_requests();
+  void send_deferred_grants();
 
  private:
   struct Request {
@@ -35,9 +36,17 @@ class AccountHolder {
     Successor examined_successor;  // With the newest group that is known for it.
     bool is_replaceable = false;
   };
+  // Its link had a large backlog after it, so its transfer can outlast the interval between claims.
   struct LargeGrant {
     TimePoint send_time;
-    bool has_skipped_claim = false;  // Since its link's backlog has been small.
+    SendPosition end_position;
+    bool has_skipped_claim = false;  // Since it has left the backlog.
+  };
+  // The large grants to one claimant.
+  struct GrantWindow {
+    std::deque<std::pair<SendPosition, std::size_t>> sent_grants;  // Their ends and sizes, oldest first.
+    std::size_t sent_size = 0;
+    std::set<std::string> deferred_accounts;
   };
   struct PendingRetirement {
     std::string requester_name;
@@ -53,6 +62,8 @@ class AccountHolder {
   std::optional<ClaimReply> serve_row(const std::string& claimant_name, const Claim& claim,
                                       Requests& requests, HeldLog& log, Epoch epoch);
   void send_grant(const std::string& claimant_name, const OwnershipRow& row, RowReference reference);
+  // Removes the grants that have left the link's backlog.
+  bool poll_capacity(const std::string& claimant_name, GrantWindow& window);
   void serve_recent_claims(const std::string& account);
   bool is_replaceable(const ActivationQuery& query);
 
@@ -60,7 +71,8 @@ class AccountHolder {
   AccountOwner& owner_;
   AccountClaimant& claimant_;
   std::map<std::string, Requests> requests_;
-  std::map<OwnershipId, LargeGrant> large_grants_;  // By successor.
+  std::map<OwnershipId, LargeGrant> large_grants_;    // By successor.
+  std::map<std::string, GrantWindow> grant_windows_;  // By claimant.
   std::map<OwnershipId, PendingRetirement> retirements_;
 };
 

@@ -94,6 +94,7 @@ void AccountService::run_update(bool is_tick) {
     adopt_fenced_rows();
     adopt_orphaned_rows();
   }
+  holder_.send_deferred_grants();
   claimant_.run_update();
   for (; !context_.local_messages.empty(); context_.local_messages.pop_front())
     handle_message(context_.get_node_name(), context_.local_messages.front());

@@ -19,6 +19,7 @@ bool MessageLink::has_network_capacity() const {
 }
 
 void MessageLink::send_message(Bytes& message) {
+  sent_size_ += message.size();
   const bool is_large = message.size() > kFragmentSize;
   if (!is_large && queue_.empty() && has_network_capacity()) return network_.send_message(id_, message);
   queued_size_ += message.size();

@@ -99,6 +99,13 @@ class PeerTable {
   std::size_t get_backlog_size(const Peer& peer) const;
   // Whether an earlier answer with entries may still be on its way, so that a repeated request should wait.
   bool has_large_backlog(const Peer& peer) const { return get_backlog_size(peer) >= std::size_t{64} << 10; }
+  // As in MessageLink.
+  SendPosition get_send_position(const Peer& peer) const {
+    return peer.link_ ? peer.link_->get_send_position() : SendPosition{};
+  }
+  bool is_in_backlog(const Peer& peer, const SendPosition& position) const {
+    return peer.link_ && peer.link_->is_in_backlog(position);
+  }
   // For how long the answer to a ping has been overdue, according to the failure detectors of all its links.
   Duration get_silence(const Peer& peer) const;
   // A peer that has not been monitored for long is neither silent nor responsive.

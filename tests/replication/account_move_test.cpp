@@ -71,6 +71,67 @@ TEST(AccountMoveTest, SlowLinkCarriesALargeStateOnce) {
   EXPECT_LT(cluster.get_process(0).sent_size - initial_size, 2 * kStateSize);
 }
 
+// Node 0 owns `account_count` further accounts, and a distant node has just claimed all of them.
+class ManyAccountsFixture : public AccountMoveFixture {
+ public:
+  ManyAccountsFixture(std::size_t account_count, std::size_t state_size, Duration byte_duration)
+      : AccountMoveFixture({.node_count = 6, .byte_duration = byte_duration}), account_count_(account_count) {
+    cluster.commit_callback = [this, state_size](Process& process) { serve_accounts(process, state_size); };
+    claim_accounts(0);
+    EXPECT_TRUE(wait_for_accounts());
+    cluster.run_for(10s);
+    initial_size_ = cluster.get_process(0).sent_size;
+    claim_accounts(find_distant_node());
+  }
+
+  bool wait_for_accounts() {
+    return cluster.run_until([this] { return acquired_count_ == account_count_; }, 20s);
+  }
+  std::size_t get_sent_size() { return cluster.get_process(0).sent_size - initial_size_; }
+
+ private:
+  void claim_accounts(std::size_t node_index) {
+    acquired_count_ = 0;
+    for (std::size_t index = 0; index < account_count_; ++index)
+      get_store(node_index).claim_account(std::to_string(index), {.hints = {"0"}, .failover_timeout = 3s});
+  }
+
+  void serve_accounts(Process& process, std::size_t state_size) {
+    AccountStore& store = process.log->get_account_store();
+    while (const std::optional<AccountEvent> event = store.poll_event()) {
+      if (const auto* request = std::get_if<AccountRequested>(&event->details))
+        store.release_account(event->account, request->claimant);
+      const auto* details = std::get_if<AccountAcquired>(&event->details);
+      if (details == nullptr) continue;
+      ++acquired_count_;
+      if (process.node_index == 0)
+        store.record_state(details->epoch, {/*is_checkpoint=*/true, 1, Bytes(state_size)});
+    }
+    if (process.log->take_own_record_size() > 0) process.log->submit_batch();
+  }
+
+  const std::size_t account_count_;
+  std::size_t acquired_count_ = 0;
+  std::size_t initial_size_ = 0;
+};
+
+TEST(AccountMoveTest, SlowLinkCarriesManySmallStatesOnce) {
+  constexpr std::size_t kAccountCount = 100;
+  constexpr std::size_t kStateSize = std::size_t{16} << 10;
+  ManyAccountsFixture fixture(kAccountCount, kStateSize, 1us);
+  ASSERT_TRUE(fixture.wait_for_accounts());
+  EXPECT_LT(fixture.get_sent_size(), 2 * kAccountCount * kStateSize);
+}
+
+// The link transfers 0.5 MB in the first 50 ms.
+TEST(AccountMoveTest, GrantsWaitForASlowLinkOutsideItsBacklog) {
+  ManyAccountsFixture fixture(/*account_count=*/100, /*state_size=*/48 << 10, 100ns);
+  fixture.cluster.run_for(50ms);
+  EXPECT_GT(fixture.get_sent_size(), 1U << 20);
+  EXPECT_LT(fixture.get_sent_size(), 3U << 20);
+  EXPECT_TRUE(fixture.wait_for_accounts());
+}
+
 TEST(AccountMoveTest, OldDiskWithAccountsIsRepairedAfterManyRestarts) {
   AccountMoveFixture fixture({.answer_retention = 1s});
   TestCluster& cluster = fixture.cluster;
