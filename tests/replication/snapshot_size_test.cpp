@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "group_fixture.h"
+#include "hst/error.h"
 
 namespace hst::replication_test {
 namespace {
@@ -59,6 +60,16 @@ TEST(SnapshotSizeTest, GrowingStateEndsTheLogBeforeACommitIsTooLarge) {
     }
     ASSERT_TRUE(std::holds_alternative<ResumeGranted>(result));
     EXPECT_EQ(std::get<ResumeGranted>(result).checkpoint.size(), kStateSize);
+  }
+}
+
+// A larger snapshot and its generation would not fit into one commit of 4 GiB.
+TEST(SnapshotSizeTest, MaxSnapshotSizeIsAtMostThreeGibibytes) {
+  constexpr std::uint64_t kLimit = std::uint64_t{3} << 30;
+  EXPECT_NO_THROW(TestCluster({.max_snapshot_size = kLimit}));
+  for (const std::uint64_t size : {std::uint64_t{0}, kLimit + 1}) {
+    EXPECT_THAT([&] { TestCluster({.max_snapshot_size = size}); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("at most 3 GiB")));
   }
 }
 
