@@ -411,7 +411,13 @@ void Catalog::apply_item(const CheckpointItem& item, Location location) {
   peer_history_ = {};
   recently_closed_extents_.clear();
   for (Extent extent : item.closed_extents) {
-    if (extent.location.segment_number <= expired_segment_number_) continue;
+    if (const std::uint64_t number = extent.location.segment_number; number <= expired_segment_number_) {
+      // After compaction has removed their release, only this item shows that the entries were committed.
+      if (const auto log = logs_.find(extent.generation.log);
+          log != logs_.end() && number <= max_expired_number_.value_or(number))
+        log->second.facts.expired_index = std::max(log->second.facts.expired_index, extent.range.end);
+      continue;
+    }
     Log& log = get_log(extent.generation.log);
     extent.range.begin = std::max(extent.range.begin, log.removed_index);
     log.closed_extents.insert_extent(extent);
