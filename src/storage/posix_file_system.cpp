@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -222,8 +223,11 @@ class PosixFileSystem final : public LogFileSystem {
                       path_.native()));
     }
     directory_ = open_path(path_ / ".", O_RDONLY | O_DIRECTORY, directory_lock.get());
+    if (!archive_path_.empty()) {
+      prepare_archive();
+      directory_lock->keep_open(lock_archive());
+    }
     file->keep_open(std::move(directory_lock));
-    if (!archive_path_.empty()) prepare_archive();
     return file;
   }
 
@@ -340,6 +344,18 @@ class PosixFileSystem final : public LogFileSystem {
       throw_storage_error("move files to archive_directory", archive_path_);
     }
     ::unlink((archive_path_ / name).c_str());
+  }
+
+  // Two logs would archive equal names. has_lock() ignores flock(), so an archive never looks like a live
+  // log.
+  std::unique_ptr<PosixFile> lock_archive() const {
+    auto archive = open_path(archive_path_, O_RDONLY | O_DIRECTORY);
+    if (::flock(archive->get_descriptor(), LOCK_EX | LOCK_NB) == 0) return archive;
+    if (errno != EWOULDBLOCK) throw_storage_error("lock", archive_path_);
+    throw Error(
+        ErrorKind::kStorage,
+        fmt::format("delivery log: archive_directory {} is in use by a running node; give each node its own",
+                    archive_path_.native()));
   }
 
   Path path_;
