@@ -8,8 +8,10 @@
 
 **Fix.** That time counts only segments that the node has expired by its own clock alone. If a holder in another failure domain has stored the entries for `log_retention` too, which no constant offset affects, every holder accepts the expiry.
 
+**Second fix.** A model testing that change found that an expiry learned from a node on the same machine counted as a confirmation, so one wrong clock made it final. Only another domain's expiry counts.
+
 **Cost.** If the clocks of two failure domains both step ahead by more than an entry's remaining retention, the third holder keeps its copy but no longer restores theirs.
 
-**Limit.** Within one `failure_domain` no holder confirms an age, so its clocks must agree within 10 s. Otherwise the slow node restores entries until its own copy expires.
+**Limit.** Within one `failure_domain` no holder confirms an age, and neither does a node that learns of an expiry from its own domain. A node that is over 10 s behind then restores such entries until its own copy expires.
 
-**Test.** `RepairTest.HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed`.
+**Tests.** `RepairTest.HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed` and `NodeOfTheSameDomainDoesNotConfirmAnEarlyExpiry`.

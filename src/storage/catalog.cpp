@@ -156,8 +156,11 @@ Catalog::Expiry Catalog::expire_segment(std::uint64_t number, bool requires_cons
     const std::optional<Extent> oldest = generation.extents.find_extent(generation.begin_index);
     if (oldest && oldest->location.segment_number <= number) expiry.blocking_generations.push_back(id);
   }
+  const auto get_consent_limit = [](const Log& log) {
+    return std::max(log.consent_index, log.facts.expired_index);
+  };
   expiry.is_expired = expiry.blocking_generations.empty() &&
-                      (!requires_consent || is_segment_below(number, &Log::consent_index));
+                      (!requires_consent || is_segment_below(number, get_consent_limit));
   if (!expiry.is_expired) return expiry;
   expired_segment_number_ = number;
   partly_expired_segment_numbers_.erase(number);
@@ -180,9 +183,10 @@ void Catalog::set_consent_index(Incarnation log, std::uint64_t index) {
   if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.consent_index = index;
 }
 
-void Catalog::set_confirmed_index(Incarnation log, std::uint64_t index) {
+void Catalog::confirm_age(Incarnation log, std::uint64_t index) {
   const std::lock_guard lock(mutex_);
-  if (const auto entry = logs_.find(log); entry != logs_.end()) entry->second.confirmed_index = index;
+  if (const auto entry = logs_.find(log); entry != logs_.end())
+    entry->second.confirmed_index = std::max(entry->second.confirmed_index, index);
 }
 
 bool Catalog::is_age_confirmed(std::uint64_t number) const {
@@ -190,12 +194,13 @@ bool Catalog::is_age_confirmed(std::uint64_t number) const {
   return is_segment_below(number, &Log::confirmed_index);
 }
 
-bool Catalog::is_segment_below(std::uint64_t number, std::uint64_t Log::* limit) const {
+bool Catalog::is_segment_below(std::uint64_t number,
+                               const std::function<std::uint64_t(const Log&)>& get_limit) const {
   return std::ranges::all_of(logs_, [&](const auto& entry) {
     const Log& log = entry.second;
     std::vector<Extent> extents;
     log.closed_extents.copy_extents(number, number, extents);
-    return extents.empty() || extents.back().range.end <= std::max(log.*limit, log.facts.expired_index);
+    return extents.empty() || extents.back().range.end <= get_limit(log);
   });
 }
 

@@ -88,8 +88,8 @@ class Catalog {
   // By the other holders' clocks, the entries of `log` before `index` may expire for their age.
   void set_consent_index(Incarnation log, std::uint64_t index);
   // A clock in another failure domain has confirmed the age of the entries of `log` before `index`.
-  void set_confirmed_index(Incarnation log, std::uint64_t index);
-  // Whether each closed entry in segment `number` has such a confirmation, or has expired elsewhere.
+  void confirm_age(Incarnation log, std::uint64_t index);
+  // Whether each closed entry in segment `number` has such a confirmation.
   bool is_age_confirmed(std::uint64_t number) const;
   // The first entry of `log` that is stored in a segment after `number`, or UINT64_MAX.
   std::uint64_t find_first_index_after(Incarnation log, std::uint64_t number, bool includes_copies) const;
@@ -167,8 +167,9 @@ class Catalog {
   };
   using GenerationIterator = std::map<GenerationId, Generation>::const_iterator;
 
-  // Whether the closed entries in segment `number` precede their log's `limit` or its expired index.
-  bool is_segment_below(std::uint64_t number, std::uint64_t Log::* limit) const;
+  // Whether the closed entries in segment `number` precede the index that `get_limit` returns for their log.
+  bool is_segment_below(std::uint64_t number,
+                        const std::function<std::uint64_t(const Log&)>& get_limit) const;
   void apply_item(const EntryItem& item, Location location);
   void apply_item(const CommitItem& item, Location);
   void apply_item(const OpenItem& item, Location);

@@ -80,10 +80,8 @@ class GroupStorage {
   void set_consent_index(Incarnation log, std::uint64_t index) {
     log_.get_catalog().set_consent_index(log, index);
   }
-  // For repair. See Catalog::set_confirmed_index().
-  void set_confirmed_index(Incarnation log, std::uint64_t index) {
-    log_.get_catalog().set_confirmed_index(log, index);
-  }
+  // For repair. See Catalog::confirm_age().
+  void confirm_age(Incarnation log, std::uint64_t index) { log_.get_catalog().confirm_age(log, index); }
   // For repair. See ExpiryMark::due_time.
   SystemTime get_expiry_time() const { return log_.get_expiry_time(); }
   const std::string& get_node_name() const { return node_name_; }

@@ -175,7 +175,7 @@ void RangeRepairer::answer_request(const std::string& node_name, const Inventory
   for (LogDescription& own : storage_.get_catalog().list_logs()) {
     const auto other = std::ranges::find(request.logs, own.log, &LogDescription::log);
     if (other == request.logs.end()) continue;
-    learn_facts(own, *other);
+    learn_facts(node_name, own, *other);
     age_trailer.ages.push_back({storage_.find_recent_index(own.log, /*includes_copies=*/true),
                                 storage_.find_recent_index(own.log, /*includes_copies=*/false)});
     reply.logs.push_back(std::move(own));
@@ -203,12 +203,16 @@ void RangeRepairer::handle_reply(const std::string& node_name, const InventoryRe
   for (const LogDescription& own : *round_logs_) {
     const auto other = peer.logs.find(own.log);
     if (other == peer.logs.end()) continue;
-    learn_facts(own, other->second);
+    learn_facts(node_name, own, other->second);
     if (!own.closed_ranges.empty()) peer.examined_indexes[own.log] = own.closed_ranges.back().end;
   }
 }
 
-void RangeRepairer::learn_facts(const LogDescription& own, const LogDescription& other) {
+void RangeRepairer::learn_facts(const std::string& node_name, const LogDescription& own,
+                                const LogDescription& other) {
+  // A node of this domain may have expired them by the same wrong clock.
+  if (!host_.get_failure_domains().share_domain(storage_.get_node_name(), node_name))
+    storage_.confirm_age(own.log, other.expired_index);
   const bool has_new_holder = std::ranges::any_of(other.holder_names, [&](const std::string& name) {
     return std::ranges::count(own.holder_names, name) == 0;
   });
@@ -325,8 +329,7 @@ void RangeRepairer::plan_log(const LogDescription& log, TimePoint now, std::dequ
   }
   const std::vector<Holder> holders = list_holders(log, now);
   const RepairPlan plan = plan_repair(holders, begin_index, host_.get_failure_domains());
-  storage_.set_confirmed_index(log.log,
-                               find_confirmed_index(holders, begin_index, host_.get_failure_domains()));
+  storage_.confirm_age(log.log, find_confirmed_index(holders, host_.get_failure_domains()));
   storage_.set_consent_index(
       log.log, find_consent_index(holders, begin_index, storage_.find_proven_old_end_index(log.log),
                                   host_.get_failure_domains()));

@@ -58,7 +58,7 @@ class RangeRepairer {
 
   void answer_request(const std::string& node_name, const InventoryRequest& request);
   void handle_reply(const std::string& node_name, const InventoryReply& reply, const AgeTrailer& trailer);
-  void learn_facts(const LogDescription& own, const LogDescription& other);
+  void learn_facts(const std::string& node_name, const LogDescription& own, const LogDescription& other);
   void detect_lost_copy(const std::string& node_name, const LogDescription& log, TimePoint now);
 
   bool has_stale_confirmation(const LogState& state) const;

@@ -62,18 +62,13 @@ void plan_range(std::span<const Holder> holders, const Holder& own, IndexRange r
     plan.holders_lacking_target = counted_names;
 }
 
-std::uint64_t get_end_index(const IndexSet& indexes) { return indexes.empty() ? 0 : indexes.rbegin()->end; }
-
-// The first of `indexes`, from `begin_index` on, that no holder in another domain calls old.
-std::uint64_t find_first_unconfirmed(IndexSet indexes, std::span<const Holder> holders,
-                                     std::uint64_t begin_index, const FailureDomains& domains) {
+// Visits the ranges that a holder in another domain calls old.
+void visit_confirmed_ranges(std::span<const Holder> holders, const FailureDomains& domains,
+                            const auto& visit_range) {
   for (const Holder& holder : holders.subspan(1)) {
-    if (domains.share_domain(holders.front().name, holder.name)) continue;
-    holder.indexes.visit_intersection({0, holder.ages.old_end_index},
-                                      [&](const auto& range) { indexes.erase(range); });
+    if (!domains.share_domain(holders.front().name, holder.name))
+      holder.indexes.visit_intersection({0, holder.ages.old_end_index}, visit_range);
   }
-  indexes.erase({0, begin_index});
-  return indexes.empty() ? UINT64_MAX : indexes.front().begin;
 }
 
 }  // namespace
@@ -99,21 +94,23 @@ std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t 
                                  std::uint64_t proven_old_end_index, const FailureDomains& domains) {
   const Holder& own = holders.front();
   IndexSet recent_indexes;
-  recent_indexes.insert({get_end_index(own.indexes), UINT64_MAX});
+  recent_indexes.insert({own.indexes.empty() ? 0 : own.indexes.rbegin()->end, UINT64_MAX});
   for (const Holder& holder : holders.subspan(1)) {
     const auto mark_recent = [&](const auto& range) { recent_indexes.insert(range); };
     holder.indexes.visit_intersection({holder.ages.recent_index, UINT64_MAX}, mark_recent);
     if (!domains.share_domain(own.name, holder.name))
       own.indexes.visit_intersection({proven_old_end_index, UINT64_MAX}, mark_recent);
   }
-  return find_first_unconfirmed(std::move(recent_indexes), holders, begin_index, domains);
+  visit_confirmed_ranges(holders, domains, [&](const auto& range) { recent_indexes.erase(range); });
+  recent_indexes.erase({0, begin_index});
+  return recent_indexes.empty() ? UINT64_MAX : recent_indexes.front().begin;
 }
 
-std::uint64_t find_confirmed_index(std::span<const Holder> holders, std::uint64_t begin_index,
-                                   const FailureDomains& domains) {
-  IndexSet indexes = holders.front().indexes;
-  indexes.insert({get_end_index(indexes), UINT64_MAX});
-  return find_first_unconfirmed(std::move(indexes), holders, begin_index, domains);
+std::uint64_t find_confirmed_index(std::span<const Holder> holders, const FailureDomains& domains) {
+  std::uint64_t end_index = 0;
+  visit_confirmed_ranges(holders, domains,
+                         [&](const auto& range) { end_index = std::max(end_index, range.end); });
+  return end_index;
 }
 
 }  // namespace hst::storage

@@ -47,8 +47,7 @@ RepairPlan plan_repair(std::span<const Holder> holders, std::uint64_t begin_inde
 std::uint64_t find_consent_index(std::span<const Holder> holders, std::uint64_t begin_index,
                                  std::uint64_t proven_old_end_index, const FailureDomains& domains);
 
-// The index before which a holder in another domain calls each entry of this node old.
-std::uint64_t find_confirmed_index(std::span<const Holder> holders, std::uint64_t begin_index,
-                                   const FailureDomains& domains);
+// The end of the last range that a holder in another domain calls old. Earlier entries are older.
+std::uint64_t find_confirmed_index(std::span<const Holder> holders, const FailureDomains& domains);
 
 }  // namespace hst::storage

@@ -60,7 +60,7 @@ struct RepairTest : testing::Test {
     Bytes bytes;
   };
 
-  const storage::FailureDomains domains{{}, /*replica_count=*/3};
+  storage::FailureDomains domains{{}, /*replica_count=*/3};
 
   RepairTest() {
     for (const std::string name : {"a", "b", "c", "d", "e"})
@@ -572,6 +572,25 @@ TEST_F(RepairTest, HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasCo
   run_for(25s);
   EXPECT_EQ(list_holders("x"), "c");
   EXPECT_EQ(list_reporters(), "");
+}
+
+TEST_F(RepairTest, NodeOfTheSameDomainDoesNotConfirmAnEarlyExpiry) {
+  const std::vector<LogNode> directory{{.name = "a", .failure_domain = "first"},
+                                       {.name = "b", .failure_domain = "first"}};
+  domains = {directory, /*replica_count=*/3};
+  restart_with_clock_behind("");
+  for (const char* name : {"a", "b", "c"}) nodes.at(name).write_closed_generation({kLog, 1}, 0, kText);
+  for (const char* name : {"b", "c", "d", "e"}) nodes.at(name).kill_process();
+  restart_with_clock_offset("a", 10 * kRetentionAge);
+  nodes.at("a").group->set_consent_index(kLog, UINT64_MAX);  // As after a second step of the clock.
+  nodes.at("a").advance_time(8s);
+  restart_with_clock_offset("b", 10 * kRetentionAge);
+  run_for(25s);
+  ASSERT_EQ(list_holders(), "");
+
+  for (const char* name : {"a", "b", "c"}) restart_with_clock_offset(name, kCorrectClockOffset);
+  run_for(25s);
+  EXPECT_EQ(list_holders(), "abc");
 }
 
 // Each copy from repair counts from its arrival.
