@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "support/errors.h"
+#include "support/temporary_files.h"
 
 namespace hst {
 namespace {
@@ -33,6 +34,7 @@ CursorFile::CursorFile(const std::filesystem::path& path) {
   lock_ = open_descriptor(path_.string() + ".lock", O_RDWR | O_CREAT);
   if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
     throw_from_errno(fmt::format("cannot lock {}, which another run may be using", path_.native()));
+  remove_abandoned_temporary_files(path_.parent_path(), path_.filename().native());
   cursor_ = load_cursor(path_);
 }
 

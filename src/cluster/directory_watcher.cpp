@@ -8,6 +8,7 @@
 #include "cluster/operator_store.h"
 #include "support/files.h"
 #include "support/logging.h"
+#include "support/temporary_files.h"
 
 namespace hst {
 namespace {
@@ -53,6 +54,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
       stored_state_{.members = cluster.nodes},
       store_(view_file_.empty() ? std::make_unique<OperatorStore>(cluster) : open_directory_store(cluster)),
       expiry_store_(open_directory_store(cluster)) {
+  if (node != nullptr) remove_abandoned_temporary_files(view_file_.parent_path());
   if (!directory_file_.empty()) {
     std::optional<DirectoryState> state = load_directory_file_if_valid(directory_file_);
     restore_local_changes(state.value_or(DirectoryState{}));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "support/errors.h"
+#include "support/temporary_files.h"
 #include "support/units.h"
 
 namespace hst {
@@ -62,9 +63,8 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   const std::filesystem::path directory = std::filesystem::absolute(target_path).parent_path();
   std::filesystem::create_directories(directory);
 
-  // mkostemp uses mode 0600, so a secret is never readable by others.
-  std::string temporary_path = target_path.string() + ".XXXXXX";
-  const OwnedDescriptor file{mkostemp(temporary_path.data(), O_CLOEXEC)};
+  // Its mode is 0600, so a secret is never readable by others.
+  const auto [temporary_path, file] = create_temporary_file(target_path);
   if (file.get() < 0) throw_from_errno(operation);
   if (fchmod(file.get(), mode) != 0 || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
       std::rename(temporary_path.c_str(), target_path.c_str()) != 0) {
