@@ -295,7 +295,7 @@ bool FeedReader::try_complete_log(Incarnation id, const ActiveLog& log) {
     const LogView& view = cluster_.get_log(id);
     if (!may_skip(id) || !view.list_holders(view.get_end_index() - 1).empty()) return false;
     skip_lost_entries();
-  } else if (log.is_seal_lossy == true) {
+  } else if (log.is_seal_lossy == true || is_beyond_recovered_end(id, log)) {
     if (!skips_missing_records_) return false;
     skip_lost_entries();
   }
@@ -308,6 +308,16 @@ bool FeedReader::try_complete_log(Incarnation id, const ActiveLog& log) {
 bool FeedReader::has_reached_end(Incarnation id) const {
   const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
   return end_index > 0 && cursor_.positions.at(id).entry_index >= end_index;
+}
+
+// Recovery represents an uncertain end as one more entry, which no node holds.
+bool FeedReader::is_beyond_recovered_end(Incarnation id, const ActiveLog& log) const {
+  if (log.is_replicated || !has_reached_end(id)) return false;
+  const LogView& view = cluster_.get_log(id);
+  const std::uint64_t end_index = view.get_end_index();
+  const bool is_end_uncertain =
+      view.get_expired_index() < end_index && view.list_holders(end_index - 1).empty();
+  return cursor_.positions.at(id).committed_position > end_index - (is_end_uncertain ? 1 : 0);
 }
 
 // The consumer may have read beyond the seal's index before the disks that held those entries were lost. A

@@ -73,6 +73,8 @@ class FeedReader {
   void deliver_entry(Incarnation id, ActiveLog& log);
   bool try_complete_log(Incarnation id, const ActiveLog& log);
   bool has_reached_end(Incarnation id) const;
+  // Whether the cursor has passed entries that a log without replication has lost since.
+  bool is_beyond_recovered_end(Incarnation id, const ActiveLog& log) const;
   bool is_seal_unread(Incarnation id, const ActiveLog& log) const;
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
 
@@ -125,12 +127,13 @@ class FeedReader {
   bool precedes_overtaking_offset(ConnectionId connection, StreamOffset offset) const;
   // Call it for a skip of records that may return.
   void start_overtaking();
-  // For a gap that no unreachable node or missing log explains.
+  // For a gap that no missing log of the cursor explains.
   void add_unidentified_log();
   // Creates cursor_.overtaking_offsets if it is absent.
   std::map<ConnectionId, StreamOffset>& enable_overtaking_offsets();
   void add_overtaking_offset(ConnectionId connection, StreamOffset offset);
   bool has_absent_nodes() const;
+  bool has_missing_logs() const;
   // Whether the consumer may pass records that exist only on unreachable nodes, or on disks that are absent.
   bool may_miss_predecessors() const;
   void update_overtaking_offsets();

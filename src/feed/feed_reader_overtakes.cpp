@@ -63,12 +63,14 @@ bool FeedReader::has_absent_nodes() const {
   return !cluster_.list_unreachable_nodes().empty() || !cluster_.list_unknown_members().empty();
 }
 
+bool FeedReader::has_missing_logs() const {
+  return std::ranges::any_of(
+      logs_, [&](const auto& entry) { return is_log_missing(entry.first) && !has_writer_left(entry.first); });
+}
+
 bool FeedReader::may_miss_predecessors() const {
   if (!skips_missing_records_ && !cursor_.overtaking_offsets) return false;
-  if (!has_absent_nodes() && std::ranges::none_of(logs_, [&](const auto& entry) {
-        return is_log_missing(entry.first) && !has_writer_left(entry.first);
-      }))
-    return false;
+  if (!has_absent_nodes() && !has_missing_logs()) return false;
   return cursor_.overtaking_offsets || !are_logs_replicated() || !cluster_.knows_all_logs();
 }
 

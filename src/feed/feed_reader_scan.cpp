@@ -130,7 +130,7 @@ bool FeedReader::check_stream_order(Incarnation id, const ActiveLog& log) {
     return false;
   if (continuity != Continuity::kGap) return true;
   status_.has_skipped_records = true;
-  if (!is_scan_partial_ && !cursor_.has_skipped_links) add_unidentified_log();
+  if (!cursor_.has_skipped_links && !has_missing_logs()) add_unidentified_log();
   return true;
 }
 

@@ -92,6 +92,9 @@ std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const Ac
   const FetchedEntry* entry = log.fetcher.get_first_entry();
   if (entry ? entry->is_lossy_seal : has_reached_end(id) && log.is_seal_lossy == true)
     return "a quorum of its group has lost its disks, so its last committed records may be missing";
+  if (!entry && is_beyond_recovered_end(id, log))
+    return "the cursor is beyond its end, so its disk was damaged or restored, and later records may be "
+           "missing";
   // A running scan needs the entries behind the buffer too.
   if (!entry || scanned_round_ < requested_round_) {
     if (auto blocker = describe_unavailable_entry(id, log); blocker || !entry) return blocker;

@@ -32,6 +32,31 @@ TEST(LostEntriesTest, DamagedEndOfAOneCopyLogBlocksUnlessSkipped) {
   EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
 }
 
+TEST(LostEntriesTest, CursorBeyondTheRestoredEndOfAOneCopyLogBlocksUnlessSkipped) {
+  for (const std::string_view lost_orders : {"x", "xyz"}) {
+    SCOPED_TRACE(lost_orders);
+    FeedHarness harness(/*has_replication=*/false);
+    FeedHarness::Node& node = harness.nodes.at("a");
+    harness.commit_orders("a", "alice", "v");
+    const sim::MemoryDisk::Snapshot snapshot = node.disk.take_snapshot();
+    for (const char& order : lost_orders) harness.commit_orders("a", "alice", {&order, 1});
+    harness.start_consumer();
+    harness.run_for(1s);
+    harness.disconnect_node("a");
+    node.log.reset();
+    node.disk.restore_snapshot(snapshot);
+    harness.restart_node("a");
+    harness.restart_consumer();
+    harness.run_for(2s);
+    EXPECT_FALSE(harness.reader->is_caught_up());
+    EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("the cursor is beyond its end")));
+    harness.restart_consumer({.skip_missing_records = true});
+    harness.run_for(2s);
+    EXPECT_TRUE(harness.reader->is_caught_up());
+    EXPECT_TRUE(harness.reader->get_status().has_skipped_records);
+  }
+}
+
 TEST(LostEntriesTest, ReplayDoesNotTakeDeletedSegmentsForExpiredOnes) {
   FeedHarness harness(/*has_replication=*/true);
   FeedHarness::Node& node = harness.nodes.at("a");

@@ -64,6 +64,19 @@ struct ReturningDiskTest : testing::Test, FeedHarness {
     run_for(2s);
   }
 
+  // The first run skips node a, which then returns with the other disk, and later with its own.
+  void skip_unknown_disk() {
+    nodes.at("a").is_paused = true;
+    run_consumer(/*skips_missing_records=*/true);
+    run_for(3s);
+    nodes.at("a").is_paused = false;
+    for (int run = 0; run < 2; ++run) {
+      swap_disk();
+      run_consumer(/*skips_missing_records=*/true);
+    }
+    EXPECT_TRUE(reader->is_caught_up());
+  }
+
   std::map<std::string, Node> other_disk;
 };
 
@@ -150,22 +163,19 @@ TEST_F(ReturningDiskTest, CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedL
   EXPECT_TRUE(reader->is_caught_up());
 }
 
+TEST_F(ReturningDiskTest, OrderHoldsIfASkippedNodeFirstReturnsWithoutItsDisk) {
+  for (const char* name : {"c", "a", "b"}) commit_orders(name, "alice", name);
+  skip_unknown_disk();
+  EXPECT_EQ(received["alice"], "cb");
+}
+
 using ReturningDiskExpectedFailureTest = ReturningDiskTest;
 
-// It shows an open defect, and fails once that is fixed. The consumer has never seen the disk, and attributes
-// the gap to the unreachable node.
-TEST_F(ReturningDiskExpectedFailureTest, OrderHoldsIfASkippedNodeFirstReturnsWithoutItsDisk) {
-  for (const char* name : {"c", "a", "b"}) commit_orders(name, "alice", name);
-  nodes.at("a").is_paused = true;
-  run_consumer(/*skips_missing_records=*/true);
-  run_for(3s);
-  ASSERT_EQ(received["alice"], "cb");
-  nodes.at("a").is_paused = false;
-  for (int run = 0; run < 2; ++run) {
-    swap_disk();
-    run_consumer(/*skips_missing_records=*/true);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received["alice"], "cb"), "cba");
+// It shows an open defect, and fails once that is fixed. The consumer has seen neither the disk nor a gap.
+TEST_F(ReturningDiskExpectedFailureTest, OrderHoldsIfAnUnknownDiskHasAConnectionsFirstRecords) {
+  for (const char* name : {"a", "b"}) commit_orders(name, "alice", name);
+  skip_unknown_disk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received["alice"], "b"), "\"ba\"");
 }
 
 }  // namespace
