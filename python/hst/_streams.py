@@ -134,6 +134,12 @@ class _StreamReader(asyncio.StreamReader):
 class StreamWriter(asyncio.StreamWriter):
     """wait_closed() returns if every written byte is saved, and otherwise raises ConnectionFailedError."""
 
+    def __del__(self) -> None:
+        # Since Python 3.11.5 the base class calls close() here, for example after an exception in the task.
+        assert isinstance(self.transport, Transport)
+        self.transport.clear_close_reason()
+        getattr(super(), "__del__", lambda: None)()
+
     def reset_offsets(self) -> None:
         """Count reported offsets from the next written byte, for example after a logon message."""
         assert isinstance(self.transport, Transport)

@@ -47,6 +47,7 @@ class Transport(asyncio.Transport):
         self._written_offset = initial_offset
         self._unconsumed_size = 0  # Of the bytes that the protocol has received.
         self._base_offset = 0
+        self._close_reason_code = _native.HST_REASON_SHUTTING_DOWN
         self._is_connected = False
         self._is_reading = True
         self._is_writing_paused = False
@@ -86,6 +87,11 @@ class Transport(asyncio.Transport):
     def reset_offsets(self) -> None:
         """Count reported offsets from the next written byte."""
         self._base_offset = self._written_offset
+
+    def clear_close_reason(self) -> None:
+        """Make a later close() send no reason code, so that it does not count as a logoff."""
+        if not self.is_closing():
+            self._close_reason_code = _native.HST_REASON_UNSPECIFIED
 
     def is_eof_requested(self) -> bool:
         """Return whether write_eof(), close() or abort() has been called."""
@@ -257,7 +263,7 @@ class Transport(asyncio.Transport):
         _native.finish(self._endpoint, self._connection)
         if self._is_close_requested:
             # The code distinguishes this logoff from an abort in the session's end event.
-            reason = _native.Reason(_native.HST_REASON_SHUTTING_DOWN, b"the client closed the connection")
+            reason = _native.Reason(self._close_reason_code, b"the client closed the connection")
             _native.close(self._endpoint, self._connection, reason)
 
     def _handle_close(self, event: _native.Event) -> None:

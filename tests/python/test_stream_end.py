@@ -53,11 +53,24 @@ class StreamEndTest(ClusterTestCase):
         writer.write(bytes(2**19))  # The echo exceeds the receive buffer, so the stream cannot complete.
         writer.close()
         await writer.wait_closed()
+        self.assertRegex(await self.wait_for_end_event(), b"cause=closed_by_peer.*reason=shutting_down")
+
+    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "asyncio does not close a dropped writer")
+    async def test_a_dropped_writer_is_no_logoff_in_the_end_event(self) -> None:
+        _, writer = await self.log_on(send_buffer_size=2**20, receive_buffer_size=2**16)
+        writer.write(bytes(2**19))
+        with self.assertWarns(ResourceWarning):
+            del writer
+        end_event = await self.wait_for_end_event()
+        self.assertIn(b"cause=closed_by_peer", end_event)
+        self.assertNotIn(b"shutting_down", end_event)
+
+    async def wait_for_end_event(self) -> bytes:
         end_event = b""
         async with asyncio.timeout(60):
             while not end_event:
                 end_event = (await self.run_command("log", "--events")).partition(b"event=session_end")[2]
-        self.assertRegex(end_event, b"cause=closed_by_peer.*reason=shutting_down")
+        return end_event
 
     async def test_a_failure_inside_a_message_keeps_its_header(self) -> None:
         reader, writer = await self.log_on()
