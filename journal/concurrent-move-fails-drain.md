@@ -11,4 +11,6 @@ and an undrain cancelled a move that preceded the drain.
 
 **Cost.** None in format or speed.
 
-**Test.** `ConcurrentMoveTest`.
+**What remains.** A handoff that is already running is not redirected, as in 2aa85e4, so the later command can fail with "a concurrent request moved it". Two drains of one node share the options of the later one.
+
+**Test.** `ConcurrentMoveTest`. `LaterMoveRedirectsARunningHandoff` is an expected failure.

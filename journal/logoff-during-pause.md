@@ -9,7 +9,9 @@
 
 **Fix.** The `SessionCloser` remembers the reason of each client's close until an end is committed, and uses it without waiting for a resume, which such a client never starts. No format has changed.
 
+A later tester found that the fence could also precede the end record, which waits for the commit of the last order. The connection now appends it when it learns of the fence.
+
 **What remains.** A gateway that has crashed or is cut off never reads the CLOSE, so the session ends as `owner_lost`, and the exchange cancels. So it does if the gateway
 learns of the fence first, as after a loss of every earlier CLOSE. A fix needs a new packet that tells the members the reason, since a fence query has no field for it and earlier releases would drop a longer one. It was not built.
 
-**Test.** `SessionReasonTest.EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterItsClose`. `test_logoff_after_the_crash_of_its_gateway_keeps_its_cause` is an expected failure.
+**Test.** `SessionReasonTest.EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterItsClose` and `LogoffTest.CloseBehindAnUncommittedOrderEndsTheSession`. `test_logoff_after_the_crash_of_its_gateway_keeps_its_cause` is an expected failure.

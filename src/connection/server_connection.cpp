@@ -440,6 +440,10 @@ DeliveryAnswer ServerConnection::handle_client_fence() {
 }
 
 void ServerConnection::handle_log_fence(const DeliveryAnswer& answer) {
+  // The fence voids this record, but the store takes the cause of the session's end from it.
+  if (ownership_recorder_ && has_ended() && !is_closed() &&
+      close_state_->get_cause() == CloseCause::kClosedByPeer)
+    ownership_recorder_->record_end(CloseCause::kClosedByPeer, close_state_->get_reason().code);
   ownership_recorder_.reset();
   acknowledgement_gate_.handle_fence(answer.end_offset);
   if (has_ended() && !is_closed() && close_state_->get_cause() == CloseCause::kTimedOut)

@@ -1,4 +1,6 @@
 // Several operations request the move of one connection.
+#include <gtest/gtest-spi.h>
+
 #include "tests/server/server_fixture.h"
 
 namespace hst::server {
@@ -72,6 +74,18 @@ TEST_F(ConcurrentMoveTest, EndedDrainDoesNotContinueAfterALaterMoveHasFailed) {
   run_for(3s);
   EXPECT_EQ(get_source().get_connection_count(), 1);
   EXPECT_EQ(get_source().get_pending_move_count(), 0);
+}
+
+using ConcurrentMoveExpectedFailureTest = ConcurrentMoveTest;
+
+TEST_F(ConcurrentMoveExpectedFailureTest, LaterMoveRedirectsARunningHandoff) {
+  start_move({.targets = {"gateway-1"}});
+  run_for(100ms);
+  start_move({.targets = {"gateway-2"}});
+  unpause_terminal();
+  run_until([&] { return move_result_.is_finished; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_gateway(2).server->get_connection_count(), 1),
+                          "get_connection_count");
 }
 
 }  // namespace
