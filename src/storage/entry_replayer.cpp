@@ -50,7 +50,13 @@ bool EntryReplayer::replay_prefix(const LogDescription& log, bool skips_expired_
     if (!skips_expired_entries || archived_logs_.contains(log.log)) return false;
     const std::uint64_t next_index = find_next_index(log, index);
     summary_.is_prefix_removed = true;
-    index = next_index > index ? std::min(next_index, log.expired_index) : log.expired_index;
+    const std::uint64_t end_index =
+        next_index > index ? std::min(next_index, log.expired_index) : log.expired_index;
+    if (started_logs_.contains(log.log)) {
+      expired_gaps_.push_back(
+          fmt::format("log {:016x}: entries [{}, {}) have expired", log.log.get_value(), index, end_index));
+    }
+    index = end_index;
   }
 }
 
@@ -108,7 +114,6 @@ bool EntryReplayer::replay_extent(const LogDescription& log, ReplaySource& holde
                                   std::uint64_t& index) {
   const std::string_view node_name = log.is_replicated() ? log.holder_names.front() : std::string_view{};
   for (const Entry& entry : holder.read_entries(extent)) {
-    if (holder.has_archive()) archived_logs_.insert(log.log);
     if (is_lossy_seal(entry)) {
       summary_.uncertain_ends.push_back(
           fmt::format("log {:016x}: a quorum of its group has lost its disks, so records before entry {} "
@@ -127,7 +132,10 @@ bool EntryReplayer::replay_extent(const LogDescription& log, ReplaySource& holde
     });
     ++index;
   }
-  return index > extent.range.begin;
+  if (index == extent.range.begin) return false;
+  started_logs_.insert(log.log);
+  if (holder.has_archive()) archived_logs_.insert(log.log);
+  return true;
 }
 
 bool EntryReplayer::is_listed(const LogDescription& log, std::uint64_t index) const {

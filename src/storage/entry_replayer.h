@@ -23,6 +23,8 @@ class EntryReplayer {
   // Continues across gaps, and reports them. Returns whether it has reached the log's end.
   // With `is_intact`, entries that no directory has ever held are no damage.
   bool replay_remainder(const LogDescription& log, bool is_intact = false);
+  // The ranges that were passed as expired after earlier entries of their log had been replayed.
+  const std::vector<std::string>& get_expired_gaps() const { return expired_gaps_; }
   // Whether a delivery record follows the replayed entries, and is not known to be committed.
   bool has_undecided_records(const LogDescription& log);
 
@@ -42,6 +44,8 @@ class EntryReplayer {
   ReplaySummary& summary_;
   std::deque<ReplaySource> holders_;
   std::map<Incarnation, std::uint64_t> next_indexes_;
+  std::set<Incarnation> started_logs_;
+  std::vector<std::string> expired_gaps_;
   std::set<Incarnation> archived_logs_;  // A directory with an archive has supplied entries of them.
 };
 

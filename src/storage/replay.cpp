@@ -22,9 +22,20 @@ std::vector<std::uint64_t> list_all_segments(const LogFileSystem& file_system) {
   return numbers;
 }
 
-std::uint64_t find_first_segment(const LogFileSystem& file_system) {
+// It changes when retention removes the first segment, or entries of an own log from a later one.
+std::pair<std::uint64_t, std::uint64_t> read_expiry_progress(LogFileSystem& file_system) {
   const std::vector<std::uint64_t> numbers = list_all_segments(file_system);
-  return numbers.empty() ? 0 : numbers.front();
+  if (numbers.empty()) return {};
+  Catalog catalog;
+  if (file_system.is_locked()) {
+    scan_log(file_system, std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount)),
+             /*is_live=*/true,
+             [&](const SegmentHeader& segment, const Batch& batch) { catalog.apply_batch(segment, batch); });
+  }
+  std::uint64_t expired_count = 0;
+  for (const LogDescription& log : catalog.list_logs())
+    expired_count += log.is_own && log.is_replicated() ? log.expired_index : 0;
+  return {numbers.front(), expired_count};
 }
 
 // Whether `batch` was written without replication, and follows another batch. A replicated log names its
@@ -64,7 +75,7 @@ class Replay {
   // It passes records on during the scan, while their segment is still cached and retained.
   ReplaySummary replay_own_logs(LogFileSystem& file_system) {
     is_limited_to_own_logs_ = true;
-    const std::uint64_t first_number = find_first_segment(file_system);
+    const auto expiry_progress = read_expiry_progress(file_system);
     scan_directory(file_system, [&](const SegmentHeader& segment, const Batch& batch) {
       if (batch.header.kind == BatchKind::kIncarnationStart) {
         for (const LogDescription& log : list_logs()) replayer_.replay_remainder(log);
@@ -81,8 +92,11 @@ class Replay {
       });
     });
     ReplaySummary summary = finish_logs();
-    if (find_first_segment(file_system) == first_number) return summary;
-    for (const std::string& gap : std::exchange(summary.damage, {}))
+    std::vector<std::string> gaps = summary.damage;
+    std::ranges::copy(replayer_.get_expired_gaps(), std::back_inserter(gaps));
+    if (gaps.empty() || read_expiry_progress(file_system) == expiry_progress) return summary;
+    summary.damage.clear();
+    for (const std::string& gap : gaps)
       summary.uncertain_ends.push_back("retention removed segments during the read, so read again: " + gap);
     return summary;
   }
