@@ -1,4 +1,6 @@
 // An account's move between two logs, without a Server.
+#include <gtest/gtest-spi.h>
+
 #include "group_fixture.h"
 #include "hst/account_store.h"
 
@@ -204,6 +206,20 @@ TEST(AccountMoveTest, TwoLostDisksJustAfterAMoveBringBackNoOlderState) {
   for (const std::size_t index : members) cluster.set_node_isolated(index, false);
   EXPECT_FALSE(fixture.claim_account(0, 60s)) << to_text(fixture.acquired->checkpoint);
   EXPECT_FALSE(cluster.get_log(0).get_status().account_blockers.empty());
+}
+
+TEST(ExpectedFailureTest, PausedTargetKeepsAnAccountWhoseActivationIsUncommitted) {
+  AccountMoveFixture fixture({.node_count = 6});
+  TestCluster& cluster = fixture.cluster;
+  const std::size_t target_index = fixture.find_distant_node();
+  const std::vector<std::size_t> members = cluster.list_members(target_index);
+  // As behind a backlog, the activation does not reach the members before the pause.
+  for (const std::size_t slot : {1, 2}) cluster.set_link_cut(target_index, members[slot], true);
+  ASSERT_TRUE(fixture.claim_account(target_index, 1s));
+  const Epoch target_epoch = fixture.acquired->epoch;
+  cluster.get_process(target_index).is_paused = true;
+  cluster.run_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fixture.acquired->epoch, target_epoch), "target_epoch");
 }
 
 }  // namespace
