@@ -12,6 +12,6 @@
 - The replay of a node's own logs passed expired entries before it had scanned the later disks.
 - A gap after archived entries counted as expiry. It is now damage, with its indexes.
 
-**Cost.** If an archive lacks the beginning of a node's own log, replay reads it after the scan instead of during it. A node that was no member for a part of a log gives damage if no other given directory has that part.
+**Cost.** If an archive lacks the beginning of a node's own log, replay reads it after the scan instead of during it. The archive of a node that was no member for a later part of a log gives damage if no other given directory has that part.
 
 **Tests.** `ArchiveGapTest.LaterSegment*` and `ReferenceToALostSegmentHidesNoCopy`.

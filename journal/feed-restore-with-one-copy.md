@@ -6,8 +6,8 @@
 
 **Cause.** A regression of [the fix for removed nodes](feed-removed-one-copy-node.md). A node's announcement of its last record marked the log as abandoned, which excused its absence for good.
 
-**Fix.** The cursor stores a hash of that node's name instead. The log may be missing only while that node is down or removed.
+**Fix.** The cursor stores a hash of that node's name instead. The log may be missing only while that node is down or removed. A consumer that sees the removal completes the log: at first it did not, and an independent model showed that a new node of that name then blocked it.
 
-**Cost.** 17 bytes of cursor until the node restarts. As in 2aa85e4, a node that returns with a new disk needs one skip.
+**Cost.** 17 bytes of cursor until the node restarts. As in 2aa85e4, a node that returns with a new disk needs one skip, unless the consumer has run while it was removed.
 
-**Test.** `ReturningDiskTest.CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedLastRecord`.
+**Tests.** `ReturningDiskTest.CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedLastRecord` and `NewNodeWithTheNameOfARemovedOneDoesNotBlock`.

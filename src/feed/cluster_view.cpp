@@ -232,6 +232,11 @@ std::vector<std::string> ClusterView::list_unreachable_nodes() const {
   return names;
 }
 
+bool ClusterView::has_member(std::uint64_t name_hash) const {
+  return std::ranges::any_of(nodes_,
+                             [&](const auto& entry) { return hash_node_name(entry.first) == name_hash; });
+}
+
 bool ClusterView::has_inventory(std::uint64_t name_hash) const {
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     const auto& [name, node] = entry;

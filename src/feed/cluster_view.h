@@ -98,7 +98,9 @@ class ClusterView {
   // Likewise, but false if the consumer is cut off from all nodes.
   bool has_current_inventories() const;
   std::vector<std::string> list_unreachable_nodes() const;
-  // Whether a node whose name has that hash is reachable, and has sent an inventory.
+  // Whether the name of a node has that hash.
+  bool has_member(std::uint64_t name_hash) const;
+  // Whether that node is reachable, and has sent an inventory.
   bool has_inventory(std::uint64_t name_hash) const;
   // The connected nodes that do not serve session events.
   std::vector<std::string> list_older_nodes() const;

@@ -290,7 +290,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
 }
 
 bool FeedReader::try_complete_log(Incarnation id, const ActiveLog& log) {
-  if (!has_reached_end(id)) return false;
+  if (!has_reached_end(id) && !is_writer_removed(id)) return false;
   if (is_seal_unread(id, log)) {
     const LogView& view = cluster_.get_log(id);
     if (!may_skip(id) || !view.list_holders(view.get_end_index() - 1).empty()) return false;

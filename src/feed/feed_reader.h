@@ -97,6 +97,8 @@ class FeedReader {
   // Whether the cursor has passed the log's last record, and its writer is down or removed. A running writer
   // that lacks the log has lost its disk, or was restored from an older backup.
   bool has_writer_left(Incarnation id) const;
+  // Whether that writer is removed, and no node holds the log. A later node may have the same name.
+  bool is_writer_removed(Incarnation id) const;
   // Whether nothing waits for the log while it is missing.
   bool may_be_missing(Incarnation id) const;
   // Whether nothing waits for those entries of the log that no reachable node holds.

@@ -144,6 +144,12 @@ bool FeedReader::has_writer_left(Incarnation id) const {
   return hash != 0 && !cluster_.has_inventory(hash);
 }
 
+bool FeedReader::is_writer_removed(Incarnation id) const {
+  const std::uint64_t hash = cursor_.positions.at(id).final_writer_hash;
+  return hash != 0 && !cluster_.has_member(hash) && cluster_.get_log(id).holders.empty() &&
+         cluster_.has_current_inventories() && cluster_.list_unknown_members().empty();
+}
+
 bool FeedReader::may_be_missing(Incarnation id) const {
   const auto position = cursor_.positions.find(id);
   return position != cursor_.positions.end() && (position->second.is_abandoned || has_writer_left(id));

@@ -134,7 +134,7 @@ bool EntryReplayer::replay_extent(const LogDescription& log, ReplaySource& holde
   }
   if (index == extent.range.begin) return false;
   started_logs_.insert(log.log);
-  if (holder.has_archive()) archived_logs_.insert(log.log);
+  if (holder.is_archived(extent)) archived_logs_.insert(log.log);
   return true;
 }
 

@@ -46,7 +46,7 @@ class EntryReplayer {
   std::map<Incarnation, std::uint64_t> next_indexes_;
   std::set<Incarnation> started_logs_;
   std::vector<std::string> expired_gaps_;
-  std::set<Incarnation> archived_logs_;  // A directory with an archive has supplied entries of them.
+  std::set<Incarnation> archived_logs_;  // An archive has supplied entries of them.
 };
 
 }  // namespace hst::storage

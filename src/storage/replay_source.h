@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "storage/catalog.h"
 #include "storage/entry_reader.h"
 
@@ -16,12 +18,14 @@ struct CommittedEntry {
 class ReplaySource {
  public:
   explicit ReplaySource(LogFileSystem& file_system)
-      : has_archive_(file_system.has_archive()), reader_(file_system) {}
+      : archived_numbers_(parse_segment_numbers(file_system.list_archived_files())), reader_(file_system) {}
 
   void apply_batch(const SegmentHeader& segment, const Batch& batch);
   Catalog& get_catalog() { return catalog_; }
   const Catalog& get_catalog() const { return catalog_; }
-  bool has_archive() const { return has_archive_; }
+  bool is_archived(const Extent& extent) const {
+    return std::ranges::binary_search(archived_numbers_, extent.location.segment_number);
+  }
 
   // As in Catalog, but including the results of infer_commits().
   std::optional<Extent> find_extent(Incarnation log, std::uint64_t index) const;
@@ -40,7 +44,7 @@ class ReplaySource {
                                    const CommittedEntry& successor);
   std::optional<Entry> read_entry(std::optional<Extent> extent);
 
-  const bool has_archive_;
+  const std::vector<std::uint64_t> archived_numbers_;
   Catalog catalog_;
   EntryReader reader_;
   // The open extents of the last segment, if it is compacted. Only the next checkpoint adds them to catalog_.

@@ -163,6 +163,23 @@ TEST_F(ReturningDiskTest, CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedL
   EXPECT_TRUE(reader->is_caught_up());
 }
 
+TEST_F(ReturningDiskTest, NewNodeWithTheNameOfARemovedOneDoesNotBlock) {
+  commit_orders("a", "alice", "u");
+  run_consumer(/*skips_missing_records=*/false);
+  nodes.at("a").session->announce_last_record();
+  run_for(100ms);
+  nodes.at("a").is_paused = true;
+  reader->set_nodes({{"b"}, {"c"}}, now);
+  run_for(1s);
+  const FeedCursor cursor = reader->get_cursor();
+  reader.reset();
+  swap_disk();
+  start_consumer({.cursor = cursor});
+  run_for(2s);
+  EXPECT_TRUE(reader->is_caught_up());
+  EXPECT_FALSE(reader->get_status().has_skipped_records);
+}
+
 TEST_F(ReturningDiskTest, OrderHoldsIfASkippedNodeFirstReturnsWithoutItsDisk) {
   for (const char* name : {"c", "a", "b"}) commit_orders(name, "alice", name);
   skip_unknown_disk();

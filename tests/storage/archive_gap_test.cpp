@@ -188,6 +188,13 @@ TEST_F(ArchiveGapTest, SegmentThatWasCompactedWhileItsGenerationWasOpenIsReplaye
   EXPECT_EQ(replay_indexes(), list_indexes({{0, kEntryCount}}));
 }
 
+TEST_F(ArchiveGapTest, ExpiredGapAfterEntriesThatAreNotArchivedIsNoDamage) {
+  node.write_closed_generation(kGeneration, 0, "xyz");
+  write_copies(10, make_batch(11), {kLog, 3});
+  EXPECT_EQ(replay_indexes(), list_indexes({{0, 3}, {10, kEntryCount}}));
+  EXPECT_THAT(summary.damage, testing::IsEmpty());
+}
+
 using ArchiveExpectedFailureTest = ArchiveGapTest;
 
 // It shows an open defect, and fails once that is fixed. The lost entries include a command.
