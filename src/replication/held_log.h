@@ -45,8 +45,9 @@ class HeldLog {
   // commit.
   std::optional<std::uint64_t> find_lost_seal_end_index() const;
   bool is_seal_under_replicated() const {
-    return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
-                                  seal_monitor_->is_under_replicated(get_group()));
+    return table_.is_sealed() && !has_expired_elsewhere_ &&
+           (next_members_ || !get_replica().is_established() ||
+            seal_monitor_->is_under_replicated(get_group()));
   }
   // Whether clients may still need it, and its members can replace one of themselves without the owner.
   bool is_movable() const;
