@@ -15,8 +15,11 @@ That leaves the nodes that never left a quorum, as in a cluster of three, and lo
 | Let the owner drop a voter that has left the directory | Rejected: that is a forced recovery without the operator's assertion |
 | Take the vote from every drained node, also in a cluster of three | Rejected: one crash during the drain would then stop all commits |
 
+**Second fix.** A model testing that status found it 0 right after another node's stop, and for two drained voters that each counted on the other. It now asks whether the permanent members that are not stopping have a quorum.
+
 **Cost.** While a drained node is the only other machine that runs, commits wait for the absent one. `undrain` before that machine stops, or a drain with `--keep-logs`, avoids it. `hst ctl drain --keep-logs` of that machine is refused with this advice.
 
-**Limit.** An operator who removes the node in spite of that status still needs `hst ctl recover`.
+**Limit.** An operator who removes the node in spite of that status still needs `hst ctl recover`. So does a cluster of three in which a node restarts between the drained node's stop and the deletion of its table, unless the drained node is started again: one member is then down and another has restarted.
+Taking the vote from a drained member once it stops would close that window. It changes the groups of every small cluster, and was not tried.
 
-**Tests.** `DrainedQuorumTest` and `tests/regression/removal_cases.py`.
+**Tests.** `DrainedQuorumTest`, an expected failure for that window, and `tests/regression/removal_cases.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** The owner gave up its vote only to `replica_count` serving members, although two nodes on two machines are as many voters as the group had.
 
-**Fix.** Only the number of voters counts. The owner still keeps its copy.
+**Fix.** Only the number of voters counts. The owner still keeps its copy. With five copies, a second model found a group of four voters, two of them drained. If a group has no majority without its draining nodes, any two serving voters now replace it.
 
 **Cost.** None.
 
-**Test.** `DrainedQuorumTest.DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain`.
+**Tests.** `DrainedQuorumTest.DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain` and `DrainedOwnerDoesNotRelyOnAnotherDrainedVoter`.

@@ -39,6 +39,13 @@ bool is_move_due(const Context& context, const HeldLog& log) {
   return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 
+// Whether a node that was drained with its logs, and thus will return, has left the group.
+bool has_returning_node(const Context& context, const Group& group) {
+  return std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
+    return node.is_draining && node.keeps_logs && !group.get_generation().find_slot(node.name);
+  });
+}
+
 // Whether the log would lose its quorum with this node, because another member has a fault, or because this
 // node may be removed while one that will return is drained.
 bool is_needed_in_absence(const Context& context, const Group& group) {
@@ -48,10 +55,27 @@ bool is_needed_in_absence(const Context& context, const Group& group) {
     if (slot != group.get_local_slot() && group.get_member_state(slot) != LogMemberState::kCurrent)
       return true;
   }
-  return is_removable(context.config.nodes, context.config.node_name) &&
-         std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
-           return node.is_draining && node.keeps_logs && !group.get_generation().find_slot(node.name);
-         });
+  return is_removable(context.config.nodes, context.config.node_name) && has_returning_node(context, group);
+}
+
+// Whether this node votes, and the members that stay have no quorum because one of the permanent nodes is
+// absent.
+bool needs_removable_voters(const Context& context, const Group& group) {
+  const auto is_permanent = [&](const Peer& peer) {
+    return !is_removable(context.config.nodes, peer.get_name());
+  };
+  const std::optional<std::size_t> local_slot = group.get_local_slot();
+  if (!local_slot || !group.get_generation().members[*local_slot].is_voter ||
+      group.has_usable_quorum([&](const Peer& peer) { return is_permanent(peer) && !peer.is_stopping(); })) {
+    return false;
+  }
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Peer& peer = group.get_member(slot);
+    if (is_permanent(peer) &&
+        (peer.is_stopping() || group.get_member_state(slot) != LogMemberState::kCurrent))
+      return true;
+  }
+  return has_returning_node(context, group);
 }
 
 bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
@@ -135,7 +159,7 @@ bool is_removal_unsafe(const Context& context, const LogRegistry& registry) {
            // An owner that is not serving may be stopping with the whole cluster.
            return has_other_running_owner(context, log) &&
                   group.get_member(kOwnerSlot).get_health().state == LogNodeState::kServing &&
-                  group.has_usable_quorum() && is_needed_in_absence(context, group);
+                  needs_removable_voters(context, group);
          });
 }
 

@@ -69,9 +69,20 @@ std::vector<Member> plan_group(const storage::FailureDomains& domains,
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
                                                             std::vector<MemberOption> options) {
   const Member owner = options.front().member;
-  // With two failure domains, a group can have fewer voters than members.
+  const std::vector<Member> owner_group = plan_group(domains, options);
+  const std::size_t draining_voter_count = std::ranges::count_if(options, [&](const MemberOption& option) {
+    const bool is_draining = option.member.name == owner.name ||
+                             option.suitability == Suitability::kDrainingMember ||
+                             option.suitability == Suitability::kDraining;
+    return is_draining && std::ranges::any_of(owner_group, [&](const Member& member) {
+             return member.is_voter && member.name == option.member.name;
+           });
+  });
+  // With two failure domains, a group can have fewer voters than members. Any two voters are better than a
+  // group that has no majority without its draining nodes.
+  const std::size_t voter_count = count_voters(owner_group);
   const std::size_t min_voter_count =
-      std::min(domains.get_replica_count(), count_voters(plan_group(domains, options)));
+      2 * draining_voter_count >= voter_count ? 2 : std::min(domains.get_replica_count(), voter_count);
   options.erase(options.begin());
   std::erase_if(options,
                 [](const MemberOption& option) { return option.suitability != Suitability::kServing; });

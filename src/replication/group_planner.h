@@ -30,7 +30,7 @@ std::vector<Member> plan_group(const storage::FailureDomains& domains,
                                const std::vector<MemberOption>& options);
 
 // The first of `options` without a vote, and a group of the serving others. Empty if they have fewer
-// voters than a group with that owner.
+// voters than a group with that owner, unless that group needs its draining nodes.
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
                                                             std::vector<MemberOption> options);
 

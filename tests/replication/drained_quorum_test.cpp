@@ -1,4 +1,6 @@
 // A node that was drained without keeping its logs may be discarded at any time.
+#include <gtest/gtest-spi.h>
+
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -67,6 +69,49 @@ TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveWhileAnotherIsDown) {
   EXPECT_TRUE(log.is_removal_unsafe());
   group.cluster.restart_node(1);
   EXPECT_TRUE(group.cluster.run_until([&] { return log.is_drained() && !log.is_removal_unsafe(); }));
+}
+
+TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveRightAfterAnotherHasStopped) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  ASSERT_TRUE(group.stop_node(1, 10s));
+  EXPECT_TRUE(group.cluster.get_log(kDrainedIndex).is_removal_unsafe());
+}
+
+TEST(DrainedQuorumTest, OneDrainedNodeDoesNotMakeTheRemovalOfAnotherSafe) {
+  GroupFixture group({.node_count = 5, .replica_count = 5});
+  for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
+  EXPECT_FALSE(group.cluster.get_log(1).is_removal_unsafe());
+  group.cluster.kill_node(kAbsentIndex);
+  for (const std::size_t index : {1, 2}) {
+    group.cluster.run_for(5s);
+    EXPECT_TRUE(group.cluster.get_log(index).is_removal_unsafe()) << "node " << index;
+    group.cluster.kill_node(index);
+  }
+}
+
+TEST(DrainedQuorumTest, DrainedOwnerDoesNotRelyOnAnotherDrainedVoter) {
+  GroupFixture group({.node_count = 5, .replica_count = 5, .failure_domains = "aaabb"});
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+  for (const std::size_t index : {4, 0}) ASSERT_TRUE(drain_node(group.cluster, index));
+  for (const std::size_t index : {4, 0}) {
+    group.cluster.kill_node(index);
+    group.cluster.remove_from_directory(index);
+  }
+  group.cluster.run_for(40s);
+  EXPECT_TRUE(group.wait_for_full_replication());
+}
+
+// One member is down and another has restarted. The drained node's return or a forced recovery ends that.
+TEST(ExpectedFailureTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
+  group.cluster.run_for(5s);
+  group.cluster.restart_node(1);
+  group.cluster.run_for(1s);
+  group.cluster.remove_from_directory(kDrainedIndex);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.commit_order(10s)), "commit_order");
 }
 
 TEST(DrainedQuorumTest, DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain) {
