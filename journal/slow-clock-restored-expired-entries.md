@@ -14,4 +14,4 @@
 
 **Limit.** Within one `failure_domain` no holder confirms an age, and neither does a node that learns of an expiry from its own domain. A node that is over 10 s behind then restores such entries until its own copy expires.
 
-**Tests.** `RepairTest.HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed` and `NodeOfTheSameDomainDoesNotConfirmAnEarlyExpiry`.
+**Tests.** `RepairTest.HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed` and `NodeOfTheSameDomainDoesNotConfirmAnEarlyExpiry`, and an expected failure for the limit.

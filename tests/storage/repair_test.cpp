@@ -148,6 +148,15 @@ struct RepairTest : testing::Test {
     group.flush_changes();
   }
 
+  // The clock of c is constantly behind, so the entry's own time is not old there yet.
+  void expire_entry_beside_slow_clock() {
+    restart_with_clock_behind("c");
+    for (const char* name : {"a", "b", "c"}) write_dated_entry(name, 0, nodes.at("a").group->get_time());
+    for (const char* name : {"a", "b"}) restart_with_clock_offset(name, 2 * kCorrectClockOffset);
+    restart_with_clock_offset("c", kCorrectClockOffset);
+    run_for(25s);
+  }
+
   void expire_entries(const std::string& name) {
     Node& node = nodes.at(name);
     const auto retention_age = std::exchange(node.config.retention_age, 5s);
@@ -565,13 +574,19 @@ TEST_F(RepairTest, EntriesExpireAlthoughTheOtherDisksAreReplacedWithinEachRetent
 }
 
 TEST_F(RepairTest, HolderWhoseClockIsBehindAcceptsAnExpiryThatAnotherDomainHasConfirmed) {
-  restart_with_clock_behind("c");
-  for (const char* name : {"a", "b", "c"}) write_dated_entry(name, 0, nodes.at("a").group->get_time());
-  for (const char* name : {"a", "b"}) restart_with_clock_offset(name, 2 * kCorrectClockOffset);
-  restart_with_clock_offset("c", kCorrectClockOffset);
-  run_for(25s);
+  expire_entry_beside_slow_clock();
   EXPECT_EQ(list_holders("x"), "c");
   EXPECT_EQ(list_reporters(), "");
+}
+
+// The slow node cannot tell that from one wrong clock which the others share.
+TEST_F(RepairTest, ExpectedFailureHolderWhoseClockIsBehindAcceptsAnExpiryWithinItsDomain) {
+  std::vector<LogNode> directory;
+  directory.reserve(nodes.size());
+  for (const auto& [name, node] : nodes) directory.push_back({.name = name});
+  domains = {directory, /*replica_count=*/3};
+  expire_entry_beside_slow_clock();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_holders("x"), "c"), "list_holders");
 }
 
 TEST_F(RepairTest, NodeOfTheSameDomainDoesNotConfirmAnEarlyExpiry) {
