@@ -103,7 +103,7 @@ Retention::Result Retention::expire_segments() {
   if (max_age_ != Duration::max()) {
     const auto recent =
         std::ranges::find_if_not(segments_, [&](const auto& segment) { return is_too_old(segment); });
-    const auto get_preceding_number = [&](auto end) {
+    const auto get_preceding_number = [&](const auto& end) {
       return end == segments_.begin() ? 0 : std::prev(end)->number;
     };
     last_aged_number_ = get_preceding_number(recent);
