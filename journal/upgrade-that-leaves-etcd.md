@@ -4,8 +4,9 @@
 
 **Cause.** With etcd, 2aa85e4 saves revocations only in `etcd-directory.toml`. A node that started without etcd deleted that file unread.
 
-**Fix.** If the copy is newer than `directory-view.toml`, the node adds its revocations to that file before the deletion. An unreadable copy makes the node wait for another's list.
+**Fix.** The node adds the copy's revocations to `directory-view.toml` before the deletion. An unreadable copy makes the node wait for another's list.
+The first version did so only if the copy was the newer file, and another model lost the revocations by moving the directories with `cp -r`.
 
-**Cost.** If the cluster left etcd on 2aa85e4 and no command has changed a node's file since, the copy's revocations apply again at the upgrade.
+**Cost.** If the cluster left etcd on 2aa85e4, the copy's revocations apply again at the upgrade, until `unrevoke` is repeated.
 
 **Test.** `CopiedRevocationTest.NodeThatLeavesEtcd*`.

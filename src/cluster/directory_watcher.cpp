@@ -215,9 +215,10 @@ void DirectoryWatcher::check_expired_changes() {
   });
 }
 
-// With etcd, earlier releases saved the revocations only in the copy of etcd.
+// With etcd, earlier releases saved the revocations only in the copy of etcd. It may be out of date, but
+// the modification times cannot prove that, since a copy of the directory resets them.
 void DirectoryWatcher::import_etcd_revocations() try {
-  if (!is_etcd_cache_newer(view_file_)) return;
+  if (!has_etcd_cache(view_file_.parent_path())) return;
   for (const std::string& entry : load_cached_directory(view_file_.parent_path()).revocations)
     local_changes_.add_copied_command(entry, {.is_revoked = true});
 } catch (const std::exception& error) {

@@ -28,6 +28,16 @@ TEST_F(CopiedRevocationTest, NodeThatLeavesEtcdKeepsTheRevocationsThatOnlyItsCop
   }
 }
 
+TEST_F(CopiedRevocationTest, NodeThatLeavesEtcdKeepsTheRevocationsOfACopyThatIsOlderThanItsView) {
+  directory.write_file("view.toml", "undrained = []\nrevoked = ['account:bob']");
+  directory.write_file("etcd-directory.toml", "revoked = ['account:alice']");
+  last_write_time(directory.get_path() / "etcd-directory.toml",
+                  last_write_time(view_file) - std::chrono::hours{1});
+  const DirectoryWatcher node = start_node();
+  EXPECT_THAT(node.get_directory().get_state().revocations,
+              testing::ElementsAre("account:alice", "account:bob"));
+}
+
 TEST_F(CopiedRevocationTest, NodeThatLeavesEtcdWithAnUnreadableCopyDoesNotKnowTheRevocations) {
   directory.write_file("etcd-directory.toml", "revoked = ['account:alice");
   for (int start_index = 0; start_index < 2; ++start_index)
