@@ -114,6 +114,17 @@ TEST(ExpectedFailureTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocks
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.commit_order(10s)), "commit_order");
 }
 
+// The group has dropped the dead node, so no member is absent.
+TEST(ExpectedFailureTest, DrainedNodeIsUnsafeToRemoveAfterTheRemovalOfADeadNode) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  group.cluster.kill_node(1);
+  group.cluster.remove_from_directory(1);
+  group.cluster.run_for(5s);
+  const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.is_removal_unsafe()), "is_removal_unsafe");
+}
+
 TEST(DrainedQuorumTest, DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain) {
   GroupFixture group({.failure_domains = "aab"});
   group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
