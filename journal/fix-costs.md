@@ -15,6 +15,9 @@ The changelog has the costs in availability and formats.
 | `paused_source_replicated`: runs that passed | 0 | 3 | c629189 |
 | `lossy_drain` on 8 of the cores: p99 handoff duration, s | 4.08, 2.02, 5.03 | 2.89, 1.83, 2.53 | c629189 |
 | The drain, s | 13.1, 9.9, 12.2 | 11.6, 10.2, 10.2 | |
+| `chained_bulk` and `paused_source_replicated`: runs that passed, of three each | 0 | 6 | ff1b2d7 |
+| `market_open`: p99 logon, ms | 642, 650, 650 | 654, 659, 654 | ff1b2d7 |
+| `venue`: p99 handoff duration, ms | 814, 772, 793 | 709, 696, 709 | ff1b2d7 |
 
 The first row does not compare like with like: a postponed move [counts from its later request](overloaded-default-drain.md). The second row does.
 
