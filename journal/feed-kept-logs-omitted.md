@@ -11,5 +11,4 @@ An ordinary drain that is interrupted has the same effect, so a node now tells i
 
 **Test.** The case "drains that copy nothing" of `CompletenessTest`, and `WitnessTest.DrainCountsOnlyOnceItHasCopiedTheLogs`.
 
-**Open.** The tester's script showed the omission again in one of five runs at 2752c70: status 0, with none of 600 acknowledged bytes. It passed all four finished runs at cc1ef21, too few to show a regression. The script grows a cluster of three after `answer_retention`, and then drains and stops its first three nodes.
-The cause was not traced, no fix was tried, and no test shows this case. Until those nodes return, do not trust a status of 0 from a new consumer that reports them as unreachable.
+The script later failed for [another cause](feed-earlier-groups.md).

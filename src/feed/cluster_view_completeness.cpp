@@ -33,7 +33,12 @@ std::vector<std::string> ClusterView::list_required_nodes() const {
   const std::set<std::string> drained_names = list_drained_nodes();
   const bool requires_two_domains = std::ranges::all_of(
       nodes_, [&](const auto& entry) { return is_unreachable(entry.second) || entry.second.has_extension; });
+  // Candidates change with the members and their drain marks, so any nodes may have formed an earlier group.
+  std::vector<std::string> undrained_names;
+  std::ranges::set_difference(names, drained_names, std::back_inserter(undrained_names));
+  const bool may_be_earlier_group = topology_.includes_quorum(undrained_names, requires_two_domains);
   std::erase_if(names, [&](const std::string& name) {
+    if (may_be_earlier_group && !drained_names.contains(name)) return false;
     // A reachable node knows every log that it has shared with a node whose history it has received.
     // Otherwise its previous disk may have held one, even after a drain: a drained node can still vote.
     const auto may_hide_log = [&](const std::string& owner_name, const std::string& holder_name) {

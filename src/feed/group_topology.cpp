@@ -17,6 +17,12 @@ GroupTopology::GroupTopology(const std::vector<FeedNode>& nodes, std::size_t rep
   domains_ = storage::FailureDomains(nodes_, replica_count);
 }
 
+bool GroupTopology::includes_quorum(storage::NodeNames names, bool requires_two_domains) const {
+  if (names.size() < quorum_size_) return false;
+  return has_unknown_domain_ || !requires_two_domains || domains_.count_domains(names) > 1 ||
+         !domains_.find_surplus_voter(names);
+}
+
 bool GroupTopology::can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,
                                const std::string& member_name, bool requires_two_domains) const {
   const auto can_group_commit = [&](const std::string& owner_name, const std::vector<std::string>& names) {
@@ -24,9 +30,7 @@ bool GroupTopology::can_commit(const HolderPredicate& predicate, const std::set<
     std::vector<std::string> members;
     std::ranges::copy_if(names, std::back_inserter(members),
                          [&](const std::string& name) { return predicate(owner_name, name); });
-    if (members.size() < quorum_size_) return false;
-    return has_unknown_domain_ || !requires_two_domains || domains_.count_domains(members) > 1 ||
-           !domains_.find_surplus_voter(members);
+    return includes_quorum(members, requires_two_domains);
   };
   if (has_unknown_domain_)
     return std::ranges::any_of(names_,

@@ -17,9 +17,11 @@ class GroupTopology {
 
   using HolderPredicate = std::function<bool(const std::string& owner_name, const std::string& holder_name)>;
 
-  // Whether the nodes that satisfy `predicate`, without any other, can commit to a log that `member_name`
-  // holds. `drained_names` can be members of it, but not its owner.
+  // Whether `names` include a quorum of some group, whichever candidates its owner had.
   // `requires_two_domains` is false for older nodes, which also commit within one failure domain.
+  bool includes_quorum(storage::NodeNames names, bool requires_two_domains) const;
+  // Whether the nodes that satisfy `predicate`, without any other, can commit to a log that `member_name`
+  // holds, with the present candidates. `drained_names` can be members of it, but not its owner.
   bool can_commit(const HolderPredicate& predicate, const std::set<std::string>& drained_names,
                   const std::string& member_name, bool requires_two_domains) const;
 

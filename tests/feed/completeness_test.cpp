@@ -76,6 +76,13 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
   return view.list_required_nodes();
 }
 
+void expect_required_counts(std::span<const CompletenessCase> test_cases) {
+  for (const CompletenessCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count);
+  }
+}
+
 TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
   const CompletenessCase test_cases[] = {
       {.name = "one is down", .unreachable = {0}},
@@ -149,15 +156,50 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveCommittedAlone) {
        .node_count = 60,
        .domain_count = 3,
        .unreachable = {0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 51, 54, 57}},
-      {.name = "two distant nodes of 640 are down",
+      {.name = "one node of 640 is down", .node_count = 640, .domain_count = 160, .unreachable = {301}},
+  };
+  expect_required_counts(test_cases);
+}
+
+// With more than 17 nodes, an owner's candidates omit the nodes that have drain marks or are distant.
+TEST(CompletenessTest, RequiresTheNodesThatCouldHaveFormedAnEarlierGroup) {
+  const CompletenessCase test_cases[] = {
+      {.name = "three are drained with their logs",
+       .node_count = 20,
+       .domain_count = 20,
+       .unreachable = {0, 1, 2},
+       .drained = {0, 1, 2},
+       .keeps_logs = true,
+       .expected_count = 3},
+      {.name = "three are drained",
+       .node_count = 20,
+       .domain_count = 20,
+       .unreachable = {0, 1, 2},
+       .drained = {0, 1, 2}},
+      {.name = "three are drained, and another is down",
+       .node_count = 20,
+       .domain_count = 20,
+       .unreachable = {0, 1, 2, 3},
+       .drained = {0, 1, 2}},
+      {.name = "a domain is drained with its logs",
+       .node_count = 21,
+       .domain_count = 7,
+       .unreachable = {0, 7, 14},
+       .drained = {0, 7, 14},
+       .keeps_logs = true},
+      {.name = "drain marks on dead nodes",
+       .node_count = 20,
+       .domain_count = 20,
+       .unreachable = {0, 1},
+       .marked = {0, 1},
+       .expected_count = 2},
+      {.name = "growth has separated two nodes",
        .node_count = 640,
        .domain_count = 160,
-       .unreachable = {0, 301}},
+       .unreachable = {0, 301},
+       .expected_count = 2},
   };
-  for (const CompletenessCase& test_case : test_cases) {
-    SCOPED_TRACE(test_case.name);
-    EXPECT_EQ(list_required_nodes(test_case).size(), test_case.expected_count);
-  }
+  expect_required_counts(test_cases);
 }
 
 TEST(CompletenessTest, RequiresEveryMemberThatANodeLists) {
