@@ -13,7 +13,8 @@ ARENA_ALIGNMENT = 64 << 20  # Of the heaps that glibc creates for other threads 
 def measure_arena_size(process_id: int) -> int:
     """Returns the resident bytes of those heaps."""
     text = Path(f"/proc/{process_id}/smaps").read_text()
-    mappings = re.findall(r"^(\w+)-\w+ rw-p .*\n(?:.*\n)*?Anonymous: +(\d+) kB", text, re.MULTILINE)
+    # They have no name. The main heap has one, and its random address can be aligned too.
+    mappings = re.findall(r"^(\w+)-\w+ rw-p .* 0 +\n(?:.*\n)*?Anonymous: +(\d+) kB", text, re.MULTILINE)
     return sum(int(size) << 10 for address, size in mappings if int(address, 16) % ARENA_ALIGNMENT == 0)
 
 

@@ -11,7 +11,7 @@ from .process import require_value, wait_until
 from .registry import register_case
 
 
-def write_closed_logs(cluster: Cluster, segment_size: str) -> Path:
+def write_closed_logs(cluster: Cluster, segment_size: str, data_size: int) -> Path:
     """Returns the log directory of gateway-0, which is a file system of its own."""
     cluster.create_files(gateway_count=2, log_segment_size=segment_size)
     directory = cluster.get_log_directory("gateway-0")
@@ -19,7 +19,7 @@ def write_closed_logs(cluster: Cluster, segment_size: str) -> Path:
     cluster.check_command("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", directory)
     cluster.start_nodes()
     cluster.wait_for_replication()
-    cluster.check_hst("connect", "--account", "alice", data=bytes(1 << 20))
+    cluster.check_hst("connect", "--account", "alice", data=bytes(data_size))
     for name in list(cluster.nodes):
         cluster.stop_nodes([name], signal.SIGTERM)
         cluster.start_nodes([name])
@@ -29,7 +29,7 @@ def write_closed_logs(cluster: Cluster, segment_size: str) -> Path:
 
 @register_case
 def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> None:
-    directory = write_closed_logs(cluster, segment_size="64KiB")
+    directory = write_closed_logs(cluster, segment_size="64KiB", data_size=1 << 20)
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
     first_segment = min(directory.glob("*.segment"))
     (directory / "preparing").unlink(missing_ok=True)
@@ -46,7 +46,8 @@ def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> Non
 
 @register_case
 def test_start_frees_space_without_room_for_full_segments(cluster: Cluster) -> None:
-    directory = write_closed_logs(cluster, segment_size="1MiB")
+    # A start keeps the open generation of a sealed log, so the seals must follow the first three segments.
+    directory = write_closed_logs(cluster, segment_size="1MiB", data_size=2 << 20)
     cluster.stop_nodes(cluster.names)
     segments = sorted(directory.glob("*.segment"))[:3]
     (directory / "preparing").unlink(missing_ok=True)
