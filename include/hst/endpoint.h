@@ -71,6 +71,7 @@ struct ConnectionInfo {
   double loss_rate = 0;                // Over the last few thousand packets, in both directions.
   // The peer's endpoint has the first written byte, even if its application has not consumed it.
   bool has_peer_received_data = false;
+  Duration min_rtt{};  // Unlike smoothed_rtt, it does not grow with a queue.
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.

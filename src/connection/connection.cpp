@@ -158,6 +158,7 @@ ConnectionInfo Connection::get_info() const {
       .consumed_offset = stream_.get_receive_buffer().get_consumed_offset(),
       .loss_rate = stream_.get_loss_estimator().get_measured_rate(),
       .has_peer_received_data = send_buffer.is_first_byte_received(),
+      .min_rtt = stream_.get_min_rtt(),
   };
 }
 

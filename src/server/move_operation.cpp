@@ -13,6 +13,13 @@ constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
 // A move then takes that share of the drain's time, however little CPU time there is.
 constexpr std::size_t kMinWindowSize = 32;
 constexpr std::size_t kWindowsPerOperation = 16;
+// A handoff causes the same work at any RTT, so one that waits longer than this for each round trip fills
+// proportionally less of the window.
+constexpr Duration kWindowRtt = std::chrono::milliseconds{30};
+
+double compute_window_share(const ConnectionInfo& info) {
+  return to_seconds(kWindowRtt) / to_seconds(std::max(info.min_rtt, kWindowRtt));
+}
 
 MovePlan make_plan(const MovePolicy& policy, MoveCause cause, TimePoint last_start_time) {
   return {.cause = cause,
@@ -89,17 +96,27 @@ SessionHost* MoveOperation::take_step() {
 // More moves would not finish sooner, and each of them would freeze its connection for longer.
 bool MoveOperation::should_postpone_step() const {
   const MoveStep& step = steps_[next_step_index_];
+  const std::size_t window_size = std::max(kMinWindowSize, steps_.size() / kWindowsPerOperation);
   return has_met_overload_ && plan_->cause == MoveCause::kDrain && context_.get_time() < step.latest_time &&
-         results_->pending_count >= std::max(kMinWindowSize, steps_.size() / kWindowsPerOperation) &&
+         results_->window_usage >= static_cast<double>(window_size) &&
          step.time != steps_[next_step_index_ - 1].time;
 }
 
+void MoveOperation::request_move(const SessionHost& host, TimePoint scheduled_time) {
+  const double share =
+      compute_window_share(context_.endpoint.get_info(host.handle).value_or(ConnectionInfo{}));
+  ++results_->pending_count;
+  results_->window_usage += share;
+  scheduler_.request_move(
+      host, plan_, scheduled_time,
+      [results = results_, plan = plan_, share](const SessionHost& finished_host, const MoveResult& result) {
+        --results->pending_count;
+        results->window_usage -= share;
+        results->add_result(finished_host, *plan, result);
+      });
+}
+
 void MoveOperation::request_due_moves() {
-  const auto record_result = [results = results_, plan = plan_](const SessionHost& host,
-                                                                const MoveResult& result) {
-    --results->pending_count;
-    results->add_result(host, *plan, result);
-  };
   has_met_overload_ |= context_.endpoint.get_queue_delay() > Duration{};
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
@@ -109,10 +126,7 @@ void MoveOperation::request_due_moves() {
     const bool was_postponed = std::exchange(is_postponed_, should_postpone_step());
     if (is_postponed_) return timer_.set_timeout(kMinBatchInterval);
     if (was_postponed) burst_time_ = std::min(now, steps_[next_step_index_].latest_time);
-    if (const SessionHost* host = take_step()) {
-      ++results_->pending_count;
-      scheduler_.request_move(*host, plan_, burst_time_.value_or(time), record_result);
-    }
+    if (const SessionHost* host = take_step()) request_move(*host, burst_time_.value_or(time));
   }
 }
 

@@ -34,12 +34,14 @@ class MoveOperation {
     void add_result(const SessionHost& host, const MovePlan& plan, const MoveResult& result);
 
     std::uint64_t pending_count = 0;
+    double window_usage = 0;  // The pending requests, of which a distant client's counts as a fraction.
     MoveProgress progress{.is_finished = true};
   };
 
   // Returns null if the step's connection has ended.
   SessionHost* take_step();
   bool should_postpone_step() const;
+  void request_move(const SessionHost& host, TimePoint scheduled_time);
   void request_due_moves();
 
   const Context& context_;

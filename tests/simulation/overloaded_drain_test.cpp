@@ -7,22 +7,38 @@
 namespace hst::sim {
 namespace {
 
-TEST(OverloadedDrainTest, StartsNoMoreHandoffsThanCanFinish) {
-  set_log_level(LogLevel::kOff);
+// Two gateways, of which one drains.
+LoadConfig make_drain_config(double cpu_factor) {
   LoadConfig config = list_load_cases().at("drain");
   config.gateway_count = 2;
   config.terminals_per_gateway = 800;
   config.orders_per_gateway = 50;
   config.core_count = 0;
-  config.cpu_factor = 22;
+  config.cpu_factor = cpu_factor;
+  return config;
+}
+
+void expect_drain_within(const LoadConfig& config, double max_drain_seconds) {
+  set_log_level(LogLevel::kOff);
   LoadResult result = run_load(config, /*seed=*/1, /*classifies_packets=*/false);
 
   std::vector<Duration>& durations = result.latencies.at("3 fault handoff_duration");
   ASSERT_GT(durations.size(), 700U);
   std::ranges::sort(durations);
   EXPECT_LT(durations[durations.size() * 99 / 100] / 1ms, 2000);
-  EXPECT_LT(result.values.at("drain s until all moved"), 10);
+  EXPECT_LT(result.values.at("drain s until all moved"), max_drain_seconds);
   EXPECT_EQ(result.values.at("all failed terminals"), 0);
+}
+
+TEST(OverloadedDrainTest, StartsNoMoreHandoffsThanCanFinish) {
+  expect_drain_within(make_drain_config(/*cpu_factor=*/22), /*max_drain_seconds=*/10);
+}
+
+// The source has a queue delay only while the first moves start. Then it waits for the clients.
+TEST(OverloadedDrainTest, DoesNotIdleBehindDistantClients) {
+  LoadConfig config = make_drain_config(/*cpu_factor=*/10);
+  config.classes.front().min_rtt = config.classes.front().max_rtt = 230ms;
+  expect_drain_within(config, /*max_drain_seconds=*/3.5);
 }
 
 }  // namespace
