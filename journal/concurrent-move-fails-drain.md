@@ -11,6 +11,6 @@ and an undrain cancelled a move that preceded the drain.
 
 **Cost.** None in format or speed.
 
-**What remains.** A handoff that is already running is not redirected, as in 2aa85e4, so the later command can fail with "a concurrent request moved it". Two drains of one node share the options of the later one.
+**What remains.** A handoff that is already running is not redirected, as in 2aa85e4, so the later command can fail with "a concurrent request moved it".
 
 **Test.** `ConcurrentMoveTest`. `LaterMoveRedirectsARunningHandoff` is an expected failure.

@@ -42,7 +42,6 @@ std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, Tim
 // resume.
 MoveProgress list_remaining_connections(const MoveProgress& progress, const SessionTable& sessions) {
   MoveProgress remaining;
-  if (progress.unmoved_count == 0) return remaining;
   std::map<ConnectionId, std::string> reasons;
   for (const UnmovedConnection& connection : progress.unmoved) reasons[connection.id] = connection.reason;
   for (const SessionHost& host : sessions.get_hosts()) {
@@ -136,29 +135,42 @@ void ControlService::run_due_work() {
 }
 
 void ControlService::report_drain_progress() {
-  for (const auto& [requester, ended] : drain_requesters_) {
-    MoveProgress progress = make_drain_counts(*ended, context_.sessions);
-    progress.is_copying_logs = copy_monitor_.has_value();
-    send_reply(requester, progress);
+  for (const PendingDrain& drain : drains_) {
+    MoveProgress progress = make_drain_counts(*drain.ended, context_.sessions);
+    progress.is_copying_logs = is_copying_logs_;
+    send_reply(drain.requester, progress);
   }
 }
 
-void ControlService::update_copy_monitor() {
-  if (!context_.sessions.is_empty()) return copy_monitor_.reset();
-  if (copy_monitor_ || (context_.is_log_drained() && !context_.accounts.has_ended_sessions())) return;
-  copy_monitor_.emplace(*context_.replicated_log);
+void ControlService::update_copy_state() {
+  if (!context_.sessions.is_empty()) {
+    is_copying_logs_ = false;
+    for (PendingDrain& drain : drains_) drain.copy_monitor.reset();
+    return;
+  }
+  if (is_copying_logs_ || (context_.is_log_drained() && !context_.accounts.has_ended_sessions())) return;
+  is_copying_logs_ = true;
   report_drain_progress();
 }
 
 void ControlService::report_drain_result() {
-  if (drain_requesters_.empty()) return copy_monitor_.reset();
-  if (drainer_.is_draining()) update_copy_monitor();
-  const std::optional<ControlReply::Body> result = poll_drain_result();
-  if (!result) return;
-  const auto* remaining = std::get_if<MoveProgress>(&*result);
-  for (const auto& [requester, ended] : std::exchange(drain_requesters_, {}))
-    send_reply(requester,
-               remaining == nullptr ? *result : make_drain_result(*ended, *remaining, context_.sessions));
+  if (drains_.empty()) {
+    is_copying_logs_ = false;
+    return;
+  }
+  if (drainer_.is_draining()) update_copy_state();
+  for (auto drain = drains_.begin(); drain != drains_.end();) {
+    const std::optional<ControlReply::Body> result = poll_drain_result(*drain);
+    if (!result) {
+      ++drain;
+      continue;
+    }
+    const auto* remaining = std::get_if<MoveProgress>(&*result);
+    send_reply(drain->requester, remaining == nullptr
+                                     ? *result
+                                     : make_drain_result(*drain->ended, *remaining, context_.sessions));
+    drain = drains_.erase(drain);
+  }
 }
 
 std::vector<std::string> ControlService::list_member_names() const {
@@ -172,10 +184,15 @@ void ControlService::close_connections(const Reason& reason) {
   for (const auto& [handle, channel] : channels_) context_.endpoint.close(handle, reason);
 }
 
+bool ControlService::is_drain_complete() const {
+  return context_.sessions.is_empty() && !context_.accounts.has_ended_sessions() &&
+         context_.endpoint.is_quiescent(channels_.size()) && context_.is_log_drained();
+}
+
 NodeState ControlService::get_node_state() const {
   if (!drainer_.is_draining()) return NodeState::kServing;
-  const bool can_exit = context_.sessions.is_empty() && !context_.accounts.has_ended_sessions() &&
-                        context_.endpoint.is_quiescent(channels_.size()) && context_.is_log_drained();
+  const ReplicatedLog* log = context_.replicated_log;
+  const bool can_exit = is_drain_complete() && (log == nullptr || !log->is_removal_unsafe());
   return can_exit ? NodeState::kDrained : NodeState::kDraining;
 }
 
@@ -241,7 +258,7 @@ void ControlService::report_progress() {
     if (!operation->is_finished()) send_reply(requester, operation->get_progress());
   }
   report_drain_progress();
-  if (!moves_.empty() || !drain_requesters_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
+  if (!moves_.empty() || !drains_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
 }
 
 // A timer sends the reply, so that it follows the request's first reply.
@@ -269,29 +286,32 @@ ControlReply::Body ControlService::start_operation(const Requester& requester,
   return MoveProgress{.selected_count = hosts.size()};
 }
 
-std::optional<ControlReply::Body> ControlService::poll_drain_result() {
+std::optional<ControlReply::Body> ControlService::poll_drain_result(PendingDrain& drain) {
   if (!drainer_.is_draining()) return RequestFailed{"an undrain cancelled the drain"};
   // A connection that the operation lists has left since, or went to another gateway than the policy names.
-  if (get_node_state() == NodeState::kDrained) {
+  if (is_drain_complete()) {
     const std::optional<bool> has_uncopied_logs = poll_uncopied_logs(context_, config_);
     if (!has_uncopied_logs) return std::nullopt;
     return MoveProgress{.has_uncopied_logs = *has_uncopied_logs};
   }
   const MoveOperation& operation = drainer_.get_operation();
-  if (!operation.is_finished()) return std::nullopt;
-  if (MoveProgress progress = list_remaining_connections(operation.get_progress(), context_.sessions);
-      progress.unmoved_count > 0) {
-    return progress;
+  const TimePoint now = context_.get_time();
+  if (drain.is_replaced ? now < drain.deadline : !operation.is_finished()) return std::nullopt;
+  if (const MoveProgress progress = operation.get_progress();
+      drain.is_replaced || progress.unmoved_count > 0) {
+    MoveProgress remaining = list_remaining_connections(progress, context_.sessions);
+    if (remaining.unmoved_count > 0) return remaining;
   }
-  if (context_.get_time() < operation.get_plan().deadline) return std::nullopt;
-  if (copy_monitor_) {
+  if (!drain.is_replaced && now < operation.get_plan().deadline) return std::nullopt;
+  if (is_copying_logs_) {
     // resume_timeout bounds this wait, during which the session's account stays.
     if (context_.accounts.has_ended_sessions() && context_.ended_sessions.awaits_resume() &&
         context_.can_commit()) {
-      if (waits_for_resumes_) return std::nullopt;
+      if (drain.request.waits_for_resumes) return std::nullopt;
       return list_resumable_sessions(context_.ended_sessions);
     }
-    if (!copy_monitor_->poll_stall(context_.get_time(), drainer_.get_policy().timeout)) return std::nullopt;
+    if (!drain.copy_monitor) drain.copy_monitor.emplace(*context_.replicated_log);
+    if (!drain.copy_monitor->poll_stall(now, drain.request.policy.timeout)) return std::nullopt;
     return RequestFailed{
         "all connections have left, but the copying of the node's logs made no progress within the timeout"};
   }
@@ -380,14 +400,16 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Revoca
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
   drainer_.start_drain(request.policy);
-  waits_for_resumes_ = request.waits_for_resumes;
+  for (PendingDrain& drain : drains_) drain.is_replaced = true;
+  const TimePoint deadline = drainer_.get_operation().get_plan().deadline;
   // The operator's UpdateDirectoryRequest follows, and reports a failure to save the mark.
   if (request.sets_drain_mark)
     config_.directory_change_callback({.drain_marks = {{context_.self.name, true}}},
                                       [](const std::string&) {});
-  drain_requesters_.emplace_back(requester, drainer_.start_count());
+  drains_.push_back(
+      {.requester = requester, .request = request, .ended = drainer_.start_count(), .deadline = deadline});
   progress_timer_.set_timeout(kControlProgressInterval);
-  return make_drain_counts(*drain_requesters_.back().second, context_.sessions);
+  return make_drain_counts(*drains_.back().ended, context_.sessions);
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester, const UndrainRequest&) {

@@ -50,6 +50,15 @@ class ControlService {
     ConnectionHandle handle;
     std::uint64_t request_id = 0;
   };
+  // A DrainRequest that awaits its last reply.
+  struct PendingDrain {
+    Requester requester;
+    DrainRequest request;
+    std::shared_ptr<const MoveProgress> ended;  // A result of Drainer::start_count().
+    TimePoint deadline;                         // Of the operation that `request` has started.
+    bool is_replaced = false;                   // A later request has replaced that operation.
+    std::optional<CopyMonitor> copy_monitor;
+  };
   using ReplySender = std::function<void(ControlReply::Body)>;
 
   bool is_node(ConnectionHandle handle) const { return operators_.at(handle).role == PeerRole::kServer; }
@@ -57,15 +66,16 @@ class ControlService {
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
   std::vector<std::string> list_member_names() const;
+  bool is_drain_complete() const;
   void report_drain_progress();
   void report_drain_result();
-  void update_copy_monitor();
+  void update_copy_state();
   // The result may be called at any time, also after this object's destruction. Only its first call counts.
   ReplySender make_reply_sender(const Requester& requester);
   ControlReply::Body start_operation(const Requester& requester, const std::vector<SessionHost*>& hosts,
                                      const MovePolicy& policy, MoveCause cause);
   // Empty while the drain is in progress. A MoveProgress has only the unmoved connections.
-  std::optional<ControlReply::Body> poll_drain_result();
+  std::optional<ControlReply::Body> poll_drain_result(PendingDrain& drain);
   // Unless theirs is the last reply, both also schedule the next.
   ControlReply::Body poll_undrain(const Requester& requester, TimePoint undrain_time);
   ControlReply::Body poll_disconnect(const Requester& requester, const std::string& account,
@@ -95,9 +105,8 @@ class ControlService {
   std::map<ConnectionHandle, LineChannel> channels_;
   std::map<ConnectionHandle, PeerIdentity> operators_;
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
-  std::vector<std::pair<Requester, std::shared_ptr<const MoveProgress>>> drain_requesters_;
-  std::optional<CopyMonitor> copy_monitor_;  // Set while those wait only for the logs.
-  bool waits_for_resumes_ = true;            // Of the latest DrainRequest.
+  std::list<PendingDrain> drains_;
+  bool is_copying_logs_ = false;  // Whether `drains_` wait only for the logs.
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
   Timer progress_timer_{context_.timers, [this] { report_progress(); }};
 };

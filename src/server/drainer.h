@@ -27,7 +27,6 @@ class Drainer {
   bool accepts_logons() const { return !is_draining() || cause_ == Cause::kLowDiskSpace; }
   // Requires is_draining().
   const MoveOperation& get_operation() const { return *operation_; }
-  const MovePolicy& get_policy() const { return policy_; }
   // The result counts the moved and lost connections from now on, across retries and replaced drains. If a
   // drain mark has just started the drain, it counts from then.
   std::shared_ptr<const MoveProgress> start_count();

@@ -54,6 +54,28 @@ TEST_F(ConcurrentMoveTest, MoveFailsAtItsOwnTimeoutDuringALaterDrain) {
   run_until([&] { return get_source().get_state() == NodeState::kDrained; });
 }
 
+TEST_F(ConcurrentMoveTest, DrainOutlastsTheTimeoutOfALaterDrain) {
+  TestTerminal& client = start_request(get_gateway(0), DrainRequest{});
+  run_for(500ms);
+  EXPECT_EQ(run_control_request(get_gateway(0), DrainRequest{{.timeout = 1s}}).unmoved_count, 1);
+  run_for(2s);
+  unpause_terminal();
+  const MoveProgress result = std::get<MoveProgress>(wait_for_reply(client));
+  EXPECT_EQ(result.moved_count, 1);
+  EXPECT_EQ(result.unmoved_count, 0);
+}
+
+TEST_F(ConcurrentMoveTest, DrainFailsAtItsOwnTimeoutDuringALaterDrain) {
+  const TimePoint start_time = now_;
+  TestTerminal& first_client = start_request(get_gateway(0), DrainRequest{{.timeout = 1s}});
+  run_for(500ms);
+  TestTerminal& second_client = start_request(get_gateway(0), DrainRequest{});
+  EXPECT_EQ(std::get<MoveProgress>(wait_for_reply(first_client)).unmoved_count, 1);
+  EXPECT_LT(now_ - start_time, 1500ms);
+  unpause_terminal();
+  EXPECT_EQ(std::get<MoveProgress>(wait_for_reply(second_client)).moved_count, 1);
+}
+
 TEST_F(ConcurrentMoveTest, MoveOutlastsTheEndOfALaterDrain) {
   start_move({.targets = {"gateway-1"}});
   get_source().start_drain({});

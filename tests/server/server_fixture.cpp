@@ -139,10 +139,18 @@ MoveProgress ServerFixture::run_control_request(const TestNode& node, const Cont
 }
 
 ControlReply::Body ServerFixture::send_request(const TestNode& node, const ControlRequest::Body& request) {
+  return wait_for_reply(start_request(node, request));
+}
+
+TestTerminal& ServerFixture::start_request(const TestNode& node, const ControlRequest::Body& request) {
   TestTerminal& client = connect_terminal(
       node, {.credentials = create_credentials({PeerRole::kClient, std::string{kOperatorName}})});
   client.is_logged_on = true;
   client.write_text(encode_control_request({1, request}) + '\n');
+  return client;
+}
+
+ControlReply::Body ServerFixture::wait_for_reply(TestTerminal& client) {
   while (true) {
     run_until([&] { return client.output.find('\n') != std::string::npos; });
     const std::size_t size = client.output.find('\n');

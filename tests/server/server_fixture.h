@@ -72,7 +72,10 @@ class ServerFixture : public testing::Test, private Authenticator {
   void expect_output(TestTerminal& terminal, std::string_view expected_output);
   // Moves all sessions of `node`.
   MoveProgress run_move(TestNode& node, const MovePolicy& policy = {});
-  // Both return the last reply.
+  // Returns the operator's connection.
+  TestTerminal& start_request(const TestNode& node, const ControlRequest::Body& request);
+  // All three return the last reply.
+  ControlReply::Body wait_for_reply(TestTerminal& client);
   ControlReply::Body send_request(const TestNode& node, const ControlRequest::Body& request);
   MoveProgress run_control_request(const TestNode& node, const ControlRequest::Body& request);
 
