@@ -19,7 +19,6 @@ That leaves the nodes that never left a quorum, as in a cluster of three, and lo
 
 **Cost.** While a drained node is the only other machine that runs, commits wait for the absent one. `undrain` before that machine stops, or a drain with `--keep-logs`, avoids it. `hst ctl drain --keep-logs` of that machine is refused with this advice.
 
-**Limit.** An operator who removes the node in spite of that status still needs `hst ctl recover`. So does a cluster of three in which a node restarts between the drained node's stop and the deletion of its table, unless the drained node is started again: one member is then down and another has restarted.
-Taking the vote from a drained member once it stops would close that window. It changes the groups of every small cluster, and was not tried.
+**Limit.** An operator who removes the node in spite of that status still needs `hst ctl recover`.
 
-**Tests.** `DrainedQuorumTest`, an expected failure for that window, and `tests/regression/removal_cases.py`.
+**Tests.** `DrainedQuorumTest` and `tests/regression/removal_cases.py`.

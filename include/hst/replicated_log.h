@@ -139,7 +139,7 @@ class ReplicatedLog final : public ReplicatedStore {
   // take, and a serving node has each of its closed entries.
   bool is_drained() const;
   // Whether this node is draining without keeping its logs, but a serving owner needs it for its quorum until
-  // another node returns.
+  // another node returns or joins.
   bool is_removal_unsafe() const;
   // How many copies of this node's closed entries other nodes still need. A drain lowers it.
   std::uint64_t count_missing_copies() const;

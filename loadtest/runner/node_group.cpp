@@ -106,9 +106,12 @@ Duration NodeGroup::read_cpu_time(NodeIndex index) const {
 
 void NodeGroup::handle_exit(Node& node, int exit_status) {
   constexpr int kKilledStatus = 128 + SIGKILL;
+  // It warns against the node's removal, but a scenario stops a drained node only to restart it.
+  constexpr std::string_view kUnsafeRemovalError = "is drained, but a log has no quorum without it";
   const Callback exit_callback = std::exchange(node.exit_callback, {});
   if (!exit_callback || (exit_status != 0 && exit_status != kKilledStatus)) {
-    context_.report_error(node.process->describe_exit(exit_status));
+    const std::string error = node.process->describe_exit(exit_status);
+    if (!exit_callback || error.find(kUnsafeRemovalError) == std::string::npos) context_.report_error(error);
   }
   node.process.reset();
   node.resume_time = {};

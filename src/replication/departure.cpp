@@ -58,24 +58,13 @@ bool is_needed_in_absence(const Context& context, const Group& group) {
   return is_removable(context.config.nodes, context.config.node_name) && has_returning_node(context, group);
 }
 
-// Whether this node votes, and the members that stay have no quorum because one of the permanent nodes is
-// absent.
+// Whether this node votes, and the members that stay have no quorum.
 bool needs_removable_voters(const Context& context, const Group& group) {
-  const auto is_permanent = [&](const Peer& peer) {
-    return !is_removable(context.config.nodes, peer.get_name());
-  };
   const std::optional<std::size_t> local_slot = group.get_local_slot();
-  if (!local_slot || !group.get_generation().members[*local_slot].is_voter ||
-      group.has_usable_quorum([&](const Peer& peer) { return is_permanent(peer) && !peer.is_stopping(); })) {
-    return false;
-  }
-  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-    const Peer& peer = group.get_member(slot);
-    if (is_permanent(peer) &&
-        (peer.is_stopping() || group.get_member_state(slot) != LogMemberState::kCurrent))
-      return true;
-  }
-  return has_returning_node(context, group);
+  return local_slot && group.get_generation().members[*local_slot].is_voter &&
+         !group.has_usable_quorum([&](const Peer& peer) {
+           return !is_removable(context.config.nodes, peer.get_name()) && !peer.is_stopping();
+         });
 }
 
 bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {

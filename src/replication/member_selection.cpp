@@ -180,6 +180,30 @@ void MemberSelector::monitor_options(const std::vector<MemberOption>& options,
   }
 }
 
+// A process that has stopped never forms a quorum of originals again. As a voter, it would only block the
+// group after a restart of another one. An odd number of voters keeps its quorum size without it.
+void MemberSelector::exclude_stopped_voter(const std::vector<Member>& current_members,
+                                           std::vector<Member>& members) const {
+  const std::size_t voter_count = count_voters(members);
+  if (voter_count == 1 || voter_count % 2 == 0) return;
+  for (Member& member : std::span(members).subspan(1)) {
+    if (!member.is_voter || !context_.peers.get_peer(member.name).is_stopping() ||
+        !is_removable(context_.config.nodes, member.name)) {
+      continue;
+    }
+    const auto current_member = std::ranges::find(current_members, member.name, &Member::name);
+    const bool is_excluded = current_member != current_members.end() && !current_member->is_voter;
+    // While other voters stop too, the owner may need this one for its seal.
+    const bool are_others_running = std::ranges::all_of(members, [&](const Member& other) {
+      const Peer& peer = context_.peers.get_peer(other.name);
+      return &other == &member || !other.is_voter || (context_.peers.is_usable(peer) && !peer.is_stopping());
+    });
+    if (!is_excluded && !are_others_running) continue;
+    member.is_voter = false;
+    return;
+  }
+}
+
 std::optional<std::vector<Member>> MemberSelector::select_members(const std::vector<Member>& current_members,
                                                                   bool should_owner_vote) {
   std::vector<MemberOption> options = list_options(current_members);
@@ -202,6 +226,7 @@ std::optional<std::vector<Member>> MemberSelector::select_members(const std::vec
     }
     members = plan_members();
   }
+  exclude_stopped_voter(current_members, members);
   const bool is_valid = !can_domain_commit_alone(context_.domains, members) && !undoes_drain(members);
   monitor_options(options, is_valid ? members : std::vector{options.back().member});
 

@@ -36,6 +36,8 @@ class MemberSelector {
   // This node is the first.
   std::vector<MemberOption> list_options(const std::vector<Member>& current_members) const;
   void monitor_options(const std::vector<MemberOption>& options, const std::vector<Member>& members);
+  // Takes the vote from one of `members` that was drained without keeping its logs, and has stopped.
+  void exclude_stopped_voter(const std::vector<Member>& current_members, std::vector<Member>& members) const;
 
   Context& context_;
   LogNode local_node_;

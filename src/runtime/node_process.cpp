@@ -90,10 +90,12 @@ bool NodeProcess::run_until_stopped() try {
                 fmt::format("{} closed connections that no gateway took: {}", self_.name, closed_count));
   }
   if (must_move_connections_ && log_ && log_->is_removal_unsafe()) {
-    throw Error(ErrorKind::kSystem,
-                fmt::format("{} is drained, but a log has no quorum without it while another node is absent; "
-                            "start it again, and remove it only while \"hst ctl status\" shows it as drained",
-                            self_.name));
+    throw Error(
+        ErrorKind::kSystem,
+        fmt::format(
+            "{} is drained, but a log has no quorum without it; start it again, start "
+            "or replace the absent nodes, and remove it only while \"hst ctl status\" shows it as drained",
+            self_.name));
   }
   log_info("node stopped", {{"connection_count", closed_count}});
   return true;

@@ -7,21 +7,33 @@ from .process import wait_until
 from .registry import register_case
 
 
+def get_state(cluster: Cluster, name: str) -> str:
+    return str(next(node["state"] for node in cluster.query_json("status")["nodes"] if node["name"] == name))
+
+
 @register_case
 def test_stop_of_a_drained_node_fails_while_a_log_needs_it(cluster: Cluster) -> None:
-    def get_state() -> str:
-        return str(
-            next(
-                node["state"] for node in cluster.query_json("status")["nodes"] if node["name"] == "gateway-0"
-            )
-        )
-
     cluster.start_cluster(gateway_count=2)
     cluster.check_hst("ctl", "--reply-timeout", "20s", "drain", "gateway-0")
     assert cluster.stop_nodes(["gateway-1"], signal.SIGTERM) == [0]
-    assert wait_until(lambda: get_state() == "draining")
+    assert wait_until(lambda: get_state(cluster, "gateway-0") == "draining")
     assert cluster.stop_nodes(["gateway-0"], signal.SIGTERM) == [1]
     assert "a log has no quorum without it" in cluster.nodes["gateway-0"].errors
+
+
+@register_case
+def test_drained_node_is_needed_until_a_removed_dead_node_is_replaced(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2)
+    cluster.check_hst("ctl", "--reply-timeout", "20s", "drain", "gateway-0")
+    cluster.stop_nodes(["gateway-1"])
+    cluster.names.remove("gateway-1")
+    cluster.write_files()
+    assert wait_until(lambda: cluster.list_members("admission-0") == ["admission-0", "gateway-0"])
+    assert not wait_until(lambda: get_state(cluster, "gateway-0") == "drained", timeout=4)
+    cluster.names.append("gateway-2")
+    cluster.write_files()
+    cluster.start_nodes(["gateway-2"])
+    assert wait_until(lambda: get_state(cluster, "gateway-0") == "drained")
 
 
 @register_case

@@ -1,6 +1,4 @@
 // A node that was drained without keeping its logs may be discarded at any time.
-#include <gtest/gtest-spi.h>
-
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -102,27 +100,64 @@ TEST(DrainedQuorumTest, DrainedOwnerDoesNotRelyOnAnotherDrainedVoter) {
   EXPECT_TRUE(group.wait_for_full_replication());
 }
 
-// One member is down and another has restarted. The drained node's return or a forced recovery ends that.
-TEST(ExpectedFailureTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog) {
+TEST(DrainedQuorumTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog) {
+  for (const Duration delay : {Duration{100ms}, Duration{5s}}) {
+    for (const bool is_stopped : {true, false}) {
+      SCOPED_TRACE(testing::Message() << "delay=" << delay.count() << " is_stopped=" << is_stopped);
+      GroupFixture group;
+      ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+      ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
+      group.cluster.run_for(delay);
+      if (is_stopped) {
+        ASSERT_TRUE(group.stop_node(1, 10s));
+      }
+      group.cluster.restart_node(1);
+      EXPECT_TRUE(group.commit_order(10s));
+      group.cluster.remove_from_directory(kDrainedIndex);
+      EXPECT_TRUE(group.commit_order(10s));
+    }
+  }
+}
+
+TEST(DrainedQuorumTest, DrainedNodeVotesAgainAfterItsRestart) {
   GroupFixture group;
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
   ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
   group.cluster.run_for(5s);
-  group.cluster.restart_node(1);
-  group.cluster.run_for(1s);
-  group.cluster.remove_from_directory(kDrainedIndex);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.commit_order(10s)), "commit_order");
+  group.cluster.restart_node(kDrainedIndex);
+  group.cluster.run_for(5s);
+  group.cluster.kill_node(1);
+  EXPECT_TRUE(group.commit_order(10s));
+}
+
+TEST(DrainedQuorumTest, StopsOfDrainedNodesDoNotLowerTheQuorumSize) {
+  GroupFixture group({.node_count = 5, .replica_count = 5});
+  for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
+  for (const std::size_t index : {2, 1}) {
+    ASSERT_TRUE(group.stop_node(index, 10s));
+    group.cluster.run_for(5s);
+  }
+  EXPECT_TRUE(group.commit_order(1s));
+  group.cluster.kill_node(kAbsentIndex);
+  EXPECT_FALSE(group.commit_order(5s));
 }
 
 // The group has dropped the dead node, so no member is absent.
-TEST(ExpectedFailureTest, DrainedNodeIsUnsafeToRemoveAfterTheRemovalOfADeadNode) {
-  GroupFixture group;
-  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  group.cluster.kill_node(1);
-  group.cluster.remove_from_directory(1);
-  group.cluster.run_for(5s);
-  const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.is_removal_unsafe()), "is_removal_unsafe");
+TEST(DrainedQuorumTest, DrainedNodeIsUnsafeToRemoveAfterTheRemovalOfADeadNode) {
+  for (const std::size_t node_count : {3, 5}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    GroupFixture group({.node_count = node_count, .replica_count = node_count});
+    ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+    if (node_count == 5) {
+      ASSERT_TRUE(drain_node(group.cluster, 4));
+    }
+    const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
+    EXPECT_FALSE(log.is_removal_unsafe());
+    group.cluster.kill_node(1);
+    group.cluster.remove_from_directory(1);
+    group.cluster.run_for(5s);
+    EXPECT_TRUE(log.is_removal_unsafe());
+  }
 }
 
 TEST(DrainedQuorumTest, DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain) {

@@ -134,6 +134,16 @@ TEST_F(LifecycleTest, FailedStartNamesTheCauseAndLeavesNoProcess) {
   EXPECT_THAT(find_processes(), testing::IsEmpty());
 }
 
+TEST_F(LifecycleTest, RestartOfADrainedNodeThatALogNeedsIsNoError) {
+  const RunningProgram program(make_arguments(R"(duration = "10min"
+gateway_count = 1
+terminals = [{ name = "a", count = 1, connect_at = "5min" }]
+events = [{ at = "0s", action = "drain", nodes = "admission-0", restart_after = "0s" }]
+)"));
+  ASSERT_TRUE(wait_for_progress(program, "admission-0 restarted")) << program.read_errors();
+  EXPECT_THAT(program.read_errors(), testing::Not(HasSubstr("exited with status")));
+}
+
 TEST_F(LifecycleTest, SeveralHostsShareARunAndOneResumes) {
   // Host 0 has admission-0, gateway-1 and gateway-3. Host 1 has gateway-0 and gateway-2.
   prepare_hosts(R"(duration = "8s"
