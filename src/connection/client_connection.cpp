@@ -103,6 +103,7 @@ void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) 
 
 void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) {
   if (failover_ && owner_ && owner_->confirms_activity(packet)) failover_->handle_active_owner();
+  if (!resolver_ && failover_ && failover_->handle_reply(packet)) return;
   handle_query_reply(packet);
 }
 
@@ -420,6 +421,7 @@ void ClientConnection::update_timers() {
       end_connection(CloseCause::kHandshakeFailed, *failure);
     } else if (handshake_->send_due_packets()) {
       keepalive_.record_request(context_.now);
+      if (failover_) failover_->send_lookup(lookup_addresses_);
     }
   }
   update_close_state();

@@ -39,6 +39,12 @@ Duration Failover::get_handshake_timeout() const {
   return kFirstResumeHandshakeTimeout * static_cast<Duration::rep>(attempt_->index + 1);
 }
 
+void Failover::send_lookup(std::span<const SocketAddress> lookup_addresses) {
+  if (!attempt_ || attempt_->index == 0) return;
+  const std::size_t index = (attempt_->index + attempt_->lookup_count++) % lookup_addresses.size();
+  former_owner_->send_lookup(context_, lookup_addresses[index]);
+}
+
 void Failover::write_frames(Writer& frames) const {
   if (!attempt_) return;
   frames.write_tagged(ResumeFrame{former_owner_->get_epoch(), former_owner_->get_incarnation(), secret_,

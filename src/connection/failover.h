@@ -41,6 +41,11 @@ class Failover {
   // Both require is_resuming(). Each attempt tries another member, and waits longer for it.
   LogMember select_member() const;
   Duration get_handshake_timeout() const;
+  // After a failed attempt, the log may have replaced all members that this client knows. Asks the next of
+  // `lookup_addresses` for the present ones, from which the next attempt selects.
+  void send_lookup(std::span<const SocketAddress> lookup_addresses);
+  // Returns whether `reply` is about the former owner of a resume.
+  bool handle_reply(const GroupReplyPacket& reply) { return attempt_ && former_owner_->handle_reply(reply); }
   void write_frames(Writer& frames) const;
   // The member delivers nothing before the activation, and has all of the lost owner's clients to serve. So
   // packets leave in batches, four times in an RTT. A batch ends with the first poll that has no packet.
@@ -85,6 +90,7 @@ class Failover {
     ResumePoint point;
     std::size_t index = 0;
     TimePoint expiry_time;
+    std::size_t lookup_count = 0;
   };
   struct SavedStream {
     ResumePoint point;

@@ -93,6 +93,18 @@ TEST_F(ResumeQuorumTest, ResumeContinuesOnceTheQuorumOfItsMemberReturns) {
   EXPECT_TRUE(resume_connection(25s));
 }
 
+TEST_F(ResumeQuorumTest, LookupFindsTheLogAfterAllKnownMembersHaveBeenReplaced) {
+  for (const LogMember& member : resume_state->predecessor.rank_members()) {
+    if (Host& server = find_server(member.name); server.is_running()) server.kill_process();
+    testbed.run_for(6s);
+  }
+  auto state = std::make_shared<ResumeState>(*resume_state);
+  const Host* running_server = *std::ranges::find_if(testbed.get_servers(), &Host::is_running);
+  state->lookup_addresses.push_back(running_server->get_target().public_address);
+  resume_state = state;
+  EXPECT_TRUE(resume_connection(20s));
+}
+
 using ResumeQuorumExpectedFailureTest = ResumeQuorumTest;
 
 // Shows an open defect, and fails once that is fixed: journal/resume-at-a-member-without-quorum.md.
