@@ -10,9 +10,25 @@ constexpr Duration kRequestInterval = std::chrono::seconds{4};
 
 }  // namespace
 
+// The feed relies on the answers while fewer nodes than a quorum, or one failure domain, are down.
+bool HistoryExchange::needs_holder(const LogDescription& log, const std::string& node_name) const {
+  const std::vector<std::string>& names = log.holder_names;
+  if (!log.is_replicated() || log.get_committed_index() <= log.expired_index ||
+      std::ranges::count(names, node_name) > 0)
+    return false;
+  const FailureDomains& domains = host_.get_failure_domains();
+  return 2 * names.size() <= domains.get_replica_count() ||
+         (domains.count_domains(names) == 1 && !domains.share_domain(names.front(), node_name));
+}
+
 void HistoryExchange::answer_request(const std::string& node_name) {
   std::vector<LogDescription> logs = storage_.get_catalog().list_logs();
   discard_early_expiry(logs, storage_.get_expiry_time(), storage_.get_time());
+  if (std::ranges::any_of(logs, [&](const LogDescription& log) { return needs_holder(log, node_name); })) {
+    deferred_names_.insert(node_name);
+    return;
+  }
+  deferred_names_.erase(node_name);
   HistoryReply reply;
   for (const LogDescription& log : logs) {
     const bool has_expired = log.end_index > 0 && log.expired_index >= log.end_index;
@@ -23,6 +39,12 @@ void HistoryExchange::answer_request(const std::string& node_name) {
                           .end_index = log.end_index});
   }
   send_message(host_, node_name, reply);
+}
+
+void HistoryExchange::answer_deferred_requests() {
+  for (const std::string& name : std::exchange(deferred_names_, {})) {
+    if (host_.get_membership(name) != Membership::kRemoved) answer_request(name);
+  }
 }
 
 // The facts precede the confirmation in the log, so a crash cannot keep only the latter.

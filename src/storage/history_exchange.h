@@ -1,6 +1,8 @@
 // A new disk cannot tell whether it replaces one that held logs: docs/delivery-log.md, "New disks".
 #pragma once
 
+#include <set>
+
 #include "storage/group_storage.h"
 #include "storage/repair_protocol.h"
 
@@ -12,7 +14,10 @@ class HistoryExchange {
   HistoryExchange(GroupStorage& storage, RepairHost& host, TimePoint now)
       : storage_(storage), host_(host), history_(storage.get_catalog().get_peer_history()), deadline_(now) {}
 
+  // It defers the answer while a log has too few holders, and the requester may become one.
   void answer_request(const std::string& node_name);
+  // Call it after logs may have got further holders.
+  void answer_deferred_requests();
   void handle_reply(const std::string& node_name, const HistoryReply& reply);
   // The partners may have changed, or a request may have been lost.
   void handle_cluster_change(TimePoint now) { deadline_ = now; }
@@ -21,6 +26,7 @@ class HistoryExchange {
   TimePoint get_next_deadline() const { return deadline_; }
 
  private:
+  bool needs_holder(const LogDescription& log, const std::string& node_name) const;
   void save_history(PeerHistory history);
 
   GroupStorage& storage_;
@@ -28,6 +34,7 @@ class HistoryExchange {
   PeerHistory history_;  // It includes the changes that are not durable yet.
   // By the name of each partner that has not answered: the receiver and the time of the last request.
   std::map<std::string, std::pair<Incarnation, TimePoint>> requests_;
+  std::set<std::string> deferred_names_;  // The nodes whose requests this one has not answered.
   TimePoint deadline_;
 };
 

@@ -304,6 +304,7 @@ void RangeRepairer::finish_round(TimePoint now) {
     is_under_replicated = (states[log.log] = log_states_[log.log]).is_under_replicated || is_under_replicated;
   }
   log_states_ = std::move(states);
+  history_exchange_.answer_deferred_requests();
   is_round_restarted_ = false;
   round_logs_.reset();
   // The tasks take turns, because another holder's drain may be waiting for any of them.

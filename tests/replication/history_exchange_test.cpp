@@ -60,6 +60,48 @@ TEST(HistoryExchangeTest, ReplayOfANewDiskIsUncertainUntilItKnowsItsEarlierLogs)
   EXPECT_THAT(list_uncertain_ends(), testing::Not(Contains(HasSubstr("has not heard"))));
 }
 
+// The feed counts as complete without the first failure domain once the other nodes have confirmed its nodes.
+TEST(HistoryExchangeTest, AddedDomainsKnowEachEarlierLogOnceTheyHaveConfirmedItsHolders) {
+  for (const std::size_t initial_count : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "initial_count=" << initial_count);
+    const std::size_t node_count = initial_count + 2;
+    TestCluster cluster({.node_count = node_count,
+                         .answer_retention = 1s,
+                         .failure_domains = std::string(initial_count, 'a') + "bc"});
+    std::vector<LogNode> added_nodes;
+    for (std::size_t index = node_count; index-- > initial_count;) {
+      cluster.kill_node(index);
+      added_nodes.push_back(cluster.remove_from_directory(index));
+    }
+    std::set<Incarnation> logs;
+    for (int run = 0; run < 8; ++run) {
+      cluster.restart_node(0);
+      cluster.run_for(5s);
+      logs.insert(cluster.get_process(0).incarnation);
+      cluster.get_log(0).append_record({ConnectionId{1}, Epoch{1}, StreamOffset{0}, StreamOffset{1}});
+      cluster.get_log(0).submit_batch();
+      cluster.run_for(1s);
+    }
+    for (const LogNode& node : added_nodes) cluster.add_to_directory(node);
+    for (std::size_t index = initial_count; index < node_count; ++index) {
+      cluster.set_sync_delay(index, 100ms);
+      replace_disk(cluster, index);
+    }
+
+    const auto has_all_confirmations = [&] {
+      return list_confirmed_names(cluster, initial_count).size() == node_count - 1 &&
+             list_confirmed_names(cluster, initial_count + 1).size() == node_count - 1;
+    };
+    // The timeout is below the interval at which a request is repeated.
+    ASSERT_TRUE(cluster.run_until(has_all_confirmations, 3s));
+    for (std::size_t index = initial_count; index < node_count; ++index) {
+      for (const storage::LogDescription& log : cluster.get_log(index).get_source().list_logs())
+        logs.erase(log.log);
+    }
+    EXPECT_THAT(logs, testing::IsEmpty());
+  }
+}
+
 TEST(HistoryExchangeTest, MembersKeepThePositionOfASeal) {
   TestCluster cluster({});
   cluster.run_for(5s);
