@@ -5,9 +5,24 @@
 #include "replication/member_selection.h"
 
 namespace hst::feed {
+namespace {
+
+// replication::plan_group() gives one failure domain at most as many votes as all others together.
+std::size_t count_min_voters(const std::vector<FeedNode>& nodes, std::size_t replica_count) {
+  std::map<std::string_view, std::size_t> domain_sizes;
+  std::size_t max_domain_size = 0;
+  for (const FeedNode& node : nodes)
+    max_domain_size = std::max(max_domain_size, ++domain_sizes[node.failure_domain]);
+  const std::size_t member_count = std::min(replica_count, nodes.size());
+  if (domain_sizes.size() < 2 || member_count < 2) return member_count;
+  const std::size_t min_other_count = member_count - std::min(max_domain_size, member_count - 1);
+  return std::min(member_count, 2 * min_other_count);
+}
+
+}  // namespace
 
 GroupTopology::GroupTopology(const std::vector<FeedNode>& nodes, std::size_t replica_count)
-    : quorum_size_(std::min(replica_count, nodes.size()) / 2 + 1) {
+    : quorum_size_(count_min_voters(nodes, replica_count) / 2 + 1) {
   for (const FeedNode& node : nodes) {
     nodes_.push_back(
         {.name = node.name, .failure_domain = node.failure_domain, .is_draining = node.has_drain_mark});

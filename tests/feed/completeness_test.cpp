@@ -15,6 +15,7 @@ struct CompletenessCase {
   const char* name;
   int node_count = 12;
   int domain_count = 1;
+  std::size_t replica_count = 3;
   std::set<int> unreachable;
   std::set<int> drained;
   std::set<int> marked;  // After they had become unreachable.
@@ -58,7 +59,7 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
   }
   if (test_case.has_older_nodes) inventory.extension.reset();
   TimePoint now;
-  ClusterView view({}, /*replica_count=*/3);
+  ClusterView view({}, test_case.replica_count);
   view.set_nodes(nodes, now);
   for (const TimePoint end_time = now + 5s; now < end_time;) {
     view.advance_time(now += 100ms);
@@ -198,6 +199,41 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveFormedAnEarlierGroup) {
        .domain_count = 160,
        .unreachable = {0, 301},
        .expected_count = 2},
+  };
+  expect_required_counts(test_cases);
+}
+
+// A group that has all members but one in a failure domain has only two voters.
+TEST(CompletenessTest, RequiresTheNodesThatCouldHaveBeenTheOnlyVoters) {
+  const CompletenessCase test_cases[] = {
+      {.name = "five copies, and a domain of four nodes",
+       .node_count = 8,
+       .domain_count = 2,
+       .replica_count = 5,
+       .unreachable = {0, 1},
+       .expected_count = 2},
+      {.name = "four copies, and a domain of three nodes",
+       .node_count = 5,
+       .domain_count = 2,
+       .replica_count = 4,
+       .unreachable = {0, 1},
+       .expected_count = 2},
+      {.name = "five copies, and a domain of four nodes is down",
+       .node_count = 8,
+       .domain_count = 2,
+       .replica_count = 5,
+       .unreachable = {0, 2, 4, 6}},
+      {.name = "five copies, and domains of three nodes",
+       .node_count = 9,
+       .domain_count = 3,
+       .replica_count = 5,
+       .unreachable = {0, 1}},
+      {.name = "five copies, and a domain for each node",
+       .node_count = 5,
+       .domain_count = 5,
+       .replica_count = 5,
+       .unreachable = {0, 1}},
+      {.name = "five copies in one domain", .replica_count = 5, .unreachable = {0, 1}},
   };
   expect_required_counts(test_cases);
 }
