@@ -28,7 +28,9 @@ struct AccountRequested {
   std::string claimant;
   bool has_sessions = false;  // Otherwise the claim only answers offer_account().
   bool keeps_sessions = false;
-  bool has_unmovable_sessions = false;  // See request_release().
+  // See request_release().
+  bool has_unmovable_sessions = false;
+  bool is_urgent = false;
 };
 
 // The account stays at `owner`. The claim continues.
@@ -68,8 +70,9 @@ class AccountStore {
   // AccountAcquired may still follow.
   virtual void cancel_claim(const std::string& account) = 0;
   // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. Returns false if
-  // the owner's release does not know that request.
-  virtual bool request_release(const std::string& account, const std::string& owner) = 0;
+  // the owner's release does not know that request. `is_urgent` means that this node is stopping, and needs
+  // the account only for the last handlers of ended sessions.
+  virtual bool request_release(const std::string& account, const std::string& owner, bool is_urgent) = 0;
 
   // The position of the batch with the latest record, or empty if that ownership has been lost.
   virtual std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const = 0;
@@ -81,7 +84,9 @@ class AccountStore {
   // Invites `target` to claim the account.
   virtual void offer_account(const std::string& account, const std::string& target) = 0;
   // Ends the ownership behind the open batch. Returns false and does nothing unless `claimant` has a claim.
-  virtual bool release_account(const std::string& account, const std::string& claimant) = 0;
+  // `is_idle` means that no session is known to need the account there, so this node takes it back soon if
+  // `claimant` falls silent before the activation commits.
+  virtual bool release_account(const std::string& account, const std::string& claimant, bool is_idle) = 0;
   // Ends the ownership behind the open batch, without a successor. Any claim can then take the account.
   virtual void abandon_account(const std::string& account) = 0;
   virtual void refuse_claim(const std::string& account, const std::string& claimant) = 0;

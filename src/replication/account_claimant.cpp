@@ -10,6 +10,12 @@ constexpr Duration kSingleClaimLifetime = 1min;
 // A node that has not answered within it does not delay the search. It allows for a link's handshake.
 constexpr Duration kMinRoundTimeout = 100ms;
 
+// For a claim that no session needs. A silent node may only be paused, and the fence of an account would void
+// its uncommitted turns, and thus fail their connections. A partition has no sessions.
+Duration get_sessionless_failover_timeout(const std::string& account) {
+  return AccountStore::is_partition_name(account) ? kDefaultClaimFailoverTimeout : kInfiniteFailoverTimeout;
+}
+
 }  // namespace
 
 AccountClaimant::Attempts::iterator AccountClaimant::get_attempt(const std::string& account,
@@ -89,7 +95,8 @@ void AccountClaimant::send_claim(Attempts::iterator entry, const std::string& no
       Claim{.account = entry->first,
             .successor = context_.make_reference(context_.log_context.incarnation, entry->second.epoch,
                                                  context_.log_owner.get_committed_position()),
-            .failover_timeout = search ? search->options.failover_timeout : kDefaultClaimFailoverTimeout,
+            .failover_timeout =
+                search ? search->options.failover_timeout : get_sessionless_failover_timeout(entry->first),
             .has_sessions = search.has_value(),
             .keeps_sessions = search && search->options.keeps_sessions});
 }

@@ -19,6 +19,16 @@ bool is_same_row(const RowReference& left, const RowReference& right) {
   return left.log == right.log && left.epoch == right.epoch;
 }
 
+OwnershipId make_ownership_id(const RowReference& row) { return {kAccountConnection, row.epoch, row.log}; }
+
+// Also fences the row if the owner of `log` has been silent for too long for `failover_timeout`.
+DeliveryAnswer query_row(HeldLog& log, const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
+                         Duration failover_timeout) {
+  return failover_timeout == kInfiniteFailoverTimeout
+             ? log.answer_query(key, positions, QueryKind::kProbe, {})
+             : log.answer_query(key, positions, QueryKind::kFenceIfSilent, failover_timeout);
+}
+
 }  // namespace
 
 const Claim* AccountHolder::find_claim(const std::string& account, const std::string& claimant_name) const {
@@ -28,11 +38,13 @@ const Claim* AccountHolder::find_claim(const std::string& account, const std::st
   return request == requests->second.by_claimant.end() ? nullptr : &request->second.claim;
 }
 
-bool AccountHolder::release_account(const std::string& account, const std::string& claimant_name) {
+bool AccountHolder::release_account(const std::string& account, const std::string& claimant_name,
+                                    bool is_idle) {
   const AccountOwner::Ownership* ownership = owner_.find_ownership(account);
   const Claim* claim = find_claim(account, claimant_name);
   if (!ownership || ownership->release_position || !claim || claim->successor.epoch <= ownership->epoch)
     return false;
+  if (is_idle) idle_release_times_[make_ownership_id(claim->successor)] = context_.get_time();
   owner_.release_account(account, claim->successor);
   return true;
 }
@@ -108,7 +120,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
     return make_claim_reply(claim, ClaimResult::kRedirected, epoch, reference.member_names);
 
   if (!table.is_fenced(key)) {
-    log.answer_query(key, {}, QueryKind::kFenceIfSilent, claim.failover_timeout);
+    query_row(log, key, {}, claim.failover_timeout);
     return make_claim_reply(claim, log.has_proposal(key) ? ClaimResult::kPending : ClaimResult::kRedirected,
                             epoch, reference.member_names);
   }
@@ -117,7 +129,9 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
     requests.is_replaceable = false;
   }
   if (recorded && !requests.is_replaceable) {
-    const ActivationQuery query{claim.account, requests.examined_successor, claim.failover_timeout};
+    ActivationQuery query{claim.account, requests.examined_successor, claim.failover_timeout};
+    if (idle_release_times_.contains(make_ownership_id(*recorded)))
+      query.failover_timeout = std::min(query.failover_timeout, kDefaultClaimFailoverTimeout);
     std::vector<std::string> names = query.successor.member_names;
     for (const std::string& name : names) context_.send_message(name, query);
     names.push_back(context_.get_node_name());
@@ -131,7 +145,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
 // crossed its end. Many small states fill a link like one large state.
 void AccountHolder::send_grant(const std::string& claimant_name, const OwnershipRow& row,
                                RowReference reference) {
-  const OwnershipId successor{kAccountConnection, row.successor->epoch, row.successor->log};
+  const OwnershipId successor = make_ownership_id(*row.successor);
   PeerTable& peers = context_.log_context.peers;
   const Peer& claimant = peers.get_peer(claimant_name);
   if (const auto earlier = large_grants_.find(successor); earlier != large_grants_.end()) {
@@ -207,9 +221,11 @@ bool AccountHolder::is_replaceable(const ActivationQuery& query) {
   const bool is_own = successor.log == context_.log_context.incarnation;
   const AccountOwner::Ownership* ownership = owner_.find_ownership(query.account);
   if (is_own && ownership && ownership->epoch == successor.epoch) return false;
-  return log->answer_query(make_account_key(successor.epoch), {.first = UINT64_MAX, .last = 0},
-                           is_own ? QueryKind::kFence : QueryKind::kFenceIfSilent, query.failover_timeout)
-             .state == DeliveryState::kNothing;
+  const OwnershipKey key = make_account_key(successor.epoch);
+  const DeliveryStore::ObservedPositions positions{.first = UINT64_MAX, .last = 0};
+  const DeliveryAnswer answer = is_own ? log->answer_query(key, positions, QueryKind::kFence, {})
+                                       : query_row(*log, key, positions, query.failover_timeout);
+  return answer.state == DeliveryState::kNothing;
 }
 
 void AccountHolder::handle_query(const std::string& sender_name, const ActivationQuery& query) {
@@ -247,7 +263,7 @@ void AccountHolder::handle_request(const std::string& sender_name, const RetireR
     reply.is_retired = true;
   } else {
     log->propose_command(RetireCommand{make_account_key(row.epoch)});
-    retirements_[{kAccountConnection, row.epoch, row.log}] = {sender_name, request, context_.get_time()};
+    retirements_[make_ownership_id(row)] = {sender_name, request, context_.get_time()};
   }
   if (reply.is_retired || reply.request.row.group_version > row.group_version)
     context_.send_message(sender_name, reply);
@@ -258,6 +274,8 @@ void AccountHolder::remove_expired_requests() {
     return context_.get_time() >= entry.second.receive_time + kClaimLifetime;
   };
   std::erase_if(retirements_, has_expired);
+  std::erase_if(idle_release_times_,
+                [&](const auto& entry) { return context_.get_time() >= entry.second + kClaimLifetime; });
   std::erase_if(large_grants_, [&](const auto& entry) {
     return context_.get_time() >= entry.second.send_time + kClaimLifetime;
   });

@@ -14,7 +14,7 @@ class AccountHolder {
       : context_(context), owner_(owner), claimant_(claimant) {}
 
   // As in AccountStore.
-  bool release_account(const std::string& account, const std::string& claimant_name);
+  bool release_account(const std::string& account, const std::string& claimant_name, bool is_idle);
   void refuse_claim(const std::string& account, const std::string& claimant_name);
 
   void handle_claim(const std::string& sender_name, const Claim& claim);
@@ -74,6 +74,8 @@ class AccountHolder {
   std::map<OwnershipId, LargeGrant> large_grants_;    // By successor.
   std::map<std::string, GrantWindow> grant_windows_;  // By claimant.
   std::map<OwnershipId, PendingRetirement> retirements_;
+  // When this node has released an idle account, by successor.
+  std::map<OwnershipId, TimePoint> idle_release_times_;
 };
 
 }  // namespace hst::replication

@@ -5,6 +5,10 @@
 
 namespace hst::replication {
 
+// The `failover_timeout` of a claim or query that fences no silent node, and waits for the seal of its log
+// instead. Release 2aa85e4 treats it like any other long timeout.
+inline constexpr Duration kInfiniteFailoverTimeout = core::clamp_to_wire_range(Duration::max());
+
 // Invites a claim with a higher epoch.
 struct ClaimInvitation {
   static constexpr std::uint8_t kType = 1;
@@ -102,7 +106,8 @@ struct ReleaseRequest {
   static constexpr std::uint8_t kType = 11;
   static constexpr std::uint32_t kMinStoreVersion = 3;
   std::string account;
-  HST_WIRE_FIELDS(account)
+  bool is_urgent = false;  // As in AccountStore::request_release().
+  HST_WIRE_FIELDS(account, is_urgent)
 };
 
 using AccountMessageBody =

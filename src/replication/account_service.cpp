@@ -40,10 +40,10 @@ bool AccountService::probe_node(const std::string& node_name) {
   return !peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
-bool AccountService::request_release(const std::string& account, const std::string& owner) {
+bool AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {
   if (context_.log_context.peers.get_peer(owner).get_store_version() < ReleaseRequest::kMinStoreVersion)
     return false;
-  context_.send_message(owner, ReleaseRequest{account});
+  context_.send_message(owner, ReleaseRequest{account, is_urgent});
   return true;
 }
 
@@ -71,8 +71,9 @@ void AccountService::handle_message(const std::string& sender_name, ByteView mes
             holder_.handle_claim(sender_name, claim);
           },
           [&](const ReleaseRequest& request) {
-            context_.events.push_back(
-                {request.account, AccountRequested{.claimant = sender_name, .has_unmovable_sessions = true}});
+            context_.events.push_back({request.account, AccountRequested{.claimant = sender_name,
+                                                                         .has_unmovable_sessions = true,
+                                                                         .is_urgent = request.is_urgent}});
           },
           [&](const ClaimReply& reply) { claimant_.handle_reply(sender_name, reply); },
           [&](Grant& grant) { claimant_.handle_grant(std::move(grant)); },
@@ -111,7 +112,7 @@ void AccountService::handle_commit(const OwnershipId& row) {
   holder_.handle_commit(row);
 }
 
-// The claim takes the account back, unless its successor has been activated.
+// The claim takes the account back if its successor was abandoned, or its log sealed, before the activation.
 void AccountService::adopt_fenced_rows() {
   const HeldLog* log = context_.log_owner.find_log();
   for (auto entry = fenced_rows_.begin(); entry != fenced_rows_.end();) {

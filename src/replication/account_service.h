@@ -29,7 +29,7 @@ class AccountService final : public AccountStore {
     claimant_.start_search(account, std::move(claim));
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
-  bool request_release(const std::string& account, const std::string& owner) override;
+  bool request_release(const std::string& account, const std::string& owner, bool is_urgent) override;
   std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const override {
     return owner_.find_end_position(account_epoch);
   }
@@ -37,8 +37,8 @@ class AccountService final : public AccountStore {
     return owner_.find_outcome(account_epoch, position);
   }
   void offer_account(const std::string& account, const std::string& target) override;
-  bool release_account(const std::string& account, const std::string& claimant) override {
-    return holder_.release_account(account, claimant);
+  bool release_account(const std::string& account, const std::string& claimant, bool is_idle) override {
+    return holder_.release_account(account, claimant, is_idle);
   }
   void abandon_account(const std::string& account) override { owner_.release_account(account, {}); }
   void refuse_claim(const std::string& account, const std::string& claimant) override {

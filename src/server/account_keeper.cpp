@@ -230,7 +230,7 @@ void AccountKeeper::handle_freeze(const SessionHost& session) {
   if (!has_accounts_ || !session.session) return;
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end()) return update_claim(session.state.account, {});
-  release_account(entry, entry->second.next_owner = attempt_targets_.at(session.handle));
+  release_account(entry, entry->second.next_owner = attempt_targets_.at(session.handle), /*is_idle=*/false);
 }
 
 void AccountKeeper::handle_outcome(const SessionHost& session, const HandoffFinished& finished) {
@@ -354,11 +354,14 @@ void AccountKeeper::handle_event(const std::string& account, const AccountLost&)
 void AccountKeeper::handle_event(const std::string& account, const AccountRequested& request) {
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return;
-  const bool is_release_due = request.has_unmovable_sessions &&
-                              context_.get_time() >= entry->second.acquisition_time + kMinOwnershipDuration;
-  if (is_release_due || entry->second.next_owner == request.claimant ||
-      (request.keeps_sessions && !keeps_sessions()) || !has_sessions(account)) {
-    release_account(entry, request.claimant);
+  const bool is_release_due =
+      request.is_urgent || (request.has_unmovable_sessions &&
+                            context_.get_time() >= entry->second.acquisition_time + kMinOwnershipDuration);
+  const bool is_next_owner = entry->second.next_owner == request.claimant;
+  if (is_release_due || is_next_owner || (request.keeps_sessions && !keeps_sessions()) ||
+      !has_sessions(account)) {
+    const bool is_idle = !is_next_owner && !request.has_sessions && !request.has_unmovable_sessions;
+    release_account(entry, request.claimant, is_idle);
   } else if (request.has_sessions) {
     store_->refuse_claim(account, request.claimant);
   }
@@ -376,7 +379,9 @@ void AccountKeeper::handle_event(const std::string& account, const AccountRefuse
     return failure != move_failure_times_.end() && now >= failure->second + kReleaseRequestDelay;
   });
   if (is_request_due || context_.ended_sessions.needs_account(account)) {
-    if (store_->request_release(account, refusal.owner)) {
+    // A stopping node cannot wait for kMinOwnershipDuration, which each acquisition restarts.
+    const bool is_urgent = !is_request_due && drainer_.is_shutting_down();
+    if (store_->request_release(account, refusal.owner, is_urgent)) {
       claimed_accounts_[account] = is_request_due ? "" : refusal.owner;
       if (is_request_due) return;
     } else {
@@ -426,8 +431,9 @@ void AccountKeeper::reload_account(const std::string& account) {
   remove_account(accounts_.find(account));
 }
 
-void AccountKeeper::release_account(Accounts::iterator entry, const std::string& claimant) {
-  if (try_record_changes(entry) && store_->release_account(entry->first, claimant)) remove_account(entry);
+void AccountKeeper::release_account(Accounts::iterator entry, const std::string& claimant, bool is_idle) {
+  if (try_record_changes(entry) && store_->release_account(entry->first, claimant, is_idle))
+    remove_account(entry);
 }
 
 void AccountKeeper::remove_account(Accounts::iterator entry) {

@@ -105,7 +105,7 @@ class AccountKeeper {
   void detach_sessions(const std::string& account);
   void replace_hidden_accounts();
   bool try_record_changes(Accounts::iterator entry);
-  void release_account(Accounts::iterator entry, const std::string& claimant);
+  void release_account(Accounts::iterator entry, const std::string& claimant, bool is_idle);
   void remove_account(Accounts::iterator entry);
   void update_claim(const std::string& account, const Origin& origin);
   std::vector<std::string> list_hints(const std::string& account, const std::string& source_name);

@@ -44,6 +44,7 @@ class AccountMoveFixture {
   TestCluster& cluster = group.cluster;
   std::optional<AccountAcquired> acquired;
   std::set<std::string> acquired_states;
+  bool is_account_idle = false;
 
  private:
   void serve_process(Process& process) {
@@ -55,7 +56,7 @@ class AccountMoveFixture {
         acquired_states.emplace(to_text(details->checkpoint));
       }
       if (const auto* request = std::get_if<AccountRequested>(&event->details))
-        store.release_account(kAccount, request->claimant);
+        store.release_account(kAccount, request->claimant, is_account_idle);
     }
     if (process.log->take_own_record_size() > 0) process.log->submit_batch();
   }
@@ -102,7 +103,7 @@ class ManyAccountsFixture : public AccountMoveFixture {
     AccountStore& store = process.log->get_account_store();
     while (const std::optional<AccountEvent> event = store.poll_event()) {
       if (const auto* request = std::get_if<AccountRequested>(&event->details))
-        store.release_account(event->account, request->claimant);
+        store.release_account(event->account, request->claimant, is_account_idle);
       const auto* details = std::get_if<AccountAcquired>(&event->details);
       if (details == nullptr) continue;
       ++acquired_count_;
@@ -208,18 +209,72 @@ TEST(AccountMoveTest, TwoLostDisksJustAfterAMoveBringBackNoOlderState) {
   EXPECT_FALSE(cluster.get_log(0).get_status().account_blockers.empty());
 }
 
-TEST(ExpectedFailureTest, PausedTargetKeepsAnAccountWhoseActivationIsUncommitted) {
-  AccountMoveFixture fixture({.node_count = 6});
-  TestCluster& cluster = fixture.cluster;
-  const std::size_t target_index = fixture.find_distant_node();
-  const std::vector<std::size_t> members = cluster.list_members(target_index);
-  // As behind a backlog, the activation does not reach the members before the pause.
-  for (const std::size_t slot : {1, 2}) cluster.set_link_cut(target_index, members[slot], true);
-  ASSERT_TRUE(fixture.claim_account(target_index, 1s));
-  const Epoch target_epoch = fixture.acquired->epoch;
-  cluster.get_process(target_index).is_paused = true;
-  cluster.run_for(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fixture.acquired->epoch, target_epoch), "target_epoch");
+// A distant node has just acquired the account. As behind a backlog, its members lack the activation.
+class UncommittedActivationFixture : public AccountMoveFixture {
+ public:
+  explicit UncommittedActivationFixture(bool is_idle = false) : AccountMoveFixture({.node_count = 6}) {
+    is_account_idle = is_idle;
+    record_state(0, to_bytes("state"));
+    set_member_links_cut(true);
+    EXPECT_TRUE(claim_account(target_index, 1s));
+    target_epoch = acquired.value().epoch;
+  }
+
+  void set_member_links_cut(bool is_cut) {
+    for (const std::size_t slot : {1, 2}) cluster.set_link_cut(target_index, target_members_[slot], is_cut);
+  }
+
+  void expect_ownership_after_pause() {
+    const std::uint64_t position = get_store(target_index).find_end_position(target_epoch).value();
+    cluster.get_process(target_index).is_paused = true;
+    cluster.run_for(seal_timeout * 2 / 3);
+    set_member_links_cut(false);
+    cluster.get_process(target_index).is_paused = false;
+    cluster.run_for(2s);
+    EXPECT_EQ(acquired.value().epoch, target_epoch);
+    EXPECT_EQ(get_store(target_index).find_outcome(target_epoch, position), ChangeOutcome::kCommitted);
+  }
+
+  const Duration seal_timeout = ReplicatedLogConfig{}.seal_timeout;
+  const std::size_t target_index = find_distant_node();
+  Epoch target_epoch;
+
+ private:
+  const std::vector<std::size_t> target_members_ = cluster.list_members(target_index);
+};
+
+TEST(AccountMoveTest, PausedTargetKeepsAnAccountWhoseActivationIsUncommitted) {
+  UncommittedActivationFixture fixture;
+  fixture.expect_ownership_after_pause();
+}
+
+TEST(AccountMoveTest, PausedTargetKeepsAnAccountWhoseSourceHasStopped) {
+  UncommittedActivationFixture fixture;
+  ASSERT_TRUE(fixture.group.stop_node(0, 5s));
+  fixture.expect_ownership_after_pause();
+}
+
+TEST(AccountMoveTest, SourceAdoptsTheAccountOfADeadTargetAfterTheSeal) {
+  UncommittedActivationFixture fixture;
+  fixture.cluster.kill_node(fixture.target_index);
+  fixture.cluster.run_for(fixture.seal_timeout + 3s);
+  EXPECT_GT(fixture.acquired.value().epoch, fixture.target_epoch);
+  EXPECT_EQ(to_text(fixture.acquired.value().checkpoint), "state");
+}
+
+// A session can arrive at the target after the release.
+TEST(ExpectedFailureTest, PausedTargetKeepsAnIdleAccountWhoseActivationIsUncommitted) {
+  UncommittedActivationFixture fixture(/*is_idle=*/true);
+  fixture.cluster.get_process(fixture.target_index).is_paused = true;
+  fixture.cluster.run_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fixture.acquired.value().epoch, fixture.target_epoch), "target_epoch");
+}
+
+TEST(AccountMoveTest, SessionGetsTheAccountOfADeadTargetBeforeTheSeal) {
+  UncommittedActivationFixture fixture;
+  fixture.cluster.kill_node(fixture.target_index);
+  ASSERT_TRUE(fixture.claim_account(0, 3s));
+  EXPECT_EQ(to_text(fixture.acquired.value().checkpoint), "state");
 }
 
 }  // namespace

@@ -80,6 +80,25 @@ TEST_F(AccountShutdownTest, ClosedSessionGetsItsAccountFromAnotherNode) {
   EXPECT_LT(now_ - start_time, 2500ms);
 }
 
+// Each return of the account starts a new ownership on gateway-1.
+TEST_F(AccountShutdownTest, TwoStoppingNodesGetAnAccountThatHasJustMoved) {
+  TestTerminal& terminal = log_on(account_);
+  TestTerminal& first_paused_terminal = log_on(account_);
+  TestTerminal& second_paused_terminal = log_on(account_);
+  place_order(terminal, 1);
+  first_paused_terminal.is_cut_off = true;
+  run_move(get_gateway(0), {.targets = {"gateway-2"}, .timeout = 1s});
+  second_paused_terminal.is_cut_off = true;
+  run_move(get_gateway(2), {.targets = {"gateway-1"}, .timeout = 100ms});
+  ASSERT_THAT(list_owners(), ElementsAre("gateway-1"));
+  for (const std::size_t index : {0, 2}) {
+    get_gateway(index).probe.charged_end_cause = CloseCause::kClosedLocally;
+    get_gateway(index).server->close_connections();
+  }
+  run_for(1100ms);
+  place_order(terminal, 2002);
+}
+
 TEST_F(AccountShutdownTest, ClosedSessionEndsInTimeIfItsAccountDoesNotArrive) {
   separate_session_from_account();
   get_gateway(1).is_paused = true;
