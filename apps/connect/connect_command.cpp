@@ -62,9 +62,10 @@ class TerminationHandler {
  public:
   TerminationHandler(EventLoop& loop, const std::function<void(const Reason& reason)>& abort_connections)
       : watcher_(loop, get_termination_signals(), [this, &loop, abort_connections](int signal) {
-          // When a terminal closes, both the shell and the kernel may send SIGHUP.
-          if (signal == SIGHUP && signal_count_ > 0) return;
+          if (is_duplicate(signal)) return;
           if (++signal_count_ > 1) return loop.stop();
+          first_signal_ = signal;
+          first_signal_time_ = read_clock();
           abort_connections({signal == SIGHUP ? ReasonCode::kUnspecified : ReasonCode::kShuttingDown,
                              fmt::format("the client received SIG{}", sigabbrev_np(signal))});
         }) {
@@ -75,7 +76,17 @@ class TerminationHandler {
   int get_signal_count() const { return signal_count_; }
 
  private:
+  // timeout(1) signals both its child and its process group. When a terminal closes, both the shell and the
+  // kernel may send SIGHUP.
+  bool is_duplicate(int signal) const {
+    constexpr Duration kMaxDuplicateDelay = 250ms;
+    if (signal == SIGHUP) return signal_count_ > 0;
+    return signal == first_signal_ && read_clock() - first_signal_time_ < kMaxDuplicateDelay;
+  }
+
   int signal_count_ = 0;
+  int first_signal_ = 0;
+  TimePoint first_signal_time_;
   SignalWatcher watcher_;
 };
 

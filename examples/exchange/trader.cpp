@@ -5,6 +5,7 @@
 #include <hst/client_driver.h>
 #include <hst/credential_files.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <iostream>
@@ -15,12 +16,18 @@ constexpr hst::Duration kOrderInterval = std::chrono::milliseconds{10};
 constexpr hst::Duration kFailoverTimeout = std::chrono::milliseconds{500};
 constexpr unsigned kBlockQuantity = 10;
 constexpr unsigned kPrice = 100;
+// timeout(1) delivers one request twice: to its child and to its process group.
+constexpr hst::Duration kMaxDuplicateSignalDelay = std::chrono::milliseconds{250};
 
-volatile std::sig_atomic_t is_stop_requested = 0;
+std::atomic<hst::TimePoint> stop_request_time{hst::kNever};
 
+// A later signal ends the process at once.
 void request_stop(int signal_number) {
-  is_stop_requested = 1;
-  std::signal(signal_number, SIG_DFL);  // A second signal ends the process at once.
+  const hst::TimePoint now = hst::read_clock();
+  if (stop_request_time.load() == hst::kNever) stop_request_time = now;
+  if (now - stop_request_time.load() < kMaxDuplicateSignalDelay) return;
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
 }
 
 class Trader {
@@ -58,7 +65,7 @@ class Trader {
 
   void send_next_order() {
     const bool is_block_sold = order_count_ % (1 + kBlockQuantity) == 0;
-    if (is_block_sold && is_stop_requested) {
+    if (is_block_sold && stop_request_time.load() != hst::kNever) {
       connector_.finish();
       return;
     }

@@ -37,12 +37,15 @@ void EchoCluster::move_account(const std::string& node) const {
   EXPECT_EQ(result.exit_status, 0) << result.errors;
 }
 
-void EchoCluster::kill_node(const std::string& node) const {
+int EchoCluster::get_pid(const std::string& node) const {
   const auto nodes = nlohmann::json::parse(run_command({"ctl", "--json", "status"}).output).at("nodes");
   const auto entry =
       std::find_if(nodes.begin(), nodes.end(), [&](const auto& status) { return status.at("name") == node; });
-  ASSERT_NE(entry, nodes.end());
-  const int pid = entry->at("pid");
+  return entry != nodes.end() ? entry->at("pid").get<int>() : 0;
+}
+
+void EchoCluster::kill_node(const std::string& node) const {
+  const int pid = get_pid(node);
   ASSERT_GT(pid, 1);
   ASSERT_EQ(kill(pid, SIGKILL), 0);
   ASSERT_TRUE(wait_until([&] { return kill(pid, 0) != 0; }));

@@ -14,6 +14,7 @@ class EchoCluster : public LocalCluster {
   // Runs `script` with bash, in which "$@" is that `hst connect` command.
   ProgramResult run_script(const std::string& script, std::string_view input = {}) const;
   void move_account(const std::string& node) const;
+  int get_pid(const std::string& node) const;
   // Sends SIGKILL and waits until the node has exited.
   void kill_node(const std::string& node) const;
   // Kills the node and deletes its log directory.

@@ -31,6 +31,7 @@ class PipedClient {
   void write_input(std::string_view text) { EXPECT_TRUE(try_write_input(text)); }
   void finish_input() { write_end_ = OwnedDescriptor{}; }
   void send_signal(int signal) { process_->send_signal(signal); }
+  ChildProcess& get_process() { return *process_; }
   bool wait_for_output(std::size_t size) {
     return wait_until([&] { return file_size(output_path_) >= size; });
   }

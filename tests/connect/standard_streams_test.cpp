@@ -6,6 +6,7 @@
 #include "hst/cluster_credentials.h"
 #include "support/files.h"
 #include "tests/connect/piped_client.h"
+#include "tests/support/duplicate_signal.h"
 
 namespace hst {
 namespace {
@@ -258,6 +259,22 @@ TEST(ConnectTest, SignalsThatEndTheWaitForTheFinalOffsetReportTheFailure) {
   const ProgramResult result = client.wait_for_result();
   EXPECT_THAT(result.errors, HasSubstr("the connection failed (timed_out)"));
   EXPECT_EQ(parse_offsets(result).final, "unknown");
+}
+
+TEST(ConnectTest, DuplicateSignalDoesNotEndTheWaitForTheFinalOffset) {
+  const EchoCluster cluster({"--replica-count", "1"});
+  PipedClient client(cluster);
+  client.write_input("saved");
+  ASSERT_TRUE(client.wait_for_output(5));
+  const int gateway_pid = cluster.get_pid("gateway-0");
+  ASSERT_GT(gateway_pid, 1);
+  ASSERT_EQ(kill(gateway_pid, SIGSTOP), 0);
+  client.write_input("in doubt");
+  std::this_thread::sleep_for(200ms);
+  send_duplicate_signal(client.get_process(), SIGTERM);
+  std::this_thread::sleep_for(200ms);
+  ASSERT_EQ(kill(gateway_pid, SIGCONT), 0);
+  EXPECT_THAT(parse_offsets(client.wait_for_result()).final, testing::AnyOf("5", "13"));
 }
 
 TEST(ConnectTest, OffsetsAreTheLastLineAfterTheExitOfAReaderThatIsFarBehind) {

@@ -12,6 +12,7 @@
 
 #include "support/files.h"
 #include "tests/exchange/trading_history.h"
+#include "tests/support/duplicate_signal.h"
 #include "tests/support/example_cluster.h"
 
 namespace hst {
@@ -166,6 +167,13 @@ class ExchangeTest : public testing::Test {
   const ClusterConfig& config = cluster.get_config();
   std::filesystem::path journal_path = cluster.get_directory().get_path() / "journal";
 };
+
+TEST_F(ExchangeTest, TraderSellsItsBlockAfterADuplicateSignal) {
+  start_trading(/*loss=*/0);
+  RunningProgram& trader = cluster.get_process(kTraders[0]);
+  send_duplicate_signal(trader.get_process(), SIGTERM);
+  EXPECT_EQ(trader.wait_for_result().exit_status, 0);
+}
 
 TEST_F(ExchangeTest, OnlyOrdersWithinTheCreditAreMatched) {
   cluster.replace_setting("1_000_000_000", "100");
