@@ -43,8 +43,9 @@ struct FeedCursor {
     std::uint64_t entry_index = 0;
     std::uint64_t record_index = 0;        // Within that entry.
     std::uint64_t committed_position = 0;  // Of the previous entry.
-    bool is_complete = false;              // The log has ended, and the other fields are zero.
-    // Nothing waits for the log while no reachable node holds it. It is read again if it reappears.
+    bool is_complete = false;              // The log has ended, and the numbers are zero.
+    // Nothing waits for the log while no reachable node holds it. It is read again if it reappears, but with
+    // `is_complete` the skip is final, and is only reported again.
     bool is_abandoned = false;
     // Records that follow this position were delivered while it was missing, so the entries up to it are
     // skipped.

@@ -46,10 +46,12 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
   std::string text(kCursorPrefix);
   for (const auto& [log, position] : cursor.positions) {
     text += fmt::format(",{:016x}", log.get_value());
-    if (position.is_complete) continue;
-    text +=
-        fmt::format(":{}:{}:{}", position.entry_index, position.record_index, position.committed_position);
+    if (!position.is_complete) {
+      text +=
+          fmt::format(":{}:{}:{}", position.entry_index, position.record_index, position.committed_position);
+    }
     if (position.is_abandoned) text += kAbandonedFlag;
+    if (position.is_complete) continue;
     if (position.skipped_position > 0) text += fmt::format("@{}", position.skipped_position);
     for (const auto& [begin, end] : position.skipped_ranges) text += fmt::format("+{}-{}", begin, end);
     if (position.final_writer_hash != 0) text += fmt::format("={:016x}", position.final_writer_hash);

@@ -169,7 +169,12 @@ FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
 void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
   cluster_.handle_inventory(node_name, inventory);
   for (const storage::LogDescription& description : inventory.changed_logs) {
-    if (cursor_.positions[description.log].is_complete) continue;
+    if (FeedCursor::Position& position = cursor_.positions[description.log]; position.is_complete) {
+      // A log whose skip has become final has returned.
+      if (!description.ranges.empty() && std::exchange(position.is_abandoned, false))
+        status_.has_skipped_records = true;
+      continue;
+    }
     ActiveLog& log = activate_log(description.log);
     log.is_replicated = log.is_replicated && description.is_replicated();
     if (!log.is_replicated) enable_stream_tracker();

@@ -82,7 +82,7 @@ void FeedReader::try_discard_missing_logs() {
   const std::size_t discarded_count = std::erase_if(logs_, [&](const auto& entry) {
     FeedCursor::Position& position = cursor_.positions.at(entry.first);
     if (!position.is_abandoned || !is_log_missing(entry.first)) return false;
-    position = {.is_complete = true};
+    position = {.is_complete = true, .is_abandoned = true};
     due_logs_.erase(entry.first);
     return true;
   });

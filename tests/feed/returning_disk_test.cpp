@@ -136,7 +136,14 @@ TEST_F(ReturningDiskTest, SkipBecomesFinalWhenTheOffsetsExceedTheirLimit) {
   start_consumer({.cursor = cursor});
   run_for(2s);
   EXPECT_FALSE(reader->get_cursor().overtaking_offsets);
+  const auto reports_skip = [&] {
+    run_consumer(/*skips_missing_records=*/false);
+    return reader->get_status().has_skipped_records;
+  };
+  EXPECT_FALSE(reports_skip());
   swap_disk();
+  EXPECT_TRUE(reports_skip());
+  EXPECT_FALSE(reports_skip());
   commit_orders("b", "alice", "x");
   run_consumer(/*skips_missing_records=*/true);
   EXPECT_EQ(received["alice"], "uwx");
