@@ -1,4 +1,6 @@
 // A cursor in a log whose remaining entries have expired with its seal.
+#include <gtest/gtest-spi.h>
+
 #include "tests/feed/feed_harness.h"
 
 namespace hst {
@@ -29,6 +31,28 @@ TEST(ExpiredEndTest, BlocksOnlyIfARecordIsUnread) {
     EXPECT_EQ(harness.reader->is_caught_up(), !has_unread_record);
     EXPECT_FALSE(harness.reader->get_status().has_skipped_records);
   }
+}
+
+// It shows an open defect, and fails once that is fixed.
+TEST(ExpectedFailureTest, CurrentCursorPassesTheExpiredLastEntryOfASingleCopy) {
+  FeedHarness harness(/*has_replication=*/false);
+  FeedHarness::Node& node = harness.nodes.at("a");
+  harness.commit_orders("a", "alice", "v");
+  harness.start_consumer();
+  harness.run_for(1s);
+  node.session->announce_last_record();
+  harness.run_for(100ms);
+  node.log->close();
+  node.config.retention_age = 1min;
+  node.now += 1h;
+  harness.restart_node("a");
+  for (int step = 0; step < 100; ++step) node.advance_time(100ms);
+  harness.restart_consumer();
+  harness.run_for(1s);
+  EXPECT_EQ(harness.received["alice"], "v");
+  EXPECT_THAT(harness.reader->get_status().blockers,
+              testing::ElementsAre(testing::HasSubstr("retention has removed entry")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(harness.reader->is_caught_up()), "is_caught_up");
 }
 
 }  // namespace
