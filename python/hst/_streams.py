@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import os
 import socket
+import warnings
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -135,10 +136,11 @@ class StreamWriter(asyncio.StreamWriter):
     """wait_closed() returns if every written byte is saved, and otherwise raises ConnectionFailedError."""
 
     def __del__(self) -> None:
-        # Since Python 3.11.5 the base class calls close() here, for example after an exception in the task.
+        # Since Python 3.11.5 the base class closes a dropped writer, but on the garbage collector's thread.
         assert isinstance(self.transport, Transport)
-        self.transport.clear_close_reason()
-        getattr(super(), "__del__", lambda: None)()
+        if hasattr(asyncio.StreamWriter, "__del__") and not self.transport.is_closing():
+            self.transport.schedule_close()
+            warnings.warn(f"unclosed {self!r}", ResourceWarning, stacklevel=1)
 
     def reset_offsets(self) -> None:
         """Count reported offsets from the next written byte, for example after a logon message."""

@@ -1,6 +1,7 @@
 """An asyncio transport for one client connection."""
 
 import asyncio
+import contextlib
 import ctypes
 from collections.abc import Callable
 from typing import Any
@@ -88,10 +89,15 @@ class Transport(asyncio.Transport):
         """Count reported offsets from the next written byte."""
         self._base_offset = self._written_offset
 
-    def clear_close_reason(self) -> None:
-        """Make a later close() send no reason code, so that it does not count as a logoff."""
+    def schedule_close(self) -> None:
+        """From any thread: make the event loop close without a reason code, which would mean a logoff."""
+        with contextlib.suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(self._close_without_reason)
+
+    def _close_without_reason(self) -> None:
         if not self.is_closing():
             self._close_reason_code = _native.HST_REASON_UNSPECIFIED
+            self.close()
 
     def is_eof_requested(self) -> bool:
         """Return whether write_eof(), close() or abort() has been called."""

@@ -3,6 +3,7 @@
 import asyncio
 import struct
 import sys
+import threading
 import types
 import unittest
 
@@ -64,6 +65,19 @@ class StreamEndTest(ClusterTestCase):
         end_event = await self.wait_for_end_event()
         self.assertIn(b"cause=closed_by_peer", end_event)
         self.assertNotIn(b"shutting_down", end_event)
+
+    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "asyncio does not close a dropped writer")
+    async def test_a_writer_that_another_thread_frees_is_closed_by_the_event_loop(self) -> None:
+        writers = [(await self.log_on())[1]]
+        transport = writers[0].transport
+        thread = threading.Thread(target=writers.clear)
+        with self.assertWarns(ResourceWarning):
+            thread.start()
+            thread.join()
+        self.assertFalse(transport.is_closing())
+        await asyncio.sleep(0)
+        self.assertTrue(transport.is_closing())
+        self.assertNotIn(b"shutting_down", await self.wait_for_end_event())
 
     async def wait_for_end_event(self) -> bytes:
         end_event = b""
