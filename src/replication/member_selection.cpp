@@ -216,8 +216,14 @@ std::optional<std::vector<Member>> MemberSelector::select_members(const std::vec
     return adds_dependence_on_removable_nodes(context_.config.nodes, context_.domains, current_members,
                                               members);
   };
+  // The whole cluster may be stopping. After its start, each log needs all of its voters, so no removable
+  // node becomes one.
+  const bool has_stopped_member = std::ranges::any_of(current_members, [&](const Member& member) {
+    return context_.peers.get_peer(member.name).is_stopping() &&
+           !is_removable(context_.config.nodes, member.name);
+  });
   std::vector<Member> members = plan_members();
-  if (undoes_drain(members)) {
+  if (has_stopped_member || undoes_drain(members)) {
     for (MemberOption& option : std::span(options).subspan(1)) {
       const auto member = std::ranges::find(current_members, option.member.name, &Member::name);
       const bool is_voter = member != current_members.end() && member->is_voter;
@@ -225,6 +231,11 @@ std::optional<std::vector<Member>> MemberSelector::select_members(const std::vec
         option.suitability = Suitability::kUnusable;
     }
     members = plan_members();
+  }
+  // Nor does a removable owner regain its vote in place of the stopped member.
+  if (has_stopped_member && members[kOwnerSlot].is_voter && !current_members[kOwnerSlot].is_voter &&
+      local_node_.is_draining && !local_node_.keeps_logs) {
+    members = current_members;
   }
   exclude_stopped_voter(current_members, members);
   const bool is_valid = !can_domain_commit_alone(context_.domains, members) && !undoes_drain(members);

@@ -1,4 +1,6 @@
 // A node that was drained without keeping its logs may be discarded at any time.
+#include <gtest/gtest-spi.h>
+
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -30,6 +32,35 @@ TEST(DrainedQuorumTest, DrainedNodeDoesNotReplaceTheLastOtherMachine) {
     group.cluster.restart_node(kAbsentIndex);
     EXPECT_TRUE(group.commit_order(10s));
   }
+}
+
+// Stops the cluster, beginning with the last node, and starts it without the drained one. Returns whether all
+// logs then become fully replicated.
+bool restart_without_drained_node(GroupFixture& group, std::size_t node_count) {
+  std::vector<std::size_t> indexes{1, 0};
+  if (node_count > kAbsentIndex) indexes.insert(indexes.begin(), kAbsentIndex);
+  for (const std::size_t index : indexes) {
+    EXPECT_TRUE(group.stop_node(index, 20s));
+    group.cluster.run_for(5s);
+  }
+  EXPECT_TRUE(group.stop_node(kDrainedIndex, 20s));
+  group.cluster.remove_from_directory(kDrainedIndex);
+  for (const std::size_t index : indexes) group.cluster.restart_node(index);
+  group.cluster.run_for(40s);
+  return group.wait_for_full_replication();
+}
+
+TEST(DrainedQuorumTest, DrainedNodeJoinsNoGroupWhileTheClusterStops) {
+  GroupFixture group({.node_count = 4});
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  EXPECT_TRUE(restart_without_drained_node(group, 4));
+}
+
+TEST(ExpectedFailureTest, DrainedVoterCanBeRemovedWhileTheClusterIsStopped) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  const bool is_replicated = restart_without_drained_node(group, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
 }
 
 TEST(DrainedQuorumTest, DrainedNodeReplacesAFailedMemberIfTheOthersAreAMajority) {
