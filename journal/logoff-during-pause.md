@@ -12,6 +12,6 @@
 A later tester found that the fence could also precede the end record, which waits for the commit of the last order. The connection now appends it when it learns of the fence.
 
 **What remains.** A gateway that has crashed or is cut off never reads the CLOSE, so the session ends as `owner_lost`, and the exchange cancels. So it does if the gateway
-learns of the fence first, as after a loss of every earlier CLOSE. A fix needs a new packet that tells the members the reason, since a fence query has no field for it and earlier releases would drop a longer one. It was not built.
+reads the CLOSE only after the end has been committed. A fix needs a new packet that tells the members the reason, since a fence query has no field for it and earlier releases would drop a longer one. It was not built.
 
 **Test.** `SessionReasonTest.EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterItsClose` and `LogoffTest.CloseBehindAnUncommittedOrderEndsTheSession`. `test_logoff_after_the_crash_of_its_gateway_keeps_its_cause` is an expected failure.

@@ -187,6 +187,7 @@ class ReplicatedLog final : public ReplicatedStore {
   Incarnation get_incarnation() const override;
   void append_record(const DeliveryRecord& record) override;
   void append_ownership_record(const OwnershipRecord& record) override;
+  void handle_fenced_close(const OwnershipId& ownership, ReasonCode reason_code) override;
   std::size_t take_own_record_size() override;
   std::uint64_t submit_batch() override;
   std::uint64_t poll_committed_position() override;

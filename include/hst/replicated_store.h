@@ -169,6 +169,8 @@ class ReplicatedStore : public DeliveryStore {
 
   // Like append_record().
   virtual void append_ownership_record(const OwnershipRecord& record) = 0;
+  // The client has closed an ownership of this incarnation, whose fence would void the record of that.
+  virtual void handle_fenced_close(const OwnershipId& ownership, ReasonCode reason_code) = 0;
   // How much the store has added to the open batch by itself since the last call.
   virtual std::size_t take_own_record_size() { return 0; }
   // False while this incarnation lacks a quorum, or may have missed the end of its log. Delivery then stalls,

@@ -61,6 +61,9 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
  public:
   using MonitoredStore::MonitoredStore;
 
+  void handle_fenced_close(const OwnershipId& ownership, ReasonCode reason_code) override {
+    store_.handle_fenced_close(ownership, reason_code);
+  }
   void append_ownership_record(const OwnershipRecord& record) override {
     observations_.has_open_batch = true;
     store_.append_ownership_record(record);

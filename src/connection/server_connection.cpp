@@ -289,7 +289,14 @@ void ServerConnection::handle_frames(const Packet& packet) {
   channel_->get_votes().handle_packet(packet);
   if (const auto* close = packet.find_frame<CloseFrame>()) {
     stream_.get_send_buffer().mark_saved(close->saved_offset);
-    end_connection(get_close_cause(*close, CloseCause::kFenced), get_close_reason(packet));
+    const CloseCause cause = get_close_cause(*close, CloseCause::kFenced);
+    const Reason reason = get_close_reason(packet);
+    // The fence that a client requests after its close can overtake the CLOSE, even in this endpoint's queue.
+    if (cause == CloseCause::kClosedByPeer && acknowledgement_gate_.is_fenced() &&
+        close_state_->get_cause() == CloseCause::kFenced)
+      context_.use_replicated_store().handle_fenced_close(
+          {id_, channel_->get_epoch(), context_.get_incarnation(/*is_recorded=*/true)}, reason.code);
+    end_connection(cause, reason);
   }
 }
 

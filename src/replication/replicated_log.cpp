@@ -437,6 +437,10 @@ void ReplicatedLog::append_ownership_record(const OwnershipRecord& record) {
   implementation_->sessions.handle_record(record);
 }
 
+void ReplicatedLog::handle_fenced_close(const OwnershipId& ownership, ReasonCode reason_code) {
+  implementation_->sessions.handle_client_close(ownership, reason_code);
+}
+
 std::size_t ReplicatedLog::take_own_record_size() { return implementation_->owner.take_own_record_size(); }
 
 std::uint64_t ReplicatedLog::submit_batch() {

@@ -79,7 +79,7 @@ bool SessionCloser::has_pending_end(std::string_view account) const {
 void SessionCloser::handle_record(const OwnershipRecord& record) {
   const auto* session = std::get_if<SessionRecord>(&record.details);
   if (session && session->kind == SessionRecord::Kind::kEnd && session->cause == CloseCause::kClosedByPeer)
-    client_closes_[{record.connection, record.epoch, context_.incarnation}] = session->reason_code;
+    handle_client_close({record.connection, record.epoch, context_.incarnation}, session->reason_code);
 }
 
 void SessionCloser::run_tick() {

@@ -21,6 +21,9 @@ class SessionCloser {
   void run_tick();
   // For each record that the Endpoint appends to this node's log.
   void handle_record(const OwnershipRecord& record);
+  void handle_client_close(const OwnershipId& ownership, ReasonCode reason_code) {
+    client_closes_[ownership] = reason_code;
+  }
   // See ReplicatedLog::end_interrupted_sessions() and is_ending_sessions().
   std::size_t request_end(std::string_view account);
   bool has_pending_end(std::string_view account) const;

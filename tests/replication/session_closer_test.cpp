@@ -1,4 +1,6 @@
 // A session ends exactly once, however long its log group has to wait for the answer that decides it.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "connection/ownership_recorder.h"
@@ -149,6 +151,22 @@ TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterIts
   group.commit_batch(0);
   group.cluster.run_for(1500ms);
   EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
+}
+
+TEST(ExpectedFailureTest, EndKeepsTheCodeOfAClientThatFencedItsTargetBeforeTheActivation) {
+  HandoffFixture group;
+  group.end_source(CloseCause::kHandedOffUnconfirmed);
+  const OwnershipId ownership{kSessionConnection, kTargetEpoch,
+                              group.cluster.get_process(group.target).incarnation};
+  group.cluster.get_log(group.target).answer_query(ownership, {}, QueryKind::kFence, {});
+  group.cluster.run_for(100ms);
+  group.record_at_target(ActivationRecord{});
+  group.record_at_target(SessionRecord{
+      SessionRecord::Kind::kEnd, "alice", {}, CloseCause::kClosedByPeer, ReasonCode::kShuttingDown});
+  group.cluster.run_for(5s);
+  const std::vector<ReasonCode> codes = group.list_session_ends();
+  ASSERT_EQ(codes.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(codes.front(), ReasonCode::kShuttingDown), "kShuttingDown");
 }
 
 TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEndsTheSession) {
