@@ -146,7 +146,7 @@ class ClusterController {
   bool has_unsaved_change_ = false;
 };
 
-// Writes the node list of `cluster` to its etcd, and with the first one the revocations of the running nodes.
+// Writes the node list of `cluster` to its etcd, and the revocations of the running nodes that etcd lacks.
 // Throws Error.
 void publish_members(const ClusterConfig& cluster);
 

@@ -456,11 +456,12 @@ void publish_members(const ClusterConfig& cluster) {
                         cluster.path.string());
   }
   EtcdStore store{*cluster.etcd, {}};
-  if (store.load_state().members.empty()) {
-    DirectoryChange change;
-    for (const std::string& entry : query_revocations(cluster)) change.revocations[entry] = true;
-    store.save_change(change);
+  const DirectoryState state = store.load_state();
+  DirectoryChange change;
+  for (const std::string& entry : query_revocations(cluster)) {
+    if (!state.revocations.contains(entry)) change.revocations[entry] = true;
   }
+  if (!change.revocations.empty()) store.save_change(change);
   store.save_members(cluster.nodes);
 }
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/directory_watcher.h"
 #include "cluster/etcd_cache.h"
@@ -42,6 +43,15 @@ TEST_F(CopiedRevocationTest, NodeThatLeavesEtcdWithAnUnreadableCopyDoesNotKnowTh
   directory.write_file("etcd-directory.toml", "revoked = ['account:alice");
   for (int start_index = 0; start_index < 2; ++start_index)
     EXPECT_FALSE(start_node().has_saved_revocations());
+}
+
+using CopiedRevocationExpectedFailureTest = CopiedRevocationTest;
+
+TEST_F(CopiedRevocationExpectedFailureTest, NodeThatLeavesEtcdKeepsAnUnrevokeThatItsDirectoryFileLacks) {
+  directory.write_file("directory.toml", "revoked = ['account:alice']");
+  directory.write_file("etcd-directory.toml", "revoked = []");
+  const bool is_revoked = start_node().get_directory().is_account_revoked("alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revoked), "is_revoked");
 }
 
 TEST_F(CopiedRevocationTest, CopiedUnrevokeDoesNotOverruleTheDirectoryFile) {

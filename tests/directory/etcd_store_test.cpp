@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/directory_watcher.h"
 #include "cluster/etcd_cache.h"
@@ -355,6 +356,18 @@ TEST_F(EtcdStoreTest, ViewFileThatPrecedesTheCacheRevokesNothing) {
   save_etcd_cache(directory.get_path(), {.members = cluster.nodes});
   const DirectoryWatcher view{loop, cluster, path, {}, &cluster.nodes.front()};
   EXPECT_FALSE(view.get_directory().is_account_revoked("alice"));
+}
+
+using EtcdStoreExpectedFailureTest = EtcdStoreTest;
+
+// Release 2aa85e4 kept the cache when it left etcd.
+TEST_F(EtcdStoreExpectedFailureTest, ViewFileThatFollowsTheCacheRevokesAfterACopyOfTheDirectory) {
+  save_etcd_cache(directory.get_path(), {.members = cluster.nodes});
+  const auto path = directory.write_file("view.toml", "undrained = []\nrevoked = ['account:alice']");
+  last_write_time(directory.get_path() / "etcd-directory.toml", last_write_time(path) + kValidity);
+  const DirectoryWatcher view{loop, cluster, path, {}, &cluster.nodes.front()};
+  const bool is_revoked = view.get_directory().is_account_revoked("alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_revoked), "is_revoked");
 }
 
 }  // namespace

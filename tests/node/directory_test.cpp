@@ -256,5 +256,23 @@ TEST_F(DirectoryTest, FirstPublishCopiesTheRevocationsOfTheNodesAndNotOfAStaleFi
               testing::ElementsAre("account:mallory"));
 }
 
+TEST_F(DirectoryTest, LaterPublishCopiesTheRevocationsThatARestoredEtcdLacks) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  ClusterConfig restored_cluster = load_cluster_file(cluster_.path);
+  restored_cluster.etcd->prefix = "/restored/";
+  publish_members(restored_cluster);
+  for (const auto& [command, account] :
+       {std::pair{"revoke", "mallory"}, {"revoke", "alice"}, {"unrevoke", "alice"}})
+    ASSERT_EQ(run_command({"ctl", command, account, "--reply-timeout", "20s"}).exit_status, 0);
+  // A node that misses the reply timeout of one call has no vote.
+  std::set<std::string, std::less<>> revocations;
+  ASSERT_TRUE(wait_until([&] {
+    publish_members(restored_cluster);
+    revocations = open_directory_store(restored_cluster)->load_state().revocations;
+    return !revocations.empty();
+  }));
+  EXPECT_THAT(revocations, testing::ElementsAre("account:mallory"));
+}
+
 }  // namespace
 }  // namespace hst::node
