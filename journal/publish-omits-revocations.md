@@ -12,4 +12,4 @@
 
 **What remains.** The tools lack those entries until a `publish` that the nodes answer. They would have to ask the nodes in each command, as they do without etcd. That was not built.
 
-**Test.** `DirectoryTest.LaterPublishCopiesTheRevocationsThatARestoredEtcdLacks`.
+**Test.** `DirectoryTest.LaterPublishCopiesTheRevocationsThatARestoredEtcdLacks`. `DirectoryExpectedFailureTest.ToolsKnowTheRevocationsThatARestoredEtcdLacks` shows the remainder.

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 
@@ -272,6 +273,18 @@ TEST_F(DirectoryTest, LaterPublishCopiesTheRevocationsThatARestoredEtcdLacks) {
     return !revocations.empty();
   }));
   EXPECT_THAT(revocations, testing::ElementsAre("account:mallory"));
+}
+
+using DirectoryExpectedFailureTest = DirectoryTest;
+
+TEST_F(DirectoryExpectedFailureTest, ToolsKnowTheRevocationsThatARestoredEtcdLacks) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  ASSERT_EQ(run_command({"ctl", "revoke", "mallory", "--reply-timeout", "20s"}).exit_status, 0);
+  write_file_atomically(cluster_.path, read_file(cluster_.path) + "prefix = '/restored/'\n");
+  const auto result = run_command({"ctl", "--json", "locate", "mallory", "--reply-timeout", "20s"});
+  ASSERT_THAT(result.output, HasSubstr("is_revoked"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.output, testing::ContainsRegex("is_revoked\": *true")),
+                          "is_revoked");
 }
 
 }  // namespace
