@@ -12,11 +12,11 @@ The stopped process can be in no further quorum of originals, so each quorum of 
 | Case | The vote stays, because |
 |---|---|
 | An even number of voters | A commit would need fewer copies |
-| Another voter is stopping or absent | The owner may need the drained node for its seal |
+| Another voter is stopping, or has not answered since the drained node's last message | The logs may still need the drained node, and its exit status must say so. The first version took a node that had crashed within `member_timeout` as running, which an independent model found |
 | The node is only silent | It may be paused or cut off, and then still counts as an original if another voter fails |
 
 **Cost.** One more generation in each such group.
 
 **Limit.** A drained node that crashes or is powered off is a failed member like any other, until its table is deleted. The groups of sealed logs do not change.
 
-**Tests.** `DrainedQuorumTest.RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog`, `DrainedNodeVotesAgainAfterItsRestart` and `StopsOfDrainedNodesDoNotLowerTheQuorumSize`.
+**Tests.** `DrainedQuorumTest.RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog`, `DrainedNodeVotesAgainAfterItsRestart`, `IrreplaceableNodeIsUnsafeToRemoveIfItStopsRightAfterAnotherHasCrashed` and `StopsOfDrainedNodesDoNotLowerTheQuorumSize`.

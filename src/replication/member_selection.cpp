@@ -187,18 +187,24 @@ void MemberSelector::exclude_stopped_voter(const std::vector<Member>& current_me
   const std::size_t voter_count = count_voters(members);
   if (voter_count == 1 || voter_count % 2 == 0) return;
   for (Member& member : std::span(members).subspan(1)) {
-    if (!member.is_voter || !context_.peers.get_peer(member.name).is_stopping() ||
-        !is_removable(context_.config.nodes, member.name)) {
+    const Peer& stopped_peer = context_.peers.get_peer(member.name);
+    if (!member.is_voter || !stopped_peer.is_stopping() || !is_removable(context_.config.nodes, member.name))
       continue;
-    }
     const auto current_member = std::ranges::find(current_members, member.name, &Member::name);
     const bool is_excluded = current_member != current_members.end() && !current_member->is_voter;
-    // While other voters stop too, the owner may need this one for its seal.
-    const bool are_others_running = std::ranges::all_of(members, [&](const Member& other) {
-      const Peer& peer = context_.peers.get_peer(other.name);
-      return &other == &member || !other.is_voter || (context_.peers.is_usable(peer) && !peer.is_stopping());
-    });
-    if (!is_excluded && !are_others_running) continue;
+    // While another voter stops too or has just crashed, the logs still need this one.
+    const auto is_running = [&](const Member& other) {
+      if (&other == &member || !other.is_voter) return true;
+      Peer& peer = context_.peers.get_peer(other.name);
+      if (!context_.peers.is_usable(peer) || peer.is_stopping()) return false;
+      if (&peer == &context_.peers.get_local_peer() ||
+          peer.get_receive_time() > stopped_peer.get_receive_time())
+        return true;
+      context_.peers.probe_peer(peer);
+      context_.schedule.request_tick_at(context_.schedule.get_time() + PeerTable::kProbeInterval);
+      return false;
+    };
+    if (!is_excluded && !std::ranges::all_of(members, is_running)) continue;
     member.is_voter = false;
     return;
   }

@@ -37,6 +37,10 @@ class Schedule {
     next_tick_time_ = now_;
     request_update();
   }
+  void request_tick_at(TimePoint time) {
+    next_tick_time_ = std::min(next_tick_time_, time);
+    request_update_at(time);
+  }
   // Returns whether `time` has come, and otherwise requests an update for it.
   bool poll_deadline(TimePoint time) {
     if (time > now_) request_update_at(time);

@@ -107,6 +107,17 @@ TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveRightAfterAnotherHasSto
   EXPECT_TRUE(group.cluster.get_log(kDrainedIndex).is_removal_unsafe());
 }
 
+TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveIfItStopsRightAfterAnotherHasCrashed) {
+  GroupFixture group;
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  group.cluster.kill_node(1);
+  group.cluster.run_for(100ms);
+  ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
+  log.start_close();
+  ASSERT_TRUE(group.cluster.run_until([&] { return log.is_closed(); }, 60s));
+  EXPECT_TRUE(log.is_removal_unsafe());
+}
+
 TEST(DrainedQuorumTest, OneDrainedNodeDoesNotMakeTheRemovalOfAnotherSafe) {
   GroupFixture group({.node_count = 5, .replica_count = 5});
   for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
