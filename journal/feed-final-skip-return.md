@@ -6,8 +6,8 @@
 
 **Cause.** The cursor stored a final skip like a log that had been read to its end.
 
-**Fix.** The cursor keeps the log's `abandoned` flag until a node lists entries of it again, which sets `has_skipped_records`. The records stay skipped: without the offsets they could be out of order.
+**Fix.** The cursor keeps the log's `abandoned` flag until a node lists entries of it again, which sets `has_skipped_records`. A second tester found that a consumer which had set it already lost the warning; such a run now leaves the flag to the next. The records stay skipped: without the offsets they could be out of order.
 
 **Cost.** 10 bytes of cursor for each such log. Earlier releases reject the cursor meanwhile.
 
-**Test.** `ReturningDiskTest.SkipBecomesFinalWhenTheOffsetsExceedTheirLimit`.
+**Tests.** `ReturningDiskTest.SkipBecomesFinalWhenTheOffsetsExceedTheirLimit` and `NextRunReportsAReturnThatFollowedAnotherSkip`.

@@ -168,10 +168,12 @@ FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
 
 void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
   cluster_.handle_inventory(node_name, inventory);
+  const bool had_skipped_records = status_.has_skipped_records;
   for (const storage::LogDescription& description : inventory.changed_logs) {
     if (FeedCursor::Position& position = cursor_.positions[description.log]; position.is_complete) {
-      // A log whose skip has become final has returned.
-      if (!description.ranges.empty() && std::exchange(position.is_abandoned, false))
+      // A log whose skip has become final has returned. After another skip, only the next run can report
+      // that.
+      if (!had_skipped_records && !description.ranges.empty() && std::exchange(position.is_abandoned, false))
         status_.has_skipped_records = true;
       continue;
     }

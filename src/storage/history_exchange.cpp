@@ -54,7 +54,7 @@ void HistoryExchange::handle_reply(const std::string& node_name, const HistoryRe
     if (!storage_.get_catalog().has_log(log.log))
       storage_.add_log_facts(log.log, log.holder_names, log.end_index, log.expired_index);
   }
-  PeerHistory history = history_;
+  PeerHistory history = make_current_history();
   history.confirmed_names.push_back(node_name);
   save_history(std::move(history));
 }
@@ -62,9 +62,10 @@ void HistoryExchange::handle_reply(const std::string& node_name, const HistoryRe
 void HistoryExchange::advance_time(TimePoint now) {
   if (now < deadline_) return;
   deadline_ = kNever;
+  PeerHistory history = make_current_history();
   auto previous_requests = std::exchange(requests_, {});
   for (const std::string& name : host_.list_partners()) {
-    if (std::ranges::count(history_.confirmed_names, name) > 0) continue;
+    if (std::ranges::count(history.confirmed_names, name) > 0) continue;
     const Incarnation process = host_.get_process(name);
     const auto previous = previous_requests.find(name);
     const bool is_due = previous == previous_requests.end() || previous->second.first != process ||
@@ -73,10 +74,28 @@ void HistoryExchange::advance_time(TimePoint now) {
     requests_[name] = is_due ? std::pair(process, now) : previous->second;
     deadline_ = std::min(deadline_, requests_[name].second + kRequestInterval);
   }
-  save_history(history_);
+  save_history(std::move(history));
+}
+
+// That node may have written logs with fewer copies since, or within what was then one failure domain.
+PeerHistory HistoryExchange::make_current_history() const {
+  const FailureDomains& domains = host_.get_failure_domains();
+  PeerHistory history = history_;
+  std::erase_if(history.confirmed_names, [&](const std::string& name) {
+    return domains.get_replica_count() > history.replica_count ||
+           (std::ranges::count(history.same_domain_names, name) > 0 &&
+            !domains.share_domain(storage_.get_node_name(), name));
+  });
+  return history;
 }
 
 void HistoryExchange::save_history(PeerHistory history) {
+  const FailureDomains& domains = host_.get_failure_domains();
+  history.replica_count = history.confirmed_names.empty() ? 0 : domains.get_replica_count();
+  history.same_domain_names.clear();
+  std::ranges::copy_if(
+      history.confirmed_names, std::back_inserter(history.same_domain_names),
+      [&](const std::string& name) { return domains.share_domain(storage_.get_node_name(), name); });
   if (history.is_new_disk) {
     history.pending_names.clear();
     for (const auto& [name, request] : requests_) history.pending_names.push_back(name);

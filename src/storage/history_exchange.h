@@ -8,7 +8,7 @@
 
 namespace hst::storage {
 
-// Asks each partner, once in the life of a disk, for the logs that name this node as a holder.
+// Asks each partner, once for each disk and its settings, for the logs that name this node as a holder.
 class HistoryExchange {
  public:
   HistoryExchange(GroupStorage& storage, RepairHost& host, TimePoint now)
@@ -27,6 +27,8 @@ class HistoryExchange {
 
  private:
   bool needs_holder(const LogDescription& log, const std::string& node_name) const;
+  // `history_` without the confirmations that a change of the settings has outdated.
+  PeerHistory make_current_history() const;
   void save_history(PeerHistory history);
 
   GroupStorage& storage_;

@@ -15,7 +15,10 @@ struct PeerHistory {
   // A process has found the directory empty, damaged or restored, and not all partners have answered since.
   bool is_new_disk = false;
   std::vector<std::string> pending_names;  // Those partners.
-  HST_WIRE_FIELDS(confirmed_names, is_new_disk, pending_names)
+  // The settings for which `confirmed_names` hold: the number of copies, and those in this failure domain.
+  std::uint64_t replica_count = 0;
+  std::vector<std::string> same_domain_names;
+  HST_WIRE_FIELDS(confirmed_names, is_new_disk, pending_names, replica_count, same_domain_names)
 
   Bytes encode_state() const {
     Bytes state;

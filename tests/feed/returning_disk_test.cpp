@@ -77,6 +77,22 @@ struct ReturningDiskTest : testing::Test, FeedHarness {
     EXPECT_TRUE(reader->is_caught_up());
   }
 
+  void make_skip_final() {
+    commit_orders("a", "alice", "u");
+    run_consumer(/*skips_missing_records=*/false);
+    commit_orders("a", "alice", "v");
+    commit_orders("b", "alice", "w");
+    swap_disk();
+    run_consumer(/*skips_missing_records=*/true);
+    FeedCursor cursor = reader->get_cursor();
+    ASSERT_TRUE(cursor.overtaking_offsets);
+    for (std::uint64_t connection = 1; connection <= 4096; ++connection)
+      cursor.overtaking_offsets->emplace(ConnectionId{connection}, StreamOffset{1});
+    start_consumer({.cursor = cursor});
+    run_for(2s);
+    EXPECT_FALSE(reader->get_cursor().overtaking_offsets);
+  }
+
   std::map<std::string, Node> other_disk;
 };
 
@@ -123,19 +139,7 @@ TEST_F(ReturningDiskTest, OrderHoldsIfTheConsumerHasNeverSeenTheDisk) {
 }
 
 TEST_F(ReturningDiskTest, SkipBecomesFinalWhenTheOffsetsExceedTheirLimit) {
-  commit_orders("a", "alice", "u");
-  run_consumer(/*skips_missing_records=*/false);
-  commit_orders("a", "alice", "v");
-  commit_orders("b", "alice", "w");
-  swap_disk();
-  run_consumer(/*skips_missing_records=*/true);
-  FeedCursor cursor = reader->get_cursor();
-  ASSERT_TRUE(cursor.overtaking_offsets);
-  for (std::uint64_t connection = 1; connection <= 4096; ++connection)
-    cursor.overtaking_offsets->emplace(ConnectionId{connection}, StreamOffset{1});
-  start_consumer({.cursor = cursor});
-  run_for(2s);
-  EXPECT_FALSE(reader->get_cursor().overtaking_offsets);
+  ASSERT_NO_FATAL_FAILURE(make_skip_final());
   const auto reports_skip = [&] {
     run_consumer(/*skips_missing_records=*/false);
     return reader->get_status().has_skipped_records;
@@ -148,6 +152,15 @@ TEST_F(ReturningDiskTest, SkipBecomesFinalWhenTheOffsetsExceedTheirLimit) {
   run_consumer(/*skips_missing_records=*/true);
   EXPECT_EQ(received["alice"], "uwx");
   EXPECT_TRUE(reader->is_caught_up());
+}
+
+TEST_F(ReturningDiskTest, NextRunReportsAReturnThatFollowedAnotherSkip) {
+  ASSERT_NO_FATAL_FAILURE(make_skip_final());
+  ASSERT_TRUE(reader->get_status().has_skipped_records);
+  swap_disk();
+  run_for(2s);
+  run_consumer(/*skips_missing_records=*/false);
+  EXPECT_TRUE(reader->get_status().has_skipped_records);
 }
 
 TEST_F(ReturningDiskTest, CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedLastRecord) {

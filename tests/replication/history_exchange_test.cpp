@@ -38,6 +38,28 @@ TEST(HistoryExchangeTest, ConfirmationsOutlastARestartButNotTheDisk) {
   EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "2", "3", "4"));
 }
 
+// A log of the silent node may have fewer holders than the new settings give it.
+TEST(HistoryExchangeTest, ConfirmationsEndWhenASettingRequiresMoreHolders) {
+  for (const bool raises_replica_count : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "raises_replica_count=" << raises_replica_count);
+    TestCluster cluster({.node_count = 5, .failure_domains = "aaaaa"});
+    cluster.run_for(5s);
+    cluster.kill_node(1);
+    cluster.kill_node(0);
+    if (raises_replica_count) {
+      cluster.set_replica_count(5);
+    } else {
+      cluster.set_failure_domain(0, "b");
+    }
+    cluster.restart_node(0);
+    cluster.run_for(5s);
+    EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("2", "3", "4"));
+    cluster.restart_node(1);
+    cluster.run_for(10s);
+    EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "2", "3", "4"));
+  }
+}
+
 TEST(HistoryExchangeTest, ReplayOfANewDiskIsUncertainUntilItKnowsItsEarlierLogs) {
   TestCluster cluster({});
   const auto list_uncertain_ends = [&] {
