@@ -11,3 +11,5 @@
 **Cost.** 10 bytes of cursor for each such log. Earlier releases reject the cursor meanwhile.
 
 **Tests.** `ReturningDiskTest.SkipBecomesFinalWhenTheOffsetsExceedTheirLimit` and `NextRunReportsAReturnThatFollowedAnotherSkip`.
+
+**Open.** The cursor keeps no index of such a log, so an older backup of it uses up the warning: `ReturningDiskExpectedFailureTest.ReturnAfterAFinalSkipIsReportedDespiteAnOlderBackup`.

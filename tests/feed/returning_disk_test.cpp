@@ -215,5 +215,18 @@ TEST_F(ReturningDiskExpectedFailureTest, OrderHoldsIfAnUnknownDiskHasAConnection
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received["alice"], "b"), "\"ba\"");
 }
 
+// It shows an open defect, and fails once that is fixed. The first run sees a backup without the order.
+TEST_F(ReturningDiskExpectedFailureTest, ReturnAfterAFinalSkipIsReportedDespiteAnOlderBackup) {
+  FeedCursor cursor;
+  cursor.positions[nodes.at("a").get_source().get_incarnation()] = {.is_complete = true,
+                                                                    .is_abandoned = true};
+  start_consumer({.cursor = cursor});
+  run_for(2s);
+  commit_orders("a", "alice", "v");
+  run_consumer(/*skips_missing_records=*/false);
+  EXPECT_EQ(received["alice"], "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader->get_status().has_skipped_records), "has_skipped_records");
+}
+
 }  // namespace
 }  // namespace hst
