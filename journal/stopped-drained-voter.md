@@ -18,5 +18,6 @@ The stopped process can be in no further quorum of originals, so each quorum of 
 **Cost.** One more generation in each such group.
 
 **Limit.** A drained node that crashes or is powered off is a failed member like any other, until its table is deleted. The groups of sealed logs do not change.
+A group of four voters still blocks, which an independent model confirmed: `ExpectedFailureTest.RestartBeforeTheRemovalOfAStoppedDrainedNodeBlocksNoGroupOfFour`. Taking that vote would let two copies commit instead of three.
 
 **Tests.** `DrainedQuorumTest.RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNoLog`, `DrainedNodeVotesAgainAfterItsRestart`, `IrreplaceableNodeIsUnsafeToRemoveIfItStopsRightAfterAnotherHasCrashed` and `StopsOfDrainedNodesDoNotLowerTheQuorumSize`.

@@ -56,6 +56,16 @@ TEST(DrainedQuorumTest, DrainedNodeJoinsNoGroupWhileTheClusterStops) {
   EXPECT_TRUE(restart_without_drained_node(group, 4));
 }
 
+// A node's shutdown begins with a drain.
+TEST(ExpectedFailureTest, DrainedOwnerRegainsNoVoteWhileAMemberShutsDown) {
+  GroupFixture group({.node_count = 4});
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  group.cluster.get_log(kAbsentIndex).set_node_state(LogNodeState::kDraining);
+  group.cluster.run_for(1s);
+  const bool is_replicated = restart_without_drained_node(group, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
+}
+
 TEST(ExpectedFailureTest, DrainedVoterCanBeRemovedWhileTheClusterIsStopped) {
   GroupFixture group;
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
@@ -159,6 +169,17 @@ TEST(DrainedQuorumTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNo
       EXPECT_TRUE(group.commit_order(10s));
     }
   }
+}
+
+TEST(ExpectedFailureTest, RestartBeforeTheRemovalOfAStoppedDrainedNodeBlocksNoGroupOfFour) {
+  GroupFixture group({.node_count = 4, .replica_count = 4});
+  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
+  ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
+  group.cluster.run_for(5s);
+  group.cluster.restart_node(1);
+  group.cluster.run_for(1s);
+  group.cluster.remove_from_directory(kDrainedIndex);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.commit_order(10s)), "commit_order");
 }
 
 TEST(DrainedQuorumTest, DrainedNodeVotesAgainAfterItsRestart) {
