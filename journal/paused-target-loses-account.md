@@ -8,7 +8,7 @@ Release 2aa85e4 failed 0 to 6. Without a rate limit, no tested pause met the win
 **Cause.** The source claims each released account back after 1 s, until its own row is retired. That claim made the target's members fence the account's new row, because its owner was silent. The fence voided the
 session's first turn, and so fenced its connection. Release 2aa85e4 has the same code; which later change made the window wider was not established.
 
-**Fix.** A claim that no session needs has an infinite `failover_timeout`, so it waits for the seal of a silent node's log. Registry partitions, and accounts that left without a session, are taken back as before.
+**Fix.** A claim that no session needs has an infinite `failover_timeout`, so it waits for the seal of a silent node's log. Registry partitions, and accounts that left without a session and whose activation is uncommitted, are taken back as before.
 No format has changed: members of 2aa85e4 treat the value as a long timeout, and still fence.
 
 **Cost.** If a handoff's target dies and its terminal neither resumes nor logs on, the account returns after `liveness_timeout` instead of about 2 s. A drain of the source waits for that.
