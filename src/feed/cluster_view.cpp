@@ -75,6 +75,9 @@ void ClusterView::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
   }
   for (auto& [name, node] : nodes_) update_unknown_members(node);
   topology_ = GroupTopology(nodes, replica_count_);
+  std::vector<FeedNode> unmarked_nodes = nodes;
+  for (FeedNode& node : unmarked_nodes) node.has_drain_mark = false;
+  unmarked_topology_ = GroupTopology(unmarked_nodes, replica_count_);
 }
 
 void ClusterView::open_channel(const std::string& name) {

@@ -142,6 +142,7 @@ class ClusterView {
   const Subscription subscription_;
   const std::size_t replica_count_;
   GroupTopology topology_;
+  GroupTopology unmarked_topology_;  // As before any drain mark.
   std::map<std::string, Node> nodes_;
   std::set<std::string> unanswered_names_;  // Since their connection began, or the consumer's outage ended.
   std::set<std::string> used_channels_;

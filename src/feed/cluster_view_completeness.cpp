@@ -46,7 +46,14 @@ std::vector<std::string> ClusterView::list_required_nodes() const {
       const std::string& witness_name = is_unreachable(nodes_.at(owner_name)) ? owner_name : name;
       return is_unreachable(holder) || !holder.confirmed_names.contains(witness_name);
     };
-    return !topology_.can_commit(may_hide_log, drained_names, name, requires_two_domains);
+    if (topology_.can_commit(may_hide_log, drained_names, name, requires_two_domains)) return false;
+    // A mark removes a node from the candidates, but only a finished drain copies its logs.
+    const auto is_hidden_holder = [&](const std::string& owner_name, const std::string& holder_name) {
+      return !(drained_names.contains(holder_name) && is_unreachable(nodes_.at(holder_name))) &&
+             may_hide_log(owner_name, holder_name);
+    };
+    return drained_names.contains(name) ||
+           !unmarked_topology_.can_commit(is_hidden_holder, drained_names, name, requires_two_domains);
   });
   return names;
 }

@@ -53,9 +53,8 @@ std::vector<std::string> list_required_nodes(const CompletenessCase& test_case) 
                      .has_drain_mark = test_case.drained.contains(index) || test_case.marked.contains(index),
                      .keeps_logs = test_case.keeps_logs});
     if (test_case.drained.contains(index)) inventory.extension->draining_peers.push_back(nodes.back().name);
-    log_nodes.push_back({.name = nodes.back().name,
-                         .failure_domain = nodes.back().failure_domain,
-                         .is_draining = nodes.back().has_drain_mark});
+    // The histories were exchanged before the drain marks.
+    log_nodes.push_back({.name = nodes.back().name, .failure_domain = nodes.back().failure_domain});
   }
   if (test_case.has_older_nodes) inventory.extension.reset();
   TimePoint now;
@@ -236,6 +235,16 @@ TEST(CompletenessTest, RequiresTheNodesThatCouldHaveBeenTheOnlyVoters) {
       {.name = "five copies in one domain", .replica_count = 5, .unreachable = {0, 1}},
   };
   expect_required_counts(test_cases);
+}
+
+TEST(CompletenessTest, DrainMarkOnADeadNodeDoesNotEndTheWaitOfAnErasedDisk) {
+  for (int index = 1; index < 20; ++index) {
+    SCOPED_TRACE(index);
+    CompletenessCase test_case{.node_count = 20, .domain_count = 20, .unreachable = {0}, .erased = {index}};
+    const std::vector<std::string> expected_names = list_required_nodes(test_case);
+    test_case.marked = {0};
+    EXPECT_EQ(list_required_nodes(test_case), expected_names);
+  }
 }
 
 TEST(CompletenessTest, RequiresEveryMemberThatANodeLists) {

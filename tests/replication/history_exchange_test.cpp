@@ -1,5 +1,6 @@
 // What a new disk learns about the logs that its predecessor held.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "hst/delivery_log.h"
 #include "storage/log_source.h"
@@ -138,6 +139,18 @@ TEST(HistoryExchangeTest, MembersKeepThePositionOfASeal) {
   const auto description = std::ranges::find(logs, log, &storage::LogDescription::log);
   ASSERT_NE(description, logs.end());
   EXPECT_EQ(description->end_position, position);
+}
+
+// It shows an open defect, and fails once that is fixed. Nodes 1 and 2 may have written a log alone.
+TEST(HistoryExchangeExpectedFailureTest, ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother) {
+  TestCluster cluster({.node_count = 5});
+  cluster.run_for(5s);
+  cluster.kill_node(1);
+  cluster.kill_node(2);
+  cluster.remove_from_directory(2);
+  cluster.run_for(5s);
+  const bool is_confirmed = std::ranges::count(list_confirmed_names(cluster, 0), "1") > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed), "is_confirmed");
 }
 
 }  // namespace
