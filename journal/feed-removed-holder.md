@@ -6,6 +6,8 @@
 
 **Cause.** The consumer counts only present members towards a quorum, and the other nodes had confirmed the remaining holder's history before that log began.
 
-**Open.** A disk could discard its confirmations when a partner is removed, as after [a change of the settings](feed-changed-settings.md). That was not tried: every removal would repeat the exchange, and give status 1 while another node is down. Until then, remove a dead node only while all others run.
+**Fix.** A disk discards its confirmations when a partner is removed, as after [a change of the settings](feed-changed-settings.md), and asks again.
 
-**Test.** `HistoryExchangeExpectedFailureTest.ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother`.
+**Cost.** Every removal repeats the exchange. A node that is down during another's removal, even a drained one, gives status 1 until it returns or is removed too.
+
+**Test.** `HistoryExchangeTest.ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother`.

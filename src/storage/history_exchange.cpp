@@ -77,12 +77,16 @@ void HistoryExchange::advance_time(TimePoint now) {
   save_history(std::move(history));
 }
 
-// That node may have written logs with fewer copies since, or within what was then one failure domain.
+// That node may have written logs since with fewer copies, with a node that has been removed, or within what
+// was then one failure domain.
 PeerHistory HistoryExchange::make_current_history() const {
   const FailureDomains& domains = host_.get_failure_domains();
   PeerHistory history = history_;
+  const bool has_removed_partner = std::ranges::any_of(history.confirmed_names, [&](const std::string& name) {
+    return host_.get_membership(name) == Membership::kRemoved;
+  });
   std::erase_if(history.confirmed_names, [&](const std::string& name) {
-    return domains.get_replica_count() > history.replica_count ||
+    return has_removed_partner || domains.get_replica_count() > history.replica_count ||
            (std::ranges::count(history.same_domain_names, name) > 0 &&
             !domains.share_domain(storage_.get_node_name(), name));
   });

@@ -1,6 +1,5 @@
 // What a new disk learns about the logs that its predecessor held.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "hst/delivery_log.h"
 #include "storage/log_source.h"
@@ -141,16 +140,18 @@ TEST(HistoryExchangeTest, MembersKeepThePositionOfASeal) {
   EXPECT_EQ(description->end_position, position);
 }
 
-// It shows an open defect, and fails once that is fixed. Nodes 1 and 2 may have written a log alone.
-TEST(HistoryExchangeExpectedFailureTest, ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother) {
+// Nodes 1 and 2 may have written a log alone.
+TEST(HistoryExchangeTest, ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother) {
   TestCluster cluster({.node_count = 5});
   cluster.run_for(5s);
   cluster.kill_node(1);
   cluster.kill_node(2);
   cluster.remove_from_directory(2);
   cluster.run_for(5s);
-  const bool is_confirmed = std::ranges::count(list_confirmed_names(cluster, 0), "1") > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed), "is_confirmed");
+  EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("3", "4"));
+  cluster.restart_node(1);
+  cluster.run_for(10s);
+  EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "3", "4"));
 }
 
 }  // namespace
