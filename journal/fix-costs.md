@@ -18,10 +18,11 @@ The changelog has the costs in availability and formats.
 | `chained_bulk` and `paused_source_replicated`: runs that passed, of three each | 0 | 6 | ff1b2d7 |
 | `market_open`: p99 logon, ms | 642, 650, 650 | 654, 659, 654 | ff1b2d7 |
 | `venue`: p99 handoff duration, ms | 814, 772, 793 | 709, 696, 709 | ff1b2d7 |
+| `unpaced_drain`: CPU time of the 64 nodes, s. The fixes' p99 was 1.07, 0.75 and 0.73 s, and their drain took 4.0, 4.0 and 3.2 s | 428, 434, 420 | 443, 465, 471 | 80aeff8 |
 
 The first row does not compare like with like: a postponed move [counts from its later request](overloaded-default-drain.md). The second row does.
 
-The nodes use 5 to 8% more CPU time in the drain and about 4% more in the failover. We did not find out which fixes that comes from.
+The nodes use 4 to 12% more CPU time in the drain and about 4% more in the failover. We did not find out which fixes that comes from.
 
 `lossy_drain` still misses its limits on 8 cores, in all three runs. Two runs of the release were invalid because the load generator lagged.
 The machine is saturated throughout, and we found no stall. [The redundant copies on peer links](lossy-drain-copies.md) are the likely reason why it is slower than e07677a.
