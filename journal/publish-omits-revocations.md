@@ -6,7 +6,7 @@
 
 **Cause.** The tools read only etcd's list. `publish` copied the nodes' revocations only while etcd had no members, even if no node answered.
 
-**Fix.** Each `publish` adds the entries that etcd lacks, and that at least two nodes and most of the answering ones list.
+**Fix.** Each `publish` adds the entries that etcd lacks, and that more of the answering nodes list than omit, by at least two.
 
 **Cost.** Each `publish` waits up to 2 s for a node that is down. If most of the answering nodes have missed an `unrevoke`, it restores that entry.
 

@@ -277,6 +277,24 @@ TEST_F(DirectoryTest, LaterPublishCopiesTheRevocationsThatARestoredEtcdLacks) {
 
 using DirectoryExpectedFailureTest = DirectoryTest;
 
+TEST_F(DirectoryExpectedFailureTest, PublishKeepsAnUnrevokeThatHasNotReachedTheNodes) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
+  ASSERT_EQ(run_command({"ctl", "revoke", "mallory", "--reply-timeout", "20s"}).exit_status, 0);
+  ClusterConfig unwatched_cluster = load_cluster_file(cluster_.path);
+  unwatched_cluster.etcd->prefix = "/unwatched/";
+  for (const bool is_revocation : {true, false}) {
+    DirectoryChange change;
+    change.revocations["account:mallory"] = is_revocation;
+    open_directory_store(unwatched_cluster)->save_change(change);
+  }
+  // A node that misses the reply timeout of one call has no vote.
+  const bool is_revoked = wait_until([&] {
+    publish_members(unwatched_cluster);
+    return !open_directory_store(unwatched_cluster)->load_state().revocations.empty();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revoked), "is_revoked");
+}
+
 TEST_F(DirectoryExpectedFailureTest, ToolsKnowTheRevocationsThatARestoredEtcdLacks) {
   ASSERT_NO_FATAL_FAILURE(start_cluster_with_etcd());
   ASSERT_EQ(run_command({"ctl", "revoke", "mallory", "--reply-timeout", "20s"}).exit_status, 0);

@@ -1,5 +1,6 @@
 // What a new disk learns about the logs that its predecessor held.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "hst/delivery_log.h"
 #include "storage/log_source.h"
@@ -152,6 +153,30 @@ TEST(HistoryExchangeTest, ConfirmationOfASilentNodeEndsWithTheRemovalOfAnother) 
   cluster.restart_node(1);
   cluster.run_for(10s);
   EXPECT_THAT(list_confirmed_names(cluster, 0), UnorderedElementsAre("1", "3", "4"));
+}
+
+// Each of these shows an open defect, and fails once that is fixed.
+TEST(HistoryExchangeExpectedFailureTest, NodeWithALowerReplicaCountGivesNoConfirmation) {
+  TestCluster cluster({.node_count = 6});
+  cluster.run_for(5s);
+  cluster.kill_node(0);
+  cluster.set_replica_count(5);
+  cluster.restart_node(0);
+  cluster.run_for(5s);
+  const bool has_confirmations = !list_confirmed_names(cluster, 0).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_confirmations), "has_confirmations");
+}
+
+TEST(HistoryExchangeExpectedFailureTest, NewDiskOfAMarkedNodeAsksItsEarlierPartners) {
+  TestCluster cluster({.node_count = 30});
+  cluster.run_for(5s);
+  const std::vector<std::string> earlier_names = list_confirmed_names(cluster, 0);
+  cluster.set_drain_mark(0, /*is_draining=*/true);
+  replace_disk(cluster, 0);
+  cluster.run_for(10s);
+  const std::vector<std::string> confirmed_names = list_confirmed_names(cluster, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(confirmed_names, testing::IsSupersetOf(earlier_names)),
+                          "confirmed_names");
 }
 
 }  // namespace
