@@ -15,7 +15,7 @@ A log that any reachable node knows is no problem: its gaps and its quorum block
 Two crashed nodes of a small cluster still give status 1, because nothing distinguishes them from two nodes that trade in a partition.
 
 An erased node looks like a new one. Three clock-free tests for it failed on paper: "it has been a member of that node's log" never holds for most pairs of a large
-cluster, "a process has heard that node" is lost with a restart of all nodes, and "its group has been complete" misses a partner outside that group. The first test, since [replaced](feed-history-exchange.md), compared when the disk's history began
+cluster, "a process has heard that node" is lost with a restart of all nodes, and "its group has been complete" misses a partner outside that group. The first test, since [replaced](bugs/feed-history-exchange.md), compared when the disk's history began
 with when the other node's last log ended. A wrong clock can only restore the earlier behavior, or cause status 1.
 
 ## What a review found

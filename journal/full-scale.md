@@ -121,11 +121,11 @@ of commit `f8b02e0`, met all its expectations and had no failed connection. It f
 for setup, which began while the peer links were still opening.
 
 In these runs every node kept a peer link with keepalives to every gateway, which is most of the table's last row. Nodes now
-[open links on demand](../docs/protocol.md#peer-links), and an idle link sends nothing.
+[open links on demand](../docs/internals/protocol.md#peer-links), and an idle link sends nothing.
 
 ## On one machine
 
-These ran on one VM with 8 vCPUs, at commit `a6c6ad5`, with `log_segment_size = "1MiB"`. The [simulator](../docs/simulator.md#scale) has its own table.
+These ran on one VM with 8 vCPUs, at commit `a6c6ad5`, with `log_segment_size = "1MiB"`. The [simulator](../docs/internals/simulator.md#scale) has its own table.
 
 640 node processes served 20,000 terminals at 5,000 orders/s, and drained 30 gateways in 1.7 s with a p99 handoff duration of 1.6 s.
 

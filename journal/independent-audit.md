@@ -3,7 +3,7 @@
 ## Problem
 
 The model, the simulator and the history checker were written with the implementation, so they can share its wrong assumptions. This
-audit was written by a model that read only the promises, `docs/`, the public headers and `--help`. [docs/audit.md](../docs/audit.md)
+audit was written by a model that read only the promises, `docs/`, the public headers and `--help`. [docs/audit.md](../docs/internals/audit.md)
 lists the checks.
 
 ## Design

@@ -8,7 +8,7 @@ This covers a power loss after which one machine stays down, and a member that i
 
 Take the owner O and the members A and B, of which A is missing. In one run, O has restarted with its own disk, and no order followed its last entry. In another, O and A have committed a further order while B lagged, and O has returned with
 a snapshot from before it. O and B have the same disks, memory and messages in both runs, but the final offsets differ. The client cannot tell either, if the acknowledgement was lost. In the second run A may only be paused,
-which is within P6, so any answer would be wrong in one run. [Disk reports](two-old-disks.md) can prove that a disk is old, but never that it is current.
+which is within P6, so any answer would be wrong in one run. [Disk reports](bugs/two-old-disks.md) can prove that a disk is old, but never that it is current.
 
 Committing on all three members would decide it, but then one slow or dead member would stop every commit. What remains is A's return or the operator's assertion in `hst ctl recover`.
 `FenceTest.OwnerWithAnOldOrEmptyDiskAnswersExactly` is the second run, and the expected failure `test_final_offset_after_power_loss_with_one_node_down` the first.

@@ -1,8 +1,8 @@
 # The figures of release e07677a
 
-These are the figures and targets that release e07677a published, unchanged. [performance.md](../docs/performance.md) has the cases that have been measured since.
+These are the figures and targets that release e07677a published, unchanged. [performance.md](../docs/concepts/performance.md) has the cases that have been measured since.
 
-[benchmarks.md](../docs/benchmarks.md) defines the cases and the peers. **The TCP peers are this project's own code, and no traffic leaves the machine.** `quic` is ngtcp2.
+[benchmarks.md](../docs/internals/benchmarks.md) defines the cases and the peers. **The TCP peers are this project's own code, and no traffic leaves the machine.** `quic` is ngtcp2.
 They get the same traffic, delay and delivery log as HST, and every byte is encrypted and verified.
 They keep one copy of the log, as release 0.1.0 does, so compare them with HST's one copy. HST's default is three.
 
@@ -110,7 +110,7 @@ A rate is in orders per second of one core, with p99 under 5 ms, so a stall of t
 
 | `order_rate`, log off | For 10 s | For 1 s |
 |---|---|---|
-| HST, [AF_XDP](../docs/xdp.md) | 93,400 (93,000-102,000) | 98,300 (93,000-107,000) |
+| HST, [AF_XDP](../docs/operations/xdp.md) | 93,400 (93,000-102,000) | 98,300 (93,000-107,000) |
 | HST, sockets [6] | 65,000 (34,200-70,800) | 74,400 (34,200-78,700) |
 | `tcp_exported_keys` [6] | 50,000 (39,600-54,400) | 54,200 (43,900-72,500) |
 | `quic` ‡ | 27,300 | 39,100 |
@@ -148,7 +148,7 @@ At this rate, wake-ups and log syncs are most of the cost, whatever the transpor
 
 ## The log group beside other stores
 
-Each figure is one run of 2 s. The stores do different work, which [benchmarks.md](../docs/benchmarks.md#other-stores) lists.
+Each figure is one run of 2 s. The stores do different work, which [benchmarks.md](../docs/internals/benchmarks.md#other-stores) lists.
 
 | `log_group` † | HST | Valkey | etcd |
 |---|---|---|---|
@@ -222,11 +222,11 @@ The [journal](tcp-fairness.md) has the attempts.
 
 ## Many machines
 
-[Scale](../docs/scale.md) has the whole venue on 256 machines, and the [capacity-planning table](../docs/scale.md#capacity-planning).
+[Scale](../docs/concepts/scale.md) has the whole venue on 256 machines, and the [capacity-planning table](../docs/concepts/scale.md#capacity-planning).
 
 ## Interfaces and commands
 
-Each figure is one run in ms, from before commit `8af4bc4` on an 8-vCPU VM, at the [usual size](../docs/benchmarks.md#cases) and at ten times that.
+Each figure is one run in ms, from before commit `8af4bc4` on an 8-vCPU VM, at the [usual size](../docs/internals/benchmarks.md#cases) and at ten times that.
 
 | `interfaces` | Resume, of which 100 is the timeout | First echo | Echo of an order | Of a burst |
 |---|---|---|---|---|

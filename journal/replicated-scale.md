@@ -1,6 +1,6 @@
 # The venue at full size with three copies
 
-[docs/scale.md](../docs/scale.md) has the figures. In order, there were two rehearsals at a tenth of the size, one full run, a third rehearsal, the run on 1,000 machines and a fourth rehearsal.
+[docs/scale.md](../docs/concepts/scale.md) has the figures. In order, there were two rehearsals at a tenth of the size, one full run, a third rehearsal, the run on 1,000 machines and a fourth rehearsal.
 
 ## What the first rehearsal found
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks a Spin model. docs/model.md describes the commands.
+# Checks a Spin model. docs/internals/model.md describes the commands.
 set -euo pipefail
 
 print_usage() {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: audit.sh [--soak] [OPTION...]
-# Audits the echo and the orders application under random faults. docs/audit.md lists the options.
+# Audits the echo and the orders application under random faults. docs/internals/audit.md lists the options.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,4 +10,4 @@ fi
 scripts/install-packages.sh test
 scripts/build.sh
 export PYTHONPATH=$PWD/python LD_LIBRARY_PATH=$PWD/build/release/src
-printf '%s\n' echo orders | xargs -P 2 -I {} python3 -m tests.audit run {} "$@"
+printf '%s\n' echo orders | xargs -P 2 -I {} python3 -m tests.system.audit run {} "$@"

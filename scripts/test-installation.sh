@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows "From source" in docs/installation.md with a temporary prefix. It proves most in a checkout with no build.
+# Follows "From source" in docs/guides/installation.md with a temporary prefix. It proves most in a checkout with no build.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 prefix=$(mktemp -d)

@@ -115,23 +115,23 @@ check_mutation "not telling the target that a frozen source has closed" connecti
   'source->forward_end_request(request);' ''
 
 suite=replication
-check_mutation "counting a restarted member in a majority" replication/generation.cpp \
+check_mutation "counting a restarted member in a majority" consensus/generation.cpp \
   'supporters[slot] == members[slot].original' 'true'
-check_mutation "committing with one copy" replication/leader.cpp \
+check_mutation "committing with one copy" consensus/leader.cpp \
   'group_.is_quorum(supporters)' 'true'
-check_mutation "leading without the best copy of the voters" replication/candidate.cpp \
+check_mutation "leading without the best copy of the voters" consensus/candidate.cpp \
   'if (best_suffix_)' 'if (false)'
-check_mutation "confirming entries before their sync" replication/follower.cpp \
+check_mutation "confirming entries before their sync" consensus/follower.cpp \
   'term, synced.end_index}' 'term, replica.get_end_index()}'
-check_mutation "appending the records of a fenced ownership" replication/batch_queue.cpp \
+check_mutation "appending the records of a fenced ownership" log_group/endpoint_batch_queue.cpp \
   'table.is_fenced(key) ||' ''
-check_mutation "appending records behind an uncommitted fence" replication/batch_queue.cpp \
+check_mutation "appending records behind an uncommitted fence" log_group/endpoint_batch_queue.cpp \
   '|| leader.has_uncommitted_fence(key)' ''
-check_mutation "answering without a committed fence" replication/ownership_table.cpp \
+check_mutation "answering without a committed fence" ownership/ownership_table.cpp \
   'if (!row || !row->is_fenced)' 'if (!row)'
-check_mutation "keeping the changes that precede a checkpoint" replication/resumable_state.cpp \
+check_mutation "keeping the changes that precede a checkpoint" ownership/resumable_state.cpp \
   'changes_.clear();' ''
-check_mutation "omitting FIN from a snapshot" replication/resumable_state.cpp \
+check_mutation "omitting FIN from a snapshot" ownership/resumable_state.cpp \
   'has_fin_(image.has_fin)' 'has_fin_(false)'
 check_mutation "confirming a handoff before its activation is committed" connection/server_connection.cpp \
   'activation_batch_ = last_batch_;' ''
@@ -157,13 +157,13 @@ check_mutation "feeding a record before those of the previous owner" feed/feed_s
   'predecessor.incarnation != Incarnation{}' 'false'
 
 suite=accounts
-check_mutation "voiding only one half of a turn" replication/batch_queue.cpp \
+check_mutation "voiding only one half of a turn" log_group/endpoint_batch_queue.cpp \
   'fence_bound_rows(position + 1, leader, table);' ''
-check_mutation "granting an account without its changes" replication/account_state.cpp \
+check_mutation "granting an account without its changes" ownership/account_state.cpp \
   'result.changes.emplace_back(change.begin() + 1, change.end());' ''
-check_mutation "replacing an activated successor of an account" replication/account_holder.cpp \
+check_mutation "replacing an activated successor of an account" accounts/account_holder.cpp \
   'has_account_state(successor.epoch)) return false;' 'has_account_state(successor.epoch)) return true;'
-check_mutation "creating an account that the registry lists" replication/account_owner.cpp \
+check_mutation "creating an account that the registry lists" accounts/account_owner.cpp \
   '!partition->registered_accounts->insert(account).second' 'false'
 
 ((missed_count == 0))

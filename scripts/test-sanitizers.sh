@@ -6,11 +6,11 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-asan_tests=(c_api client core crypto feed io replication server storage simulation)
+asan_tests=(c_api client crypto feed io replication server simulation storage transport)
 tsan_tests=(crypto io storage)
 if [[ $* == --all ]]; then
-  asan_tests+=(cli cluster common connect control directory history node proxy report runner scenario terminals venue)
-  tsan_tests+=(common connect directory node runner)
+  asan_tests+=(cli cluster connect ctl directory history node proxy report runner scenario support terminals venue)
+  tsan_tests+=(connect directory node runner support)
 elif (($# > 0)); then
   echo "usage: $0 [--all]" >&2
   exit 2
@@ -18,7 +18,7 @@ else
   export GTEST_FILTER='-PerformanceTest.*' # They take minutes under a sanitizer.
 fi
 
-# run_tests PRESET DIRECTORY...: builds and runs the tests in each tests/DIRECTORY.
+# run_tests PRESET NAME...: builds and runs each program NAME_test.
 run_tests() {
   local preset=$1
   shift
@@ -41,7 +41,7 @@ UBSAN_OPTIONS+=:print_stacktrace=1
 
 run_tests asan "${asan_tests[@]}"
 cmake --build build/asan --target hst_sim hst_program
-PATH=$PWD/build/asan:$PATH python3 -B -m tests.regression \
+PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
   test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
 for suite in transport calls replication machines server accounts; do
   build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"

@@ -17,5 +17,5 @@ for commit in "${commits[@]}"; do
     "$source_directory/scripts/build.sh"
   fi
   HST_RELEASED_PROGRAM=${HST_RELEASED_PROGRAM:-$source_directory/build/release/hst} \
-    python3 -B -m unittest discover -v -s "$root/tests/upgrade" -p "test_$commit.py" "${@:2}"
+    python3 -B -m unittest discover -v -s "$root/tests/system/upgrade" -p "test_$commit.py" "${@:2}"
 done

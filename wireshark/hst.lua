@@ -1,4 +1,4 @@
--- The Wireshark dissector for HST. See docs/wireshark.md.
+-- The Wireshark dissector for HST. See docs/operations/wireshark.md.
 local Decryptor = require("hst_decryptor")
 local header = require("hst_header")
 local hmac = require("openssl.hmac")

@@ -1,4 +1,4 @@
-// The messages between a terminal and the venue. See docs/venue-protocol.md.
+// The messages between a terminal and the venue. See docs/reference/venue-protocol.md.
 //
 // A terminal sends one LogonRequest and receives one LogonReply; it need not wait for the reply. What follows
 // depends on the gateways' application: Order, Reply and Report for `orders`, and unframed bytes for `echo`.

@@ -104,7 +104,8 @@ void add_child_commands(CLI::App& parser, Arguments& arguments) {
 
 int run_program(int argument_count, char** argument_values) {
   Arguments arguments;
-  CLI::App parser("Measures HST against other transports. See docs/benchmarks.md.", "scripts/bench.sh");
+  CLI::App parser("Measures HST against other transports. See docs/internals/benchmarks.md.",
+                  "scripts/bench.sh");
   parser.require_subcommand(1)->fallthrough();
   parser.failure_message(CLI::FailureMessage::help);
   parser.add_flag("--json", arguments.is_json, "Print the results as JSON");

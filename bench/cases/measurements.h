@@ -1,4 +1,5 @@
-// Each function makes one repetition of one case for one implementation. docs/benchmarks.md has the method.
+// Each function makes one repetition of one case for one implementation. docs/internals/benchmarks.md has the
+// method.
 #pragma once
 
 #include <limits>

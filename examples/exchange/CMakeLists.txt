@@ -1,4 +1,4 @@
-# Builds against an installed HST. See docs/exchange.md.
+# Builds against an installed HST. See docs/guides/exchange.md.
 cmake_minimum_required(VERSION 3.25)
 project(hst_exchange LANGUAGES CXX)
 

@@ -1,4 +1,4 @@
-# A project of its own, so that the other examples do not need QuickFIX. See docs/fix.md.
+# A project of its own, so that the other examples do not need QuickFIX. See docs/guides/fix.md.
 cmake_minimum_required(VERSION 3.25)
 project(hst_fix_gateway LANGUAGES CXX)
 

@@ -1,4 +1,4 @@
-// A node whose sessions speak FIX 4.4. See docs/fix.md.
+// A node whose sessions speak FIX 4.4. See docs/guides/fix.md.
 #include <fmt/core.h>
 #include <hst/runtime.h>
 

@@ -1,4 +1,4 @@
-// State that all sessions of an account share, and that outlives them. See docs/accounts.md.
+// State that all sessions of an account share, and that outlives them. See docs/concepts/accounts.md.
 #pragma once
 
 #include <functional>

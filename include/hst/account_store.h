@@ -1,5 +1,5 @@
 // What a Server needs from its log to give each account one owner. ReplicatedLog provides it, and
-// docs/account-protocol.md describes it. Applications use hst/account.h instead.
+// docs/internals/account-protocol.md describes it. Applications use hst/account.h instead.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Runs the Connectors of one Endpoint, without I/O. See docs/client.md.
+// Runs the Connectors of one Endpoint, without I/O. See docs/guides/client.md.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The cluster file: the nodes, their addresses and their settings. See docs/configuration.md.
+// The cluster file: the nodes, their addresses and their settings. See docs/reference/configuration.md.
 #pragma once
 
 #include <filesystem>

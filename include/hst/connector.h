@@ -1,4 +1,4 @@
-// A client's stream to a cluster: the logon, and resumes after a failure. See docs/client.md.
+// A client's stream to a cluster: the logon, and resumes after a failure. See docs/guides/client.md.
 #pragma once
 
 #include <functional>

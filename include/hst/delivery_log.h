@@ -1,4 +1,5 @@
-// The durable record of what a server consumed. docs/delivery-log.md describes the format and recovery.
+// The durable record of what a server consumed. docs/internals/delivery-log.md describes the format and
+// recovery.
 #pragma once
 
 #include <memory>

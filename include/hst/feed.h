@@ -1,4 +1,4 @@
-// The committed records of a running cluster, for systems such as a matching engine. See docs/feed.md.
+// The committed records of a running cluster, for systems such as a matching engine. See docs/guides/feed.md.
 //
 //   hst::EventLoop loop;
 //   hst::Feed feed(loop, "cluster.toml", {.cursor = saved_cursor}, [&](const hst::FeedRecord& record) { ...

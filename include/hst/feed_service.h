@@ -1,4 +1,4 @@
-// A node's side of the feed, without I/O. See docs/feed.md.
+// A node's side of the feed, without I/O. See docs/guides/feed.md.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// What a consumer of the feed receives and stores. See docs/feed.md.
+// What a consumer of the feed receives and stores. See docs/guides/feed.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The C API: an endpoint with its UDP socket and, on a server, its delivery log. See docs/c-api.md.
+// The C API: an endpoint with its UDP socket and, on a server, its delivery log. See docs/reference/c-api.md.
 //
 // One thread uses an endpoint at a time. No function throws. Strings end with NUL, and the library keeps no
 // argument after a call returns, except the callbacks and their context. An address is "192.0.2.1:7000" or

@@ -1,4 +1,5 @@
-// The first message in each direction of a connection to a cluster. docs/venue-protocol.md has the layout.
+// The first message in each direction of a connection to a cluster. docs/reference/venue-protocol.md has the
+// layout.
 //
 // A client sends one LogonRequest and receives one LogonReply. It need not wait for the reply. All later
 // bytes belong to the application.

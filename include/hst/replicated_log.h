@@ -1,5 +1,5 @@
 // The delivery log of a node that keeps copies on other nodes, and holds copies of theirs.
-// docs/replication.md describes the protocol.
+// docs/internals/replication.md describes the protocol.
 #pragma once
 
 #include <functional>

@@ -67,7 +67,7 @@ struct EndRecord {
 
 enum class CloseCause : std::uint8_t;
 
-// What an ownership knows of its connection's session: docs/session-events.md.
+// What an ownership knows of its connection's session: docs/concepts/session-events.md.
 struct SessionRecord {
   enum class Kind : std::uint8_t { kStart, kUpdate, kEnd };
   Kind kind = Kind::kUpdate;

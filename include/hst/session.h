@@ -1,4 +1,4 @@
-// The application's side of one terminal's connection. See docs/integration.md.
+// The application's side of one terminal's connection. See docs/guides/integration.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// The signed token that entitles a terminal to one account. See docs/venue-protocol.md.
+// The signed token that entitles a terminal to one account. See docs/reference/venue-protocol.md.
 #pragma once
 
 #include <chrono>

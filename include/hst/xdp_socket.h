@@ -1,4 +1,4 @@
-// AF_XDP sockets, which bypass the kernel's IP and UDP layers and its firewall. See docs/xdp.md.
+// AF_XDP sockets, which bypass the kernel's IP and UDP layers and its firewall. See docs/operations/xdp.md.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
 // The two sides of a run's history: what terminals wrote, and what nodes logged. Their size depends on the
-// number of connections and ownerships, not of orders. docs/report.md explains why they suffice.
+// number of connections and ownerships, not of orders. docs/reference/report.md explains why they suffice.
 #pragma once
 
 #include <optional>

@@ -8,7 +8,7 @@
 
 namespace hst::history {
 
-// docs/report.md describes each kind.
+// docs/reference/report.md describes each kind.
 enum class ViolationKind : std::uint8_t {
   kGap,
   kOverlap,

@@ -58,7 +58,7 @@ Command make_report_command() {
       .name = "report",
       .summary = "Merge and check the results of a run's machines",
       .details =
-          "Exits with status 1 if the run did not pass. See docs/report.md.\n\n"
+          "Exits with status 1 if the run did not pass. See docs/reference/report.md.\n\n"
           "Example:\n  hst report results/host-0 results/host-1 --output-directory results",
       .options = {{"DIRECTORY", &options->directories, "Output directories of `hst run`, or a parent of them",
                    Presence::kRequired},

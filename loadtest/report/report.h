@@ -1,4 +1,5 @@
-// Merges the result files of a run, checks its history and evaluates its expectations. See docs/report.md.
+// Merges the result files of a run, checks its history and evaluates its expectations. See
+// docs/reference/report.md.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// What one terminal process measured. docs/report.md defines the counters and distributions.
+// What one terminal process measured. docs/reference/report.md defines the counters and distributions.
 #pragma once
 
 #include <filesystem>

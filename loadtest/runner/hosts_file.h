@@ -1,4 +1,4 @@
-// The hosts file: the machines that share one scenario. See docs/deployment.md.
+// The hosts file: the machines that share one scenario. See docs/operations/deployment.md.
 #pragma once
 
 #include <filesystem>

@@ -132,10 +132,10 @@ Command make_run_command() {
       .summary = "Run a scenario, check its history and report",
       .details =
           R"(Starts the nodes, proxies and terminals, and applies the scenario's events. The exit status is 1
-if the history has a violation or an expectation fails. See docs/scenarios.md.
+if the history has a violation or an expectation fails. See docs/reference/scenarios.md.
 
 With --hosts, run the command on every host, each with its own index. Each starts only its share.
-Then merge the output directories with "hst report". See docs/deployment.md.
+Then merge the output directories with "hst report". See docs/operations/deployment.md.
 
 Examples:
   hst run scenarios/demo.toml

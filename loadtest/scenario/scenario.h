@@ -1,4 +1,4 @@
-// The contents of a scenario file. docs/scenarios.md describes each key.
+// The contents of a scenario file. docs/reference/scenarios.md describes each key.
 #pragma once
 
 #include <filesystem>

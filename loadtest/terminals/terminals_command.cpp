@@ -118,7 +118,7 @@ Command make_terminals_command() {
       .summary = "Simulate a scenario's terminals against a running cluster",
       .details =
           "Prints \"ready\" when the setup logons have finished, and twice per second\n"
-          "\"progress LOGONS SENT ANSWERED HANDOFFS FAILED\". See docs/terminals.md.\n\n"
+          "\"progress LOGONS SENT ANSWERED HANDOFFS FAILED\". See docs/reference/terminals.md.\n\n"
           "Example:\n  hst terminals --cluster venue/cluster.toml --scenario scenarios/demo.toml",
       .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
                   {"--scenario", &options->scenario_path, "Scenario file", Presence::kRequired},

@@ -1,5 +1,5 @@
 /* One account with two connections, through moves, failovers and pauses, over logs that keep what they have
-   committed. docs/model.md explains the abstractions. */
+   committed. docs/internals/model.md explains the abstractions. */
 
 #ifndef GATEWAY_COUNT
 #define GATEWAY_COUNT 2

@@ -1,5 +1,5 @@
 /* One generation of a log: replication, elections, a fence, restarts, and one slot with an old disk, an empty disk
-   or a clone. docs/model.md explains the abstractions. */
+   or a clone. docs/internals/model.md explains the abstractions. */
 
 #include "state.pml"
 

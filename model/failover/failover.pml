@@ -1,5 +1,5 @@
 /* One connection's handoffs, fences and resumes, over logs that keep what they have committed.
-   docs/model.md explains the abstractions. */
+   docs/internals/model.md explains the abstractions. */
 
 #include "state.pml"
 #include "server.pml"

@@ -1,5 +1,5 @@
 /* A log as a chain of generations: member replacement, snapshots, sealing and expiry, for one ownership.
-   Each generation is an instance of the consensus model. docs/model.md explains the abstraction. */
+   Each generation is an instance of the consensus model. docs/internals/model.md explains the abstraction. */
 
 #ifndef GENERATION_COUNT
 #define GENERATION_COUNT 2

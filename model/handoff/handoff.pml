@@ -1,4 +1,4 @@
-/* One connection's handoffs, crashes and final offset. docs/model.md explains the abstractions. */
+/* One connection's handoffs, crashes and final offset. docs/internals/model.md explains the abstractions. */
 
 #include "state.pml"
 #include "server.pml"

@@ -1,5 +1,5 @@
 /* More lost disks than P6 covers, and forced recovery: an answer may be missing, but is never wrong.
-   docs/model.md explains the abstractions. */
+   docs/internals/model.md explains the abstractions. */
 
 #include "state.pml"
 

@@ -1,5 +1,5 @@
 /* The bootstrap of the registry of accounts, with restarts, an empty disk and rows that move during the rounds.
-   docs/model.md explains the abstractions. */
+   docs/internals/model.md explains the abstractions. */
 
 #define GATEWAY_COUNT 4
 #ifndef RESTART_COUNT

@@ -1,4 +1,4 @@
-"""asyncio client for the Handoff Stream Transport. See docs/python.md."""
+"""asyncio client for the Handoff Stream Transport. See docs/guides/python.md."""
 
 from ._errors import ConnectionFailedError, Interruption, LogonRejectedError
 from ._logon import log_on

@@ -1,4 +1,4 @@
-"""A terminal of the venue that `hst up` and `hst node` run. See docs/venue-protocol.md."""
+"""A terminal of the venue that `hst up` and `hst node` run. See docs/reference/venue-protocol.md."""
 
 import asyncio
 import dataclasses

@@ -21,7 +21,7 @@ constexpr const char* kAuthorityCertificateFile = "authority.pem";
 constexpr const char* kAuthorityKeyFile = "authority.key";
 constexpr const char* kTokenKeysFile = "token-keys";
 constexpr const char* kRenewalHint =
-    R"( ("hst init --rotate-certificates" renews certificates; for your own authority, see docs/access.md))";
+    R"( ("hst init --rotate-certificates" renews certificates; for your own authority, see docs/operations/access.md))";
 
 // A certificate and its key share one file, so that a rotation replaces both atomically.
 Path get_identity_path(const ClusterConfig& cluster, const PeerIdentity& identity) {

@@ -3,7 +3,7 @@
 #include "connection/endpoint_context.h"
 #include "crypto/erasing.h"
 #include "handoff/vote_exchange.h"
-#include "recovery/received_packets.h"
+#include "loss_recovery/received_packets.h"
 #include "stream/stream.h"
 
 namespace hst::core {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "recovery/redundancy_budget.h"
+#include "loss_recovery/redundancy_budget.h"
 
 namespace hst::core {
 

@@ -2,7 +2,7 @@
 
 #include "base/vector_queue.h"
 #include "hst/events.h"
-#include "recovery/loss_estimator.h"
+#include "loss_recovery/loss_estimator.h"
 #include "stream/offset_buffer.h"
 
 namespace hst::core {

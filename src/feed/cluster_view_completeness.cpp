@@ -1,4 +1,4 @@
-// Whether the reachable nodes know of every commit: docs/feed.md, "Completeness".
+// Whether the reachable nodes know of every commit: docs/guides/feed.md, "Completeness".
 #include <algorithm>
 
 #include "feed/cluster_view.h"
@@ -26,7 +26,8 @@ bool ClusterView::covers_log(Incarnation log) const {
   return has_all_holders;
 }
 
-// A log that began while the other nodes were down is known only to one quorum: docs/feed.md, "Completeness".
+// A log that began while the other nodes were down is known only to one quorum: docs/guides/feed.md,
+// "Completeness".
 std::vector<std::string> ClusterView::list_required_nodes() const {
   std::vector<std::string> names = list_unreachable_nodes();
   if (names.empty()) return names;

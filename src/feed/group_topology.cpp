@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/member_selection.h"
+#include "log_group/member_selection.h"
 
 namespace hst::feed {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "crypto/key_schedule.h"
-#include "replication/tombstones.h"
+#include "log_group/tombstones.h"
 #include "storage/items.h"
 #include "storage/log_scanner.h"
 

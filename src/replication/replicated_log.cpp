@@ -6,18 +6,18 @@
 #include <map>
 #include <set>
 
+#include "accounts/account_service.h"
 #include "hst/error.h"
 #include "hst/events.h"
-#include "replication/account_service.h"
-#include "replication/departure.h"
-#include "replication/drain_witness.h"
-#include "replication/history_scanner.h"
-#include "replication/log_locator.h"
-#include "replication/member_lag_monitor.h"
-#include "replication/repair_adapter.h"
+#include "log_group/departure.h"
+#include "log_group/drain_witness.h"
+#include "log_group/log_locator.h"
+#include "log_group/member_lag_monitor.h"
+#include "log_group/repair_adapter.h"
+#include "log_group/sync_monitor.h"
+#include "ownership/history_scanner.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
-#include "replication/sync_monitor.h"
 
 namespace hst {
 

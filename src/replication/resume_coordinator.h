@@ -1,10 +1,10 @@
-// Makes this node the one successor of a fenced ownership (docs/replication.md, "Resumes").
+// Makes this node the one successor of a fenced ownership (docs/internals/replication.md, "Resumes").
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "replication/log_owner.h"
+#include "log_group/log_owner.h"
 
 namespace hst::replication {
 

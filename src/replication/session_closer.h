@@ -1,10 +1,11 @@
-// Commits the end of each session that no owner can end (docs/session-events.md, "How an end is committed").
+// Commits the end of each session that no owner can end (docs/concepts/session-events.md, "How an end is
+// committed").
 #pragma once
 
 #include <map>
 
-#include "replication/history_scanner.h"
-#include "replication/log_owner.h"
+#include "log_group/log_owner.h"
+#include "ownership/history_scanner.h"
 
 namespace hst::replication {
 

@@ -1,4 +1,4 @@
-// The opt-in files for debugging. See docs/monitoring.md.
+// The opt-in files for debugging. See docs/operations/monitoring.md.
 #pragma once
 
 #include <filesystem>

@@ -11,7 +11,7 @@ namespace hst::server {
 class Drainer;
 class HandoffScheduler;
 
-// Brings each account and its sessions to one node (docs/account-protocol.md, "Placement").
+// Brings each account and its sessions to one node (docs/internals/account-protocol.md, "Placement").
 //
 // - An account follows its first session that freezes for a handoff.
 // - A session without its account waits and claims it. If the owner has sessions too, it follows the account.

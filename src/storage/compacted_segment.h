@@ -1,4 +1,4 @@
-// The content of a segment after compaction: docs/delivery-log.md, "Compaction".
+// The content of a segment after compaction: docs/internals/delivery-log.md, "Compaction".
 #pragma once
 
 #include "storage/items.h"

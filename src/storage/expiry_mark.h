@@ -1,4 +1,4 @@
-// What retention has removed: docs/delivery-log.md, "Expiry".
+// What retention has removed: docs/internals/delivery-log.md, "Expiry".
 #pragma once
 
 #include "storage/catalog.h"

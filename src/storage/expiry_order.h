@@ -1,4 +1,4 @@
-// The order in which retention_size removes entries: docs/delivery-log.md, "Expiry".
+// The order in which retention_size removes entries: docs/internals/delivery-log.md, "Expiry".
 #pragma once
 
 #include "storage/catalog.h"

@@ -1,4 +1,4 @@
-// The only code that compares failure domains (docs/replication.md, "Failure domains").
+// The only code that compares failure domains (docs/internals/replication.md, "Failure domains").
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The on-disk structures of docs/delivery-log.md, "Format".
+// The on-disk structures of docs/internals/delivery-log.md, "Format".
 #pragma once
 
 #include <algorithm>

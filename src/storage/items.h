@@ -1,4 +1,4 @@
-// The content of a replicated node's batches: docs/delivery-log.md, "Items".
+// The content of a replicated node's batches: docs/internals/delivery-log.md, "Items".
 #pragma once
 
 #include "storage/entry.h"

@@ -1,4 +1,4 @@
-// Reads what earlier incarnations left in a locked directory: docs/delivery-log.md, "Recovery".
+// Reads what earlier incarnations left in a locked directory: docs/internals/delivery-log.md, "Recovery".
 #pragma once
 
 #include <map>

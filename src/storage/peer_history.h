@@ -1,4 +1,5 @@
-// Which nodes have told a directory about the logs that its node has held: docs/delivery-log.md, "New disks".
+// Which nodes have told a directory about the logs that its node has held: docs/internals/delivery-log.md,
+// "New disks".
 #pragma once
 
 #include "storage/items.h"

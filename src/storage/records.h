@@ -1,4 +1,4 @@
-// The encoding of an Endpoint's records in an entry: docs/delivery-log.md, "Records of an entry".
+// The encoding of an Endpoint's records in an entry: docs/internals/delivery-log.md, "Records of an entry".
 #pragma once
 
 #include <optional>

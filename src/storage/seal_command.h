@@ -1,4 +1,4 @@
-// The one command of replication/entry.h that the readers of a log need too.
+// The one command of consensus/commands.h that the readers of a log need too.
 #pragma once
 
 #include "storage/entry.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/fec_decoder.h"
+#include "loss_recovery/fec_decoder.h"
 #include "stream/offset_buffer.h"
 #include "wire/peer_messages.h"
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "recovery/fec_encoder.h"
-#include "recovery/loss_recovery.h"
-#include "recovery/mtu_search.h"
-#include "recovery/redundancy_budget.h"
-#include "recovery/redundant_copies.h"
+#include "loss_recovery/fec_encoder.h"
+#include "loss_recovery/loss_recovery.h"
+#include "loss_recovery/mtu_search.h"
+#include "loss_recovery/redundancy_budget.h"
+#include "loss_recovery/redundant_copies.h"
 #include "stream/send_buffer.h"
 
 namespace hst::core {

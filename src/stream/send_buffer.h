@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/sent_ranges.h"
+#include "loss_recovery/sent_ranges.h"
 #include "stream/offset_buffer.h"
 #include "wire/peer_messages.h"
 

@@ -1,5 +1,5 @@
 // The input is a list of received segments and FEC symbols of one stream.
-#include "recovery/fec_decoder.h"
+#include "loss_recovery/fec_decoder.h"
 
 namespace hst::core {
 namespace {

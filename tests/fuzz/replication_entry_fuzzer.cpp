@@ -1,5 +1,5 @@
 // The input is used twice: as a snapshot entry, and as the records of an entry.
-#include "replication/ownership_table.h"
+#include "ownership/ownership_table.h"
 #include "storage/records.h"
 #include "tests/fuzz/round_trip.h"
 

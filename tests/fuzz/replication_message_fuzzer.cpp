@@ -1,8 +1,8 @@
 // The input is a message between members, a command entry, or the state that a member saves.
-#include "replication/encoding.h"
-#include "replication/replica.h"
-#include "replication/tombstones.h"
-#include "storage/repair_protocol.h"
+#include "consensus/encoding.h"
+#include "consensus/replica.h"
+#include "log_group/tombstones.h"
+#include "log_repair/repair_protocol.h"
 #include "tests/fuzz/round_trip.h"
 
 namespace hst::replication {

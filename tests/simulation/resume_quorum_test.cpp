@@ -107,7 +107,7 @@ TEST_F(ResumeQuorumTest, LookupFindsTheLogAfterAllKnownMembersHaveBeenReplaced) 
 
 using ResumeQuorumExpectedFailureTest = ResumeQuorumTest;
 
-// Shows an open defect, and fails once that is fixed: journal/resume-at-a-member-without-quorum.md.
+// Shows an open defect, and fails once that is fixed: journal/bugs/resume-at-a-member-without-quorum.md.
 TEST_F(ResumeQuorumExpectedFailureTest, MemberThatDetectsItsQuorumLossAfterTheHandshakeIsSkipped) {
   partition_member_group(60s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(resume_connection(30s)), "resume_connection");

@@ -1,0 +1,66 @@
+// This node's claims: it searches for each account, and activates it when a holder grants it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "accounts/account_owner.h"
+
+namespace hst::replication {
+
+// A claim may be abandoned at any time. If a log has made it a successor, its holders then fence and replace
+// it.
+class AccountClaimant {
+ public:
+  AccountClaimant(AccountContext& context, AccountOwner& owner) : context_(context), owner_(owner) {}
+
+  void start_search(const std::string& account, AccountClaim options);
+  void stop_search(const std::string& account);
+  // Sends one claim, with an epoch above `min_epoch`, to a node that holds a row of the account.
+  void send_single_claim(const std::string& account, const std::string& holder_name, Epoch min_epoch);
+  bool has_claim(const std::string& account, Epoch epoch) const;
+  // The accounts whose search has lasted for at least `min_age`.
+  std::vector<std::string> list_searches(Duration min_age) const;
+
+  void handle_reply(const std::string& sender_name, const ClaimReply& reply);
+  void handle_grant(Grant grant);
+  void handle_fence(Epoch epoch);
+  void handle_node_change() { candidate_names_.clear(); }
+  void run_update();
+
+ private:
+  struct Search {
+    AccountClaim options;
+    TimePoint start_time;
+    std::size_t width = 0;  // How many other nodes the round has asked.
+    TimePoint round_time;
+    std::size_t awaited_count = 0;  // Of the asked nodes, those that may still grant the claim in this round.
+    Epoch known_epoch;
+    std::vector<std::string> holder_names;  // Of `known_epoch`.
+  };
+  struct Attempt {
+    Epoch epoch;
+    TimePoint deadline = kNever;  // Of the search's round, or else of the attempt.
+    std::optional<Search> search;
+  };
+  using Attempts = std::map<std::string, Attempt>;
+
+  Attempts::iterator get_attempt(const std::string& account, Epoch min_epoch);
+  void renew_epoch(Attempts::iterator entry, Epoch min_epoch);
+  void remove_attempt(Attempts::iterator entry);
+  void set_deadline(Attempt& attempt, TimePoint deadline);
+  void send_claim(Attempts::iterator entry, const std::string& node_name);
+  void start_round(Attempts::iterator entry);
+  std::vector<std::string> list_targets(const Search& search);
+  const std::vector<std::string>& get_candidate_names(const std::string& owner_name);
+
+  AccountContext& context_;
+  AccountOwner& owner_;
+  Attempts attempts_;
+  std::map<Epoch, Attempts::iterator> attempts_by_epoch_;
+  std::set<std::pair<TimePoint, Epoch>> deadlines_;
+  Epoch last_epoch_ = AccountOwner::kFirstClaimEpoch;
+  std::map<std::string, std::vector<std::string>> candidate_names_;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,44 @@
+// What the parts of one AccountService share.
+#pragma once
+
+#include <deque>
+
+#include "accounts/account_messages.h"
+#include "hst/account_store.h"
+#include "log_group/log_owner.h"
+
+namespace hst::replication {
+
+// For a claim that no client's failover has caused. It tolerates the longest silence that a client can.
+inline constexpr Duration kDefaultClaimFailoverTimeout = 3 * PeerTable::kHeartbeatInterval;
+
+struct AccountContext {
+  TimePoint get_time() const { return log_context.schedule.get_time(); }
+  const std::string& get_node_name() const { return log_context.config.node_name; }
+
+  // A message to this node takes the same path as any other, in the next update.
+  void send_message(const std::string& node_name, const core::WireMessage auto& message) {
+    if (node_name == get_node_name()) {
+      local_messages.push_back(encode_tagged(message));
+      return log_context.schedule.request_update();
+    }
+    Peer& peer = log_context.peers.get_peer(node_name);
+    // Version 1 closes a link that carries an unknown message.
+    if (peer.get_store_version() == 1) return log_context.peers.monitor_peer(peer);
+    log_context.peers.send_message(peer, AccountMessage{encode_tagged(message)});
+  }
+
+  RowReference make_reference(Incarnation log, Epoch epoch, std::uint64_t position) const {
+    RowReference reference{epoch, log, position, 0, {}};
+    update_group(reference, registry.find_group(log));
+    return reference;
+  }
+
+  Context& log_context;
+  LogRegistry& registry;
+  LogOwner& log_owner;
+  std::deque<AccountEvent> events;
+  std::deque<Bytes> local_messages;
+};
+
+}  // namespace hst::replication

@@ -1,0 +1,117 @@
+// The contents of an AccountMessage (docs/internals/account-protocol.md, "Messages").
+#pragma once
+
+#include "ownership/account_state.h"
+
+namespace hst::replication {
+
+// The `failover_timeout` of a claim or query that fences no silent node, and waits for the seal of its log
+// instead. Release 2aa85e4 treats it like any other long timeout.
+inline constexpr Duration kInfiniteFailoverTimeout = core::clamp_to_wire_range(Duration::max());
+
+// Invites a claim with a higher epoch.
+struct ClaimInvitation {
+  static constexpr std::uint8_t kType = 1;
+  std::string account;
+  Epoch epoch;
+  HST_WIRE_FIELDS(account, epoch)
+};
+
+struct Claim {
+  static constexpr std::uint8_t kType = 2;
+  std::string account;
+  Successor successor;
+  Duration failover_timeout{};
+  bool has_sessions = false;
+  bool keeps_sessions = false;
+  HST_WIRE_FIELDS(account, successor, failover_timeout, has_sessions, keeps_sessions)
+};
+
+enum class ClaimResult : std::uint8_t {
+  kAbsent,      // The sender holds no row of the account.
+  kRedirected,  // The holders know more.
+  kPending,     // The sender is committing a fence or a successor.
+  kRefused,     // The sender owns the account, and keeps it.
+  kStaleEpoch,  // A claim needs a higher epoch than the reply has.
+};
+constexpr ClaimResult get_last_enumerator(ClaimResult) { return ClaimResult::kStaleEpoch; }
+
+struct ClaimReply {
+  static constexpr std::uint8_t kType = 3;
+  std::string account;
+  Epoch claim_epoch;
+  ClaimResult result = ClaimResult::kAbsent;
+  Epoch known_epoch;  // The highest of the account that the sender knows.
+  std::vector<std::string> holder_names;
+  HST_WIRE_FIELDS(account, claim_epoch, result, known_epoch, holder_names)
+};
+
+// The claim is the committed successor of the last of the state's predecessors.
+struct Grant {
+  static constexpr std::uint8_t kType = 4;
+  Epoch claim_epoch;
+  Incarnation claim_log;
+  AccountState state;
+  HST_WIRE_FIELDS(claim_epoch, claim_log, state)
+};
+
+// Asks a member of the successor's log whether it was activated, and to fence it if it has been abandoned.
+struct ActivationQuery {
+  static constexpr std::uint8_t kType = 5;
+  std::string account;
+  Successor successor;
+  Duration failover_timeout{};
+  HST_WIRE_FIELDS(account, successor, failover_timeout)
+};
+
+struct ActivationReply {
+  static constexpr std::uint8_t kType = 6;
+  std::string account;
+  Successor successor;  // With the newest group that the sender knows.
+  bool is_replaceable = false;
+  HST_WIRE_FIELDS(account, successor, is_replaceable)
+};
+
+struct RetireRequest {
+  static constexpr std::uint8_t kType = 7;
+  std::string account;
+  RowReference row;
+  HST_WIRE_FIELDS(account, row)
+};
+
+struct RetireReply {
+  static constexpr std::uint8_t kType = 8;
+  RetireRequest request;  // With the newest group that the sender knows.
+  bool is_retired = false;
+  HST_WIRE_FIELDS(request, is_retired)
+};
+
+struct BootstrapQuery {
+  static constexpr std::uint8_t kType = 9;
+  std::uint64_t round = 0;
+  HST_WIRE_FIELDS(round)
+};
+
+struct BootstrapReply {
+  static constexpr std::uint8_t kType = 10;
+  std::uint64_t round = 0;
+  bool has_seen_accounts = false;
+  bool is_first_node = false;  // In its own directory, so it may create the registry itself.
+  std::vector<Incarnation> unsealed_logs;
+  HST_WIRE_FIELDS(round, has_seen_accounts, is_first_node, unsealed_logs)
+};
+
+// From a refused claimant whose sessions cannot move to the owner.
+struct ReleaseRequest {
+  static constexpr std::uint8_t kType = 11;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::string account;
+  bool is_urgent = false;  // As in AccountStore::request_release().
+  HST_WIRE_FIELDS(account, is_urgent)
+};
+
+using AccountMessageBody =
+    std::variant<ClaimInvitation, Claim, ClaimReply, Grant, ActivationQuery, ActivationReply, RetireRequest,
+                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest>;
+
+}  // namespace hst::replication

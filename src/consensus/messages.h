@@ -1,0 +1,283 @@
+// The messages that ReplicatedLogs exchange (docs/internals/replication.md, "Messages").
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "consensus/commands.h"
+#include "hst/replicated_log.h"
+
+namespace hst {
+constexpr LogNodeState get_last_enumerator(LogNodeState) { return LogNodeState::kStopping; }
+}  // namespace hst
+
+namespace hst::replication {
+
+// --- Between nodes ---
+
+struct NodeHealth {
+  LogNodeState state = LogNodeState::kServing;
+  bool is_disk_failed = false;  // Also while a sync has exceeded member_timeout.
+  HST_WIRE_FIELDS(state, is_disk_failed)
+
+  bool operator==(const NodeHealth&) const = default;
+};
+
+// The first message in each direction of a link.
+struct Heartbeat {
+  static constexpr std::uint8_t kType = 1;
+  Incarnation incarnation;
+  NodeHealth health;
+  bool is_ping = false;  // The receiver answers with a Heartbeat.
+  HST_WIRE_FIELDS(incarnation, health, is_ping)
+};
+
+// A part of the encoding of a large message.
+struct Fragment {
+  static constexpr std::uint8_t kType = 2;
+  bool is_last = false;
+  ByteView data;
+  HST_WIRE_FIELDS(is_last, data)
+};
+
+// For storage::RangeRepairer.
+struct RepairMessage {
+  static constexpr std::uint8_t kType = 3;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
+// For the AccountService. It needs version 2.
+struct AccountMessage {
+  static constexpr std::uint8_t kType = 32;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
+// Asks a member of the successor's log to fence the successor of an ownership in `predecessor_log`.
+struct SuccessorQuery {
+  static constexpr std::uint8_t kType = 4;
+  Incarnation predecessor_log;
+  OwnershipKey predecessor;
+  Successor successor;
+  HST_WIRE_FIELDS(predecessor_log, predecessor, successor)
+};
+
+struct SuccessorReply {
+  static constexpr std::uint8_t kType = 5;
+  SuccessorQuery query;                // With the newest group that the sender knows.
+  std::optional<bool> is_replaceable;  // It was fenced before its activation. Empty while that is pending.
+  HST_WIRE_FIELDS(query, is_replaceable)
+};
+
+// A SuccessorQuery that leaves an activated successor running. It needs store version 2.
+struct SessionQuery {
+  static constexpr std::uint8_t kType = 40;
+  SuccessorQuery query;
+  HST_WIRE_FIELDS(query)
+};
+
+// Asks for the groups of all logs that the receiver holds.
+struct LocationQuery {
+  static constexpr std::uint8_t kType = 41;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  HST_WIRE_FIELDS()
+};
+
+// One for each log that the sender holds.
+struct LocationReply {
+  static constexpr std::uint8_t kType = 42;
+  Generation generation;
+  HST_WIRE_FIELDS(generation)
+};
+
+// --- Within a log group ---
+
+// The sender's generation.
+struct GroupHeader {
+  Incarnation log;
+  std::uint64_t generation = 0;
+  HST_WIRE_FIELDS(log, generation)
+};
+
+// How much of a log a node has in memory.
+struct Progress {
+  std::uint64_t generation = 0;  // Zero if it has nothing.
+  Term accepted_term = 0;
+  std::uint64_t end_index = 0;
+  std::uint64_t commit_index = 0;
+  HST_WIRE_FIELDS(generation, accepted_term, end_index, commit_index)
+
+  // Of a quorum's copies of one generation, the one with the highest rank has every committed entry.
+  std::pair<Term, std::uint64_t> get_rank() const { return {accepted_term, end_index}; }
+};
+
+// Whether a member's copy has all that its node has acknowledged, as far as the node can tell.
+enum class CopyIntegrity : std::uint8_t {
+  kIntact,
+  kPossiblyLost,  // Its disk is damaged, or is not the original's, and no leader has renewed the copy since.
+  kPossiblyEvicted,  // The node has evicted tombstones of that owner, so the log may have ended long ago.
+};
+constexpr CopyIntegrity get_last_enumerator(CopyIntegrity) { return CopyIntegrity::kPossiblyEvicted; }
+
+// The sender's entries from `first_index` to its last one, which it has from the leader of `term`.
+struct LogSuffix {
+  Term term = 0;
+  std::uint64_t first_index = 0;
+  std::vector<storage::EntryView> entries;
+  HST_WIRE_FIELDS(term, first_index, entries)
+};
+
+struct Append {
+  static constexpr std::uint8_t kType = 6;
+  // In place of a stream ID: the sender is not the leader, and only repeats what the leader has sent.
+  static constexpr std::uint64_t kRelayed = 0;
+  GroupHeader header;
+  std::uint64_t stream_id = kRelayed;    // Changes when the leader has to start again with this receiver.
+  std::optional<Generation> generation;  // Set if `suffix` starts with the snapshot.
+  LogSuffix suffix;
+  std::uint64_t commit_index = 0;
+  CopyIntegrity integrity = CopyIntegrity::kIntact;
+  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index, integrity)
+};
+
+// The sender has synced the leader's entries before `end_index`.
+struct Acknowledgement {
+  static constexpr std::uint8_t kType = 7;
+  GroupHeader header;
+  Term term = 0;
+  std::uint64_t end_index = 0;
+  HST_WIRE_FIELDS(header, term, end_index)
+};
+
+// The sender lacks entries that precede an Append, whose other values this message repeats.
+struct GapReport {
+  static constexpr std::uint8_t kType = 8;
+  GroupHeader header;
+  Term term = 0;
+  std::uint64_t stream_id = 0;
+  Progress progress;
+  HST_WIRE_FIELDS(header, term, stream_id, progress)
+};
+
+// Answers an Append or a VoteRequest whose term is obsolete.
+struct Rejection {
+  static constexpr std::uint8_t kType = 9;
+  GroupHeader header;
+  Term promised_term = 0;
+  HST_WIRE_FIELDS(header, promised_term)
+};
+
+// Asks whether the sender has missed entries or a generation. It also serves as the pre-vote.
+struct Poll {
+  static constexpr std::uint8_t kType = 10;
+  GroupHeader header;
+  Progress progress;
+  // Set for a pre-vote, which is granted if the leader has been silent for this long. Zero preempts it.
+  std::optional<Duration> min_silence;
+  Term highest_term = 0;  // That some member has promised. The leader of an earlier one may have given up.
+  HST_WIRE_FIELDS(header, progress, min_silence, highest_term)
+};
+
+// It has the header of the message that it answers.
+struct PollReply {
+  static constexpr std::uint8_t kType = 11;
+  GroupHeader header;
+  Progress progress;
+  Term promised_term = 0;
+  bool is_granted = false;
+  HST_WIRE_FIELDS(header, progress, promised_term, is_granted)
+};
+
+struct VoteRequest {
+  static constexpr std::uint8_t kType = 12;
+  GroupHeader header;
+  Term term = 0;
+  Progress progress;
+  HST_WIRE_FIELDS(header, term, progress)
+};
+
+// The sender has synced its promise to accept no term before `term`.
+struct Vote {
+  static constexpr std::uint8_t kType = 13;
+  GroupHeader header;
+  Term term = 0;
+  Progress progress;
+  CopyIntegrity integrity = CopyIntegrity::kIntact;
+  std::optional<LogSuffix> suffix;  // Set if the sender's copy ranks above the candidate's.
+  HST_WIRE_FIELDS(header, term, progress, integrity, suffix)
+};
+
+// Asks the leader to append a FenceCommand or a ResumeCommand.
+struct Proposal {
+  static constexpr std::uint8_t kType = 14;
+  GroupHeader header;
+  ByteView command;
+  HST_WIRE_FIELDS(header, command)
+};
+
+// A quorum of `generation` has synced its snapshot, so no other node is needed for that log.
+struct Redirect {
+  static constexpr std::uint8_t kType = 15;
+  Generation generation;
+  // Set if the log is sealed and its answers have expired or are lost. After the expiry of a log that lacks
+  // no entry, the history includes `generation` itself.
+  std::optional<std::uint64_t> sealed_end_index;
+  HST_WIRE_FIELDS(generation, sealed_end_index)
+};
+
+// Asks a member whether it has a sealed log.
+struct SealQuery {
+  static constexpr std::uint8_t kType = 16;
+  Incarnation log;
+  Duration age{};  // The time since the commit of the seal.
+  HST_WIRE_FIELDS(log, age)
+};
+
+struct SealReply {
+  static constexpr std::uint8_t kType = 17;
+  Incarnation log;
+  std::optional<Progress> progress;  // Empty if the sender's copy is restored, or if it will never hold one.
+  HST_WIRE_FIELDS(log, progress)
+};
+
+// From a node whose drain copies its logs, to peers from store version 3 on.
+struct DrainReport {
+  static constexpr std::uint8_t kType = 43;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  bool is_finished = false;
+  HST_WIRE_FIELDS(is_finished)
+};
+
+// Each `process` has made the batches of its directory before `position` durable.
+struct DiskReport {
+  struct Position {
+    Incarnation process;
+    std::uint64_t position = 0;
+    HST_WIRE_FIELDS(process, position)
+  };
+  static constexpr std::uint8_t kType = 50;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::vector<Position> positions;
+  HST_WIRE_FIELDS(positions)
+};
+
+// It follows the first Heartbeat of a reconnection. The counts differ during a rolling change.
+struct ReplicaCountReport {
+  static constexpr std::uint8_t kType = 51;
+  static constexpr std::uint32_t kMinStoreVersion = 3;
+  std::uint64_t replica_count = 0;
+  HST_WIRE_FIELDS(replica_count)
+};
+
+using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
+                             Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
+                             Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery,
+                             LocationQuery, LocationReply, DrainReport, DiskReport, ReplicaCountReport>;
+
+// Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
+std::optional<Message> decode_message(ByteView input);
+// Null for a message that has none.
+const GroupHeader* find_group_header(const Message& message);
+
+}  // namespace hst::replication

@@ -1,0 +1,51 @@
+// Composes a log group in which no failure domain can commit alone (docs/internals/replication.md, "Failure
+// domains").
+#pragma once
+
+#include <vector>
+
+#include "consensus/generation.h"
+#include "storage/failure_domains.h"
+
+namespace hst::replication {
+
+// In order of preference. Serving nodes regain their ranks, which keeps the load balanced. Among the others a
+// change gains nothing, so members precede.
+enum class Suitability : std::uint8_t {
+  kServing,
+  kDrainingMember,
+  kDraining,
+  kStoppingMember,
+  kUnusableMember,
+  kUnusable,
+};
+
+struct MemberOption {
+  Member member;
+  Suitability suitability = Suitability::kServing;
+};
+
+// The first of `options`, and the best others in their order: replica_count members as far as the options
+// suffice, and one more if that takes a domain's majority away. Otherwise such a domain loses votes.
+std::vector<Member> plan_group(const storage::FailureDomains& domains,
+                               const std::vector<MemberOption>& options);
+
+// The first of `options` without a vote, and a group of the serving others. Empty if they have fewer
+// voters than a group with that owner, unless that group needs its draining nodes.
+std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
+                                                            std::vector<MemberOption> options);
+
+// Whether the voters of one failure domain are a majority, although the cluster has other domains.
+bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members);
+
+// Whether the node is drained without keeping its logs, or is not among `nodes`. It may never return.
+bool is_removable(std::span<const LogNode> nodes, const std::string& name);
+
+// Whether `members` have a valid majority without the removable nodes, and `next_members` have none. Such a
+// change would undo a drain: after the removal of those nodes, the log could never change its members again.
+bool adds_dependence_on_removable_nodes(std::span<const LogNode> nodes,
+                                        const storage::FailureDomains& domains,
+                                        const std::vector<Member>& members,
+                                        const std::vector<Member>& next_members);
+
+}  // namespace hst::replication

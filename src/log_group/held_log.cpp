@@ -1,0 +1,462 @@
+#include "log_group/held_log.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "hst/events.h"
+#include "log_group/orphan_members.h"
+
+namespace hst::replication {
+
+HeldLog::HeldLog(Context& context, Replica replica, OwnershipTable table)
+    : context_(context),
+      id_(replica.get_generation().log),
+      consensus_(std::make_unique<Consensus>(context, std::move(replica))),
+      writer_(context.storage, context.sync_queue),
+      table_(std::move(table)),
+      applied_index_(get_replica().get_begin_index() + 1),
+      owner_monitor_(context, get_generation()) {
+  context.has_seen_accounts |= !table_.get_account_rows().empty();
+}
+
+void HeldLog::mark_recovered() {
+  writer_.adopt_recovered(get_mutable_replica());
+  recovered_commit_index_ = get_replica().get_commit_index();
+}
+
+void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
+
+void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
+  consensus_->force_quorum(running_nodes);
+  context_.schedule.request_update();
+}
+
+bool HeldLog::has_blocked_rows() const {
+  const Group& group = get_group();
+  const bool needs_quorum =
+      !table_.get_account_rows().empty() || context_.schedule.get_time() < overdue_end_time_;
+  if (!table_.is_sealed() || !needs_quorum || may_lack_entries() || !group.get_local_slot() ||
+      group.has_usable_quorum()) {
+    return false;
+  }
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Peer& peer = group.get_member(slot);
+    if (get_generation().members[slot].is_voter &&
+        (context_.peers.is_silent(peer) || peer.get_health().is_disk_failed)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool HeldLog::is_seal_due() const {
+  return !table_.is_sealed() && (owner_monitor_.is_seal_due() || consensus_->may_lack_entries() ||
+                                 (get_group().is_quorum_forced() && id_ != context_.incarnation));
+}
+
+std::optional<std::uint64_t> HeldLog::find_lost_seal_end_index() const {
+  if (table_.is_sealed() || !consensus_->may_lack_entries()) return std::nullopt;
+  // Repair restores a log's end_index on an empty disk, but not its tombstone. It can also report the seal
+  // that this copy holds and has not applied yet.
+  for (const storage::LogDescription& description : context_.storage.get_catalog().list_logs()) {
+    if (description.log == id_ && description.end_index > get_replica().get_end_index())
+      return description.end_index;
+  }
+  return std::nullopt;
+}
+
+bool HeldLog::is_movable() const {
+  // New members would have intact copies, and thus hide a loss.
+  if (consensus_->may_lack_entries() || !get_group().has_usable_quorum()) return false;
+  if (table_.is_sealed())
+    return table_.has_rows() && !has_expired_elsewhere_ && can_move_sealed_log(context_, get_group());
+  return context_.peers.is_silent(get_group().get_member(kOwnerSlot));
+}
+
+Command HeldLog::make_close_command() const {
+  return table_.is_sealed() ? Command(MoveCommand{*next_members_}) : CloseCommand{*next_members_};
+}
+
+bool HeldLog::is_renewal_due() const {
+  if (!table_.is_sealed() || get_replica().get_state().integrity == CopyIntegrity::kIntact ||
+      consensus_->may_lack_entries()) {
+    return false;
+  }
+  const Group& group = get_group();
+  bool is_local_voter = false;
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    if (!get_generation().members[slot].is_in_quorums()) continue;
+    const Peer& peer = group.get_member(slot);
+    if (context_.peers.is_silent(peer) || peer.get_health().is_disk_failed) return false;
+    is_local_voter |= slot == group.get_local_slot();
+  }
+  return is_local_voter;
+}
+
+DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
+                                     QueryKind query, Duration failover_timeout) {
+  const DeliveryAnswer answer = table_.get_answer(key, positions);
+  if (answer.state != DeliveryState::kPending) return answer;
+  owner_monitor_.handle_query(failover_timeout);
+  if (query == QueryKind::kFence ||
+      (query == QueryKind::kFenceIfSilent &&
+       owner_monitor_.is_lost(owner_monitor_.get_required_silence(failover_timeout)))) {
+    add_proposal({key, FenceCommand{key}, /*requires_silent_owner=*/query == QueryKind::kFenceIfSilent});
+  }
+  return answer;
+}
+
+void HeldLog::propose_command(const Command& command) {
+  const auto* fence = std::get_if<FenceCommand>(&command);
+  if (fence && !table_.is_fenced(fence->ownership)) add_proposal({fence->ownership, command});
+  const auto* resume = std::get_if<ResumeCommand>(&command);
+  if (resume && table_.can_apply_resume(*resume)) add_proposal({resume->ownership, command});
+  const auto* retire = std::get_if<RetireCommand>(&command);
+  if (retire && table_.has_account_state(retire->ownership.epoch)) add_proposal({retire->ownership, command});
+}
+
+void HeldLog::handle_proposal(const Command& command) {
+  const std::vector<Member>* next_members = find_next_members(command);
+  if (!next_members) return propose_command(command);
+  if (is_movable() && consensus_->find_leader()) next_members_ = *next_members;
+}
+
+void HeldLog::add_proposal(ProposalQueue::Item item) {
+  proposals_.add_proposal(std::move(item), context_.schedule.get_time());
+  context_.schedule.request_update();
+}
+
+void HeldLog::request_current_table() {
+  table_request_end_time_ = context_.schedule.get_time() + PeerTable::kHeartbeatInterval;
+  context_.schedule.request_update();
+}
+
+void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Message& message) {
+  const bool is_current = header.generation == get_generation().number;
+  const std::optional<std::size_t> slot = get_group().find_slot(sender);
+  const auto* poll = std::get_if<Poll>(&message);
+  const auto* proposal = std::get_if<Proposal>(&message);
+  if (const auto* append = std::get_if<Append>(&message); append && is_current) {
+    consensus_->handle_append(sender, *append);
+    // The next message may belong to the generation that these entries start.
+    apply_committed_entries();
+  } else if (!slot) {
+    if ((poll || proposal) && get_replica().is_established())
+      context_.peers.send_message(sender, Redirect{get_generation(), {}});
+  } else if (!is_current) {
+    // The last two come from a leader or a candidate that has missed the end of its generation.
+    if (poll || proposal || append || std::holds_alternative<VoteRequest>(message))
+      consensus_->catch_up_member(*slot, {});
+  } else if (proposal) {
+    if (const std::optional<Command> command = decode_command(proposal->command)) handle_proposal(*command);
+  } else {
+    exchange_owner_report(sender, message);
+    std::visit(
+        [&](const auto& body) {
+          if constexpr (requires { consensus_->handle_message(*slot, body); })
+            consensus_->handle_message(*slot, body);
+        },
+        message);
+  }
+}
+
+// A member sends its inquiries to the others only while it does not reach the owner. A refusal in a term of
+// the owner tells it that the sender does.
+void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
+  if (table_.is_sealed() || is_own() || &sender == &get_group().get_member(kOwnerSlot)) return;
+  const auto* reply = std::get_if<PollReply>(&message);
+  if (reply && !reply->is_granted && reply->promised_term >= kFirstTerm &&
+      get_term_slot(reply->promised_term) == kOwnerSlot) {
+    owner_monitor_.handle_owner_report(sender);
+  }
+  const auto* poll = std::get_if<Poll>(&message);
+  const Term term = get_replica().get_promised_term();
+  if (poll && !poll->min_silence && get_term_slot(term) == kOwnerSlot && owner_monitor_.is_reachable()) {
+    context_.peers.send_message(
+        sender, PollReply{poll->header, get_replica().get_progress(), term, /*is_granted=*/false});
+  }
+}
+
+// Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
+void HeldLog::handle_remote_expiry() {
+  has_expired_elsewhere_ = true;
+  if (recovered_commit_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
+}
+
+SealReply HeldLog::answer_seal_query(const SealQuery& query) {
+  if (seal_monitor_) seal_monitor_->handle_query(query);
+  const bool is_seal_synced =
+      writer_.poll_synced_state().end_index >= table_.get_sealed_end_index().value_or(UINT64_MAX);
+  if (is_seal_synced && !is_renewal_due()) return {id_, std::nullopt};
+  return {id_, get_replica().get_progress()};
+}
+
+void HeldLog::handle_seal_reply(const Peer& sender, const SealReply& reply) {
+  const std::optional<std::size_t> slot = get_group().find_slot(sender);
+  if (slot && seal_monitor_) seal_monitor_->handle_reply(*slot, reply);
+}
+
+void HeldLog::request_generation(const Generation& generation) {
+  if (generation.number <= std::max(requested_generation_, get_generation().number)) return;
+  requested_generation_ = generation.number;
+  for (const Member& member : generation.members) {
+    context_.peers.send_message(context_.peers.get_peer(member.name), make_inquiry());
+  }
+}
+
+void HeldLog::handle_reconnection(const Peer& peer) {
+  const std::optional<std::size_t> slot = get_group().find_slot(peer);
+  if (!slot) return;
+  consensus_->handle_reconnection(*slot);
+  proposals_.mark_all_unsent();
+  inquiry_timer_ = {};
+  if (seal_monitor_) seal_monitor_->handle_reconnection(*slot);
+}
+
+void HeldLog::run_update(bool is_tick) {
+  const bool may_have_connections = table_.has_open_rows() || applied_index_ < get_replica().get_end_index();
+  if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick, may_have_connections);
+  if (is_tick) run_tick();
+  if (!get_group().get_local_slot() && departure_timer_.poll_due(context_.schedule)) {
+    context_.peers.probe_peer(get_group().get_member(kOwnerSlot));
+    send_inquiry();
+  }
+  const std::pair term(get_generation().number, get_replica().get_promised_term());
+  if (std::exchange(proposal_term_, term) != term) {
+    proposals_.mark_all_unsent();
+  }
+  if (needs_leader()) seek_leader();
+  consensus_->update_role(writer_.poll_synced_state());
+  if (find_lost_seal_end_index()) return;  // An append or an acknowledgement could commit a second seal.
+  if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
+  writer_.write_changes(get_mutable_replica());
+  if (seal_monitor_) seal_monitor_->run_update(*consensus_);
+  consensus_->send_messages(writer_.poll_synced_state());
+  apply_committed_entries();
+}
+
+void HeldLog::run_tick() {
+  get_mutable_replica().free_retired_entries();
+  const TimePoint now = context_.schedule.get_time();
+  const Group& group = get_group();
+  const Leader* leader = consensus_->find_leader();
+  proposals_.remove_expired(now);
+  request_disk_reports();
+  update_next_members();
+  bool is_disturbed = !table_.is_sealed() && owner_monitor_.is_lost(owner_monitor_.get_min_silence());
+  // The links between all members are open in advance, so that an election needs no handshake.
+  for (std::size_t slot = 0; slot < (group.get_local_slot() ? group.get_member_count() : 1); ++slot) {
+    const bool is_relied_on = table_.has_rows() && get_generation().members[slot].is_voter;
+    if (!table_.is_sealed() || is_relied_on || is_renewal_due() ||
+        (leader && leader->get_synced_index(slot) < get_replica().get_end_index())) {
+      context_.peers.monitor_peer(group.get_member(slot));
+    }
+    is_disturbed |=
+        (!table_.is_sealed() || is_relied_on) && !context_.peers.is_usable(group.get_member(slot));
+  }
+  if ((!table_.is_sealed() || table_.has_rows()) && inquiry_timer_.poll_due(now, is_disturbed))
+    send_inquiry();
+}
+
+// Only new entries cause a report. Saving one advances the receiver's position too.
+void HeldLog::request_disk_reports() {
+  const Group& group = get_group();
+  const std::uint64_t synced_index = writer_.poll_synced_state().end_index;
+  if (!group.get_local_slot() || std::exchange(reported_index_, synced_index) == synced_index) return;
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    if (slot != group.get_local_slot()) context_.disk_witness.request_report(group.get_member(slot));
+  }
+}
+
+void HeldLog::update_next_members() {
+  next_members_.reset();
+  if (is_movable() && get_group().get_local_slot())
+    next_members_ = select_orphan_members(context_, get_group());
+  // A leader that is leaving may know of no node that could join, and one with a lower replica_count selects
+  // too few. Any other decides alone, because views differ.
+  const Follower* follower = consensus_->find_follower();
+  Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr;
+  if (leader && (is_leaving(context_, *leader) || context_.peers.has_lower_replica_count(*leader))) {
+    context_.peers.send_message(*leader,
+                                Proposal{get_replica().get_header(), encode_command(make_close_command())});
+  }
+}
+
+void HeldLog::send_inquiry() {
+  if (is_own() || owner_monitor_.is_lost(owner_monitor_.get_min_silence())) {
+    get_group().send_to_other_members(make_inquiry());
+  } else {
+    context_.peers.send_message(get_group().get_member(kOwnerSlot), make_inquiry());
+  }
+}
+
+bool HeldLog::needs_leader() const {
+  if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
+  if (table_.is_sealed()) return is_close_due() || !get_replica().is_established() || is_renewal_due();
+  // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
+  return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
+         (is_orphaned() && get_replica().get_commit_index() < get_replica().get_end_index());
+}
+
+void HeldLog::seek_leader() {
+  Follower* follower = consensus_->find_follower();
+  if (!follower || !get_group().get_local_slot()) return;
+  if (is_own() && !table_.is_sealed()) return consensus_->campaign(0s);
+  const Duration min_silence = owner_monitor_.get_min_silence();
+  // A working leader refuses the pre-vote, and sends the Append that renews the copy.
+  if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
+
+  context_.schedule.request_update_at(context_.schedule.get_time() +
+                                      std::max(PeerTable::kProbeInterval, min_silence / 4));
+  for (const ProposalQueue::Item& item : proposals_.take_unsent()) {
+    if (item.requires_silent_owner && follower->get_leader() == id_) {
+      proposals_.remove_proposal(item.ownership);
+    } else {
+      context_.peers.send_message(*follower->find_leader_peer(),
+                                  Proposal{get_replica().get_header(), encode_command(item.command)});
+    }
+  }
+}
+
+void HeldLog::append_proposals(Leader& leader) {
+  // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
+  if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
+  if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
+  for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
+  if (is_close_due()) leader.append_command(make_close_command());
+}
+
+void HeldLog::save_committed_entries(const CommitHistory& history) {
+  get_mutable_replica().advance_commit_index(history);
+  writer_.write_changes(get_mutable_replica());
+}
+
+void HeldLog::release_storage(const CommitHistory& history) {
+  save_committed_entries(history);
+  writer_.release_generation();
+}
+
+void HeldLog::install_generation(Replica replica, OwnershipTable table) {
+  save_committed_entries(replica.get_generation().history);
+  table_ = std::move(table);
+  context_.has_seen_accounts |= !table_.get_account_rows().empty();
+  start_generation(std::move(replica));
+  // The entries that this node has skipped may include fences and resumes.
+  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
+  if (!is_own()) return;
+  for (const OwnershipKey& key : table_.list_fenced_keys()) notify_endpoint(key);
+}
+
+void HeldLog::start_generation(Replica replica) {
+  const std::vector<std::string> forced_members = get_group().list_forced_members();
+  const bool has_new_members = replica.get_generation().members != get_generation().members;
+  replica.retire_entries(get_mutable_replica());
+  consensus_ = std::make_unique<Consensus>(context_, std::move(replica));
+  applied_index_ = get_replica().get_begin_index() + 1;
+  writer_.forget_synced_state();
+  departure_timer_ = {};
+  next_members_.reset();
+  if (seal_monitor_) {
+    seal_monitor_->handle_new_generation();
+    // Successive leaders with different views, such as a node's clone, would move it without a pause.
+    next_move_time_ = context_.schedule.get_time() + Schedule::kTickInterval;
+  } else if (!forced_members.empty() && !is_own()) {
+    force_quorum(forced_members);  // The seal is still due.
+  }
+  context_.schedule.request_tick();
+  if (!is_own() || !has_new_members) return;
+  ++context_.member_change_count;
+  context_.report_event(
+      id_, fmt::format("generation {} of this node's log has the members {}", get_generation().number,
+                       fmt::join(get_generation().list_member_names(), ", ")));
+}
+
+void HeldLog::apply_committed_entries() {
+  if (applied_index_ >= get_replica().get_commit_index()) return;
+  // The storage learns of the commit before a CloseCommand replaces the replica.
+  writer_.write_changes(get_mutable_replica());
+  while (applied_index_ < get_replica().get_commit_index()) {
+    const std::uint64_t index = applied_index_++;
+    const Entry& entry = get_replica().get_entry(index);
+    if (entry.kind == kRecordsEntryKind) {
+      table_.apply_records(index, entry.position, *entry.data);
+      context_.has_seen_accounts |= !table_.get_account_rows().empty();
+    } else if (const std::optional<Command> command = decode_command(*entry.data)) {
+      apply_command(index, *command);
+    }
+  }
+}
+
+void HeldLog::apply_command(std::uint64_t index, const Command& command) {
+  std::visit(Overloaded{
+                 [&](const FenceCommand& fence) {
+                   table_.apply_fence(index, fence);
+                   if (Leader* leader = consensus_->find_leader())
+                     leader->handle_committed_fence(fence.ownership);
+                   notify_endpoint(fence.ownership);
+                 },
+                 [&](const ResumeCommand& resume) {
+                   table_.apply_resume(index, resume);
+                   notify_endpoint(resume.ownership);
+                 },
+                 [&](const RetireCommand& retire) {
+                   table_.apply_retire(index, retire);
+                   notify_endpoint(retire.ownership);
+                 },
+                 [&](const SealCommand& seal) { apply_seal(index, seal); },
+                 [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
+                 [&](const CloseCommand& close) { apply_close(index, close.next_members); },
+                 [&](const MoveCommand& move) { apply_close(index, move.next_members); },
+             },
+             command);
+}
+
+void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
+  table_.apply_seal(index, command);
+  seal_entry_ = get_replica().get_entry(index);
+  next_members_.reset();
+  context_.storage.mark_sealed(id_, index + 1);
+  if (!command.may_lack_entries)
+    context_.storage.save_end_position(id_, get_replica().get_entry(index).position);
+  context_.schedule.request_tick();
+  for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
+  if (seal_monitor_) return;
+  // The wall clock may have changed since an earlier process stored the seal, so the other holders supply its
+  // age.
+  seal_monitor_.emplace(context_);
+  if (index < recovered_commit_index_) return;
+  context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
+                                         command.may_lack_entries ? ", and may lack committed records" : ""));
+}
+
+void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_members) {
+  ReplicaState state = context_.make_initial_state(
+      get_replica().make_ended_generation().make_successor(next_members, index + 1));
+  std::vector<Entry> entries{{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
+                              share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time}};
+  // Every copy has both entries, so each leader commits the seal before it can append anything.
+  if (table_.is_sealed()) entries.emplace_back(seal_entry_).term = kFirstTerm;
+  state.accepted_end_index = state.generation.begin_index + entries.size();
+  const std::vector<std::string> forced_members = get_group().list_forced_members();
+  const bool is_from_earlier_term = get_replica().get_entry(index).term != get_replica().get_promised_term();
+  start_generation(Replica(std::move(state), std::move(entries)));
+  if (!is_own()) return;
+  consensus_->lead_first_term();
+  // Members that were selected before a forced recovery can include lost nodes.
+  if (!forced_members.empty() && is_from_earlier_term && !get_group().has_usable_quorum())
+    force_quorum(forced_members);
+}
+
+void HeldLog::notify_endpoint(const OwnershipKey& key) {
+  proposals_.remove_proposal(key);
+  OwnershipNotice notice{{key.connection, key.epoch, id_}, std::nullopt};
+  if (key.connection == kAccountConnection) {
+    context_.account_notices.push_back(notice.ownership);
+    return context_.schedule.request_update();
+  }
+  if (is_own() && table_.is_fenced(key))
+    notice.local_fence = table_.get_answer(key, {.first = UINT64_MAX, .last = 0});
+  context_.notices.push_back(notice);
+}
+
+}  // namespace hst::replication

@@ -1,0 +1,145 @@
+// One log of which this node has a copy, its own included. It applies the committed entries, moves from one
+// generation to the next, and gets fences, resumes and the seal committed.
+#pragma once
+
+#include <memory>
+
+#include "consensus/consensus.h"
+#include "log_group/inquiry_timer.h"
+#include "log_group/owner_monitor.h"
+#include "log_group/seal_monitor.h"
+#include "ownership/ownership_table.h"
+#include "ownership/proposal_queue.h"
+
+namespace hst::replication {
+
+class HeldLog {
+ public:
+  // `table` is the decoded snapshot of `replica`.
+  HeldLog(Context& context, Replica replica, OwnershipTable table);
+
+  Incarnation get_id() const { return id_; }
+  const OwnershipTable& get_table() const { return table_; }
+  Consensus& get_consensus() { return *consensus_; }
+  const Consensus& get_consensus() const { return *consensus_; }
+  const Group& get_group() const { return consensus_->get_group(); }
+  const Replica& get_replica() const { return get_group().get_replica(); }
+  const Generation& get_generation() const { return get_group().get_generation(); }
+  // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
+  bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
+  // Whether it is sealed, and its accounts cannot leave or its overdue sessions cannot end, because a quorum
+  // needs a silent or failed member.
+  bool has_blocked_rows() const;
+  // Whether another member has retired this sealed generation, so that it may never have a quorum again.
+  bool has_expired_elsewhere() const { return has_expired_elsewhere_; }
+  bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
+  bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
+  // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
+  // ended.
+  bool has_expired() const {
+    return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty() &&
+           !table_.has_interrupted_sessions() && context_.schedule.get_time() >= min_expiry_time_;
+  }
+  // Set if the log was sealed before, and an election has found no copy of that seal: an old disk has revived
+  // the generation among members that have lost their tombstones. The log must be retired without a further
+  // commit.
+  std::optional<std::uint64_t> find_lost_seal_end_index() const;
+  bool is_seal_under_replicated() const {
+    return table_.is_sealed() && !has_expired_elsewhere_ &&
+           (next_members_ || !get_replica().is_established() ||
+            seal_monitor_->is_under_replicated(get_group()));
+  }
+  // Whether clients may still need it, and its members can replace one of themselves without the owner.
+  bool is_movable() const;
+
+  // For a session that needs an end. `is_overdue` means that it has waited for answer_retention.
+  void postpone_expiry(TimePoint time, bool is_overdue) {
+    min_expiry_time_ = time;
+    if (is_overdue) overdue_end_time_ = time;
+  }
+  std::vector<OwnershipKey> take_interrupted_sessions() { return table_.take_interrupted_sessions(); }
+  // The storage has the replica from an earlier process.
+  void mark_recovered();
+  // Replaces the replica by one of a later generation.
+  void install_generation(Replica replica, OwnershipTable table);
+  void rewrite_entries();
+  // Call it before the log is destroyed, unless the process ends.
+  void release_storage(const CommitHistory& history);
+  void force_quorum(const std::vector<std::string>& running_nodes);
+
+  // As in ReplicatedStore.
+  DeliveryAnswer answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
+                              QueryKind query, Duration failover_timeout);
+  // `command` concerns one row. An OwnershipNotice follows if it commits; otherwise call it again.
+  void propose_command(const Command& command);
+  // Whether a fault beyond P6 may have removed committed entries, so that no row can get a successor.
+  bool may_lack_entries() const { return table_.may_lack_entries() || consensus_->may_lack_entries(); }
+  bool has_proposal(const OwnershipKey& key) const { return proposals_.has_proposal(key); }
+  // Makes this node learn of every entry that is committed by now.
+  void request_current_table();
+  // Queues an OwnershipNotice, and ends the proposal for `key`.
+  void notify_endpoint(const OwnershipKey& key);
+
+  // `message` has a header with this generation or an earlier one.
+  void handle_message(Peer& sender, const GroupHeader& header, const Message& message);
+  // Another holder's copy of this sealed generation has expired.
+  void handle_remote_expiry();
+  SealReply answer_seal_query(const SealQuery& query);
+  void handle_seal_reply(const Peer& sender, const SealReply& reply);
+  // This node is a member of `generation`, which it does not have yet.
+  void request_generation(const Generation& generation);
+  void handle_reconnection(const Peer& peer);
+  void run_update(bool is_tick);
+
+ private:
+  Replica& get_mutable_replica() { return consensus_->get_group().get_replica(); }
+  bool is_own() const { return id_ == context_.incarnation; }
+  bool is_close_due() const { return next_members_ && context_.schedule.get_time() >= next_move_time_; }
+  bool is_seal_due() const;
+  // Whether the log is sealed, and an election can decide whether this voter's copy is intact again.
+  bool is_renewal_due() const;
+  Poll make_inquiry() const { return {get_replica().get_header(), get_replica().get_progress(), {}}; }
+
+  void add_proposal(ProposalQueue::Item item);
+  void handle_proposal(const Command& command);
+  void exchange_owner_report(Peer& sender, const Message& message);
+  void run_tick();
+  void request_disk_reports();
+  void update_next_members();
+  Command make_close_command() const;
+  void send_inquiry();
+  bool needs_leader() const;
+  void seek_leader();
+  void append_proposals(Leader& leader);
+  void save_committed_entries(const CommitHistory& history);
+  void start_generation(Replica replica);
+  void apply_committed_entries();
+  void apply_command(std::uint64_t index, const Command& command);
+  void apply_seal(std::uint64_t index, const SealCommand& command);
+  void apply_close(std::uint64_t index, const std::vector<Member>& next_members);
+
+  Context& context_;
+  Incarnation id_;
+  std::unique_ptr<Consensus> consensus_;
+  ReplicaWriter writer_;
+  OwnershipTable table_;
+  std::uint64_t applied_index_;
+  std::uint64_t recovered_commit_index_ = 0;
+  std::uint64_t reported_index_ = 0;  // The synced end index at the last DiskReport.
+  OwnerMonitor owner_monitor_;
+  std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
+  TimePoint next_move_time_ = TimePoint::min();
+  ProposalQueue proposals_;
+  std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
+  TimePoint table_request_end_time_ = TimePoint::min();
+  TimePoint min_expiry_time_ = TimePoint::min();
+  TimePoint overdue_end_time_ = TimePoint::min();
+  bool has_expired_elsewhere_ = false;
+  InquiryTimer inquiry_timer_;
+  BackoffTimer departure_timer_;
+  std::uint64_t requested_generation_ = 0;   // Since the last tick.
+  std::optional<SealMonitor> seal_monitor_;  // Set once the log is sealed.
+  Entry seal_entry_;                         // Each later generation repeats it.
+};
+
+}  // namespace hst::replication

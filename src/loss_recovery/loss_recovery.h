@@ -1,0 +1,83 @@
+#pragma once
+
+#include "loss_recovery/congestion_controller.h"
+#include "loss_recovery/loss_estimator.h"
+#include "loss_recovery/mtu_search.h"
+#include "loss_recovery/overflow_detector.h"
+#include "loss_recovery/sent_ranges.h"
+#include "wire/peer_messages.h"
+
+namespace hst::core {
+
+// Follows one epoch's packets in flight until each is SACKed or lost, and measures the path from them.
+class LossRecovery {
+ public:
+  struct Segment {
+    PacketNumber number;
+    OffsetRange range;
+    SizeClass size_class;
+    bool is_message;  // It has new or lost bytes, and is not only redundancy or a loss probe.
+  };
+
+  explicit LossRecovery(const PathEstimate& estimate)
+      : rtt_(estimate.rtt), congestion_(estimate.congestion_window), loss_estimator_(estimate) {}
+
+  void handle_sent(TimePoint now, const Segment& segment, TrafficKind kind);
+  // Returns whether a packet was SACKed for the first time. `frame` may be null. Up to `host_delay` of the
+  // RTT is a wait for CPU time at the two ends, and not a queue in the network.
+  bool handle_sack(TimePoint now, const Acknowledgement& acknowledgement, const SackFrame* frame,
+                   Duration host_delay, SentRanges& ranges);
+  void detect_losses(TimePoint now, SentRanges& ranges);
+  // While FEC symbols cover the packets, a loss is declared later, so that the ACK can show its repair.
+  void set_fec_active(bool is_active) { is_fec_active_ = is_active; }
+  // An overloaded peer may drop packets at its socket, so only the packets that it sends measure the path.
+  void set_peer_overloaded(bool is_overloaded) { is_peer_overloaded_ = is_overloaded; }
+  bool poll_black_hole() { return black_hole_detector_.poll_detection(); }
+
+  // When detect_losses will next find a loss.
+  TimePoint get_loss_deadline() const;
+  TimePoint get_send_time() const { return congestion_.get_send_time(bytes_in_flight_); }
+  std::size_t get_bytes_in_flight() const { return bytes_in_flight_; }
+  const RttEstimator& get_rtt() const { return rtt_; }
+  LossEstimator& get_loss_estimator() { return loss_estimator_; }
+  const LossEstimator& get_loss_estimator() const { return loss_estimator_; }
+  // Those in flight. See Segment::is_message.
+  std::size_t get_message_packet_count() const { return message_packet_count_; }
+  bool is_redundancy_suspended() const { return overflow_detector_.is_redundancy_suspended(); }
+  // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
+  PathEstimate estimate_path(Duration rtt) const;
+
+ private:
+  struct SentPacket {
+    PacketNumber number;
+    TimePoint time;
+    StreamOffset offset;
+    std::uint32_t size;
+    SizeClass size_class;
+    bool is_message;
+    bool is_in_flight = true;
+    bool has_met_queue = false;  // According to the RTT samples before and after a SACK first omitted it.
+
+    OffsetRange get_range() const { return {offset, offset + size}; }
+  };
+
+  // Marks the packets between sacked_end_ and `latest`.
+  void mark_queued_packets(const SentPacket& latest);
+  void remove_from_flight(TimePoint now, SentPacket& packet, bool is_lost);
+
+  // Ascending by number. The packet at first_index_, if any, is the oldest in flight.
+  absl::InlinedVector<SentPacket, 1> packets_;
+  std::uint32_t first_index_ = 0;
+  std::uint32_t bytes_in_flight_ = 0;
+  PacketNumber sacked_end_;
+  RttEstimator rtt_;
+  CongestionController congestion_;
+  BlackHoleDetector black_hole_detector_;
+  LossEstimator loss_estimator_;
+  [[no_unique_address]] OverflowDetector overflow_detector_;  // The next members use its padding.
+  bool is_fec_active_ = false;
+  bool is_peer_overloaded_ = false;
+  std::uint32_t message_packet_count_ = 0;
+};
+
+}  // namespace hst::core

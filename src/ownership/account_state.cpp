@@ -1,0 +1,52 @@
+#include "ownership/account_state.h"
+
+#include "wire/message_buffer.h"
+
+namespace hst::replication {
+namespace {
+
+// The first byte of a change.
+constexpr std::uint8_t kOwnerChangeType = 0;
+constexpr std::uint8_t kRetirementType = 1;
+
+}  // namespace
+
+void encode_account_checkpoint(const std::string& account, const std::vector<RowReference>& predecessors,
+                               ByteView checkpoint, Bytes& output) {
+  output.clear();
+  core::append_values(output, account, predecessors, checkpoint);
+}
+
+void encode_account_change(ByteView change, Bytes& output) {
+  output.assign(1, kOwnerChangeType);
+  output.insert(output.end(), change.begin(), change.end());
+}
+
+void encode_retirement(Bytes& output) { output.assign(1, kRetirementType); }
+
+std::string_view decode_account_name(const ResumableState& state) {
+  std::string_view account;
+  core::Reader(state.to_image().checkpoint).read(account);
+  return account;
+}
+
+AccountState decode_account_state(const ResumableState& state) {
+  const ResumableState::Image image = state.to_image();
+  AccountState result{.version = image.state_version};
+  core::Reader reader(image.checkpoint);
+  reader.read(result.account);
+  reader.read(result.predecessors);
+  reader.read(result.checkpoint);
+  for (reader = core::Reader(image.changes); !reader.get_remainder().empty();) {
+    ByteView change;
+    reader.read(change);
+    if (!change.empty() && change.front() == kOwnerChangeType) {
+      result.changes.emplace_back(change.begin() + 1, change.end());
+    } else if (!result.predecessors.empty()) {
+      result.predecessors.erase(result.predecessors.begin());
+    }
+  }
+  return result;
+}
+
+}  // namespace hst::replication

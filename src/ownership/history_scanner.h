@@ -1,0 +1,54 @@
+// Answers for an ownership whose row has expired, from the log's entries on this node's disk.
+#pragma once
+
+#include <map>
+
+#include "consensus/context.h"
+#include "ownership/ownership_table.h"
+
+namespace hst::replication {
+
+// A scan runs from the query's first position to the ownership's end, its fence or the seal. One read serves
+// all scans that have reached its entries.
+class HistoryScanner {
+ public:
+  explicit HistoryScanner(Context& context) : context_(context) {}
+
+  // Requires that the ownership is fenced. kPending until the scan has finished; the caller repeats the call.
+  // kNothing means that the ownership has no record after positions.first. The first call's `positions`
+  // apply.
+  DeliveryAnswer find_answer(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions);
+  // Call it after each input, because a finished read requests no update.
+  void advance_scans();
+
+ private:
+  struct Scan {
+    DeliveryStore::ObservedPositions positions;
+    std::uint64_t next_index = 0;
+    std::optional<StreamOffset> end_offset;  // Of its last record before `next_index`.
+    DeliveryAnswer answer{DeliveryState::kPending, {}};
+    TimePoint query_time;
+    TimePoint progress_time;
+    TimePoint read_time = TimePoint::min();  // The earliest time of its next read.
+  };
+  struct Read {
+    Incarnation log;
+    storage::IndexRange skipped_range;  // This node lacks these entries. The read starts at its end.
+    storage::EntryRead entries;
+  };
+  using Scans = std::map<OwnershipKey, Scan>;
+  using ServedScans = std::map<OwnershipKey, Scan*>;
+
+  void start_read();
+  void apply_read(const Read& read, const std::vector<storage::Entry>& entries);
+  // Removes from `scans` those that `entry` finishes.
+  static void apply_entry(const storage::Entry& entry, ServedScans& scans);
+
+  Context& context_;
+  std::map<Incarnation, Scans> scans_;  // By log.
+  std::size_t scan_count_ = 0;
+  std::optional<Read> read_;
+  TimePoint next_read_time_ = TimePoint::min();
+};
+
+}  // namespace hst::replication

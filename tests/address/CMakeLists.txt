@@ -1,1 +1,0 @@
-hst_add_test(address_test hst_base)

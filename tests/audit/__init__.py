@@ -1,1 +1,0 @@
-"""A black-box recorder and checker of HST's promises. See docs/audit.md."""

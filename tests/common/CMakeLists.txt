@@ -1,1 +1,0 @@
-hst_add_test(common_test hst_test_support)

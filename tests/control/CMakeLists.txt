@@ -1,1 +1,0 @@
-hst_add_test(control_test hst_ctl hst_test_support)

@@ -1,0 +1,21 @@
+# A user's project that links libhst.a: from REPOSITORY_URL if that is set, and otherwise from an installation.
+cmake_minimum_required(VERSION 3.25)
+project(consumer LANGUAGES C CXX)
+
+if(REPOSITORY_URL)
+  foreach(program_dependency CLI11 GTest nlohmann_json spdlog tomlplusplus)
+    set(CMAKE_DISABLE_FIND_PACKAGE_${program_dependency} ON)
+  endforeach()
+  include(FetchContent)
+  FetchContent_Declare(hst GIT_REPOSITORY ${REPOSITORY_URL} GIT_TAG main)
+  FetchContent_MakeAvailable(hst)
+else()
+  find_package(hst 0.1 REQUIRED COMPONENTS static)
+endif()
+
+add_executable(client ../../../../examples/client.cpp)
+add_executable(handoff_server ../../../../examples/handoff_server.cpp)
+add_executable(poll_client ../../../../examples/poll_client.c)
+foreach(target client handoff_server poll_client)
+  target_link_libraries(${target} PRIVATE hst::static)
+endforeach()

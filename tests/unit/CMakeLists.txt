@@ -1,0 +1,1 @@
+hst_add_subdirectories()

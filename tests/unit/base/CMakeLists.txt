@@ -1,0 +1,1 @@
+hst_add_test(base_test hst_base)

@@ -1,0 +1,1 @@
+hst_add_test(ctl_test hst_ctl hst_test_support)

@@ -1,0 +1,191 @@
+// A session ends exactly once, however long its log group has to wait for the answer that decides it.
+#include <gtest/gtest-spi.h>
+
+#include <map>
+
+#include "connection/ownership_recorder.h"
+#include "group_fixture.h"
+#include "ownership/ownership_table.h"
+
+namespace hst::replication_test {
+namespace {
+
+constexpr ConnectionId kSessionConnection{1000};
+constexpr Epoch kTargetEpoch{2};
+
+// Node 0 has a session whose handoff `target` has accepted. Their groups have no node in common.
+struct HandoffFixture : GroupFixture {
+  explicit HandoffFixture(bool target_records_sessions = true)
+      : GroupFixture({.node_count = 6, .answer_retention = 10s, .resume_timeout = 2s}) {
+    cluster.commit_callback = [](Process& process) {
+      if (process.log->take_own_record_size() > 0) process.log->submit_batch();
+    };
+    while (std::ranges::any_of(cluster.list_members(target), [&](auto index) { return is_member(index); }))
+      ++target;
+    target_members = cluster.list_members(target);
+    const Process& process = cluster.get_process(target);
+    const core::AcceptMessage accept{
+        .target_ticket = {.incarnation = process.incarnation, .store_position = process.committed_position},
+        .target_group = *process.log->find_group(process.incarnation)};
+    source.record_session(SessionRecord::Kind::kStart, "alice");
+    source.record_handoff_target(kTargetEpoch, accept, target_records_sessions);
+    commit_batch(0);
+  }
+
+  void commit_batch(std::size_t node_index) {
+    cluster.get_log(node_index).submit_batch();
+    cluster.run_for(100ms);
+  }
+  void record_at_target(const OwnershipRecord::Details& details) {
+    cluster.get_log(target).append_ownership_record({kSessionConnection, kTargetEpoch, details});
+    commit_batch(target);
+  }
+  // With kHandedOffUnconfirmed the source keeps running, and with kOwnerLost it restarts.
+  void end_source(CloseCause cause) {
+    if (cause == CloseCause::kOwnerLost) return cluster.restart_node(0);
+    source.record_end(cause);
+    commit_batch(0);
+  }
+  void set_groups_separated(bool is_separated) {
+    for (const std::size_t first : members) {
+      for (const std::size_t second : target_members) cluster.set_link_cut(first, second, is_separated);
+    }
+  }
+  // The reason code of each end.
+  std::vector<ReasonCode> list_session_ends() {
+    std::map<std::pair<Incarnation, std::uint64_t>, ReasonCode> ends;
+    for (std::size_t node_index = 0; node_index < cluster.get_node_count(); ++node_index) {
+      if (!cluster.get_process(node_index).log) continue;
+      LogSource& log_source = cluster.get_log(node_index).get_source();
+      for (const storage::LogDescription& log : log_source.list_logs()) {
+        for (std::uint64_t index = 0; index < log.get_committed_index(); ++index) {
+          std::optional<storage::EntryRead> read = log_source.start_read(log.log, index);
+          if (!read || !cluster.run_until([&] { return storage::is_read_finished(*read); })) continue;
+          if (const auto code = find_session_end(read->get().at(0))) ends[{log.log, index}] = *code;
+        }
+      }
+    }
+    std::vector<ReasonCode> codes;
+    for (const auto& [index, code] : ends) codes.push_back(code);
+    return codes;
+  }
+  static std::optional<ReasonCode> find_session_end(const storage::Entry& entry) {
+    ByteView data = entry.kind == storage::kRecordsEntryKind ? ByteView(entry.data) : ByteView();
+    while (const std::optional<storage::Record> record = storage::decode_record(data)) {
+      const auto* details = std::get_if<OwnershipRecord>(&*record);
+      const auto* session = details ? std::get_if<SessionRecord>(&details->details) : nullptr;
+      if (session && session->kind == SessionRecord::Kind::kEnd) return session->reason_code;
+    }
+    return std::nullopt;
+  }
+
+  std::size_t target = 1;
+  std::vector<std::size_t> target_members;
+  core::Recorder recorder{{.delivery_store = &cluster.get_log(0)}};
+  core::BufferBudget budget{{1 << 20}};
+  core::Stream stream{core::StreamRole::kServer, {1, 1, budget}};
+  core::OwnershipRecorder source{recorder, {kSessionConnection, Epoch{1}}, stream, {}, {}};
+};
+
+// The parameters are the cause at the source, and whether the target was activated.
+class SessionCloserTest : public testing::TestWithParam<std::tuple<CloseCause, bool>> {
+ protected:
+  const CloseCause cause = std::get<0>(GetParam());
+  const bool is_activated = std::get<1>(GetParam());
+};
+
+TEST_P(SessionCloserTest, SettlesASessionAfterTheTargetsRowsHaveExpired) {
+  HandoffFixture group;
+  if (is_activated) group.record_at_target(ActivationRecord{});
+  group.set_groups_separated(true);
+  group.end_source(cause);
+  group.cluster.restart_node(group.target);
+  group.cluster.run_for(40s);
+  group.set_groups_separated(false);
+  group.cluster.run_for(40s);
+  EXPECT_EQ(group.list_session_ends().size(), is_activated ? 0U : 1U);
+  EXPECT_EQ(group.holds_table(group.members[1]), cause != CloseCause::kOwnerLost);
+}
+
+// Release e07677a removes the row of an ownership that it hands off.
+TEST_P(SessionCloserTest, EndsASessionOnlyIfATargetWithoutSessionRecordsWasNeverActivated) {
+  HandoffFixture group(/*target_records_sessions=*/false);
+  if (is_activated) {
+    group.record_at_target(ActivationRecord{});
+    group.record_at_target(EndRecord{EndRecord::Retention::kNothing});
+  }
+  group.end_source(cause);
+  group.cluster.restart_node(group.target);
+  group.cluster.run_for(8s);
+  EXPECT_EQ(group.list_session_ends().size(), is_activated ? 0U : 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, SessionCloserTest,
+                         testing::Combine(testing::Values(CloseCause::kOwnerLost,
+                                                          CloseCause::kHandedOffUnconfirmed),
+                                          testing::Bool()));
+
+TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatClosedDuringAHandoff) {
+  HandoffFixture group;
+  group.source.record_client_close();
+  group.source.record_end(CloseCause::kOutcomeUnknown, ReasonCode::kShuttingDown);
+  group.commit_batch(0);
+  group.cluster.run_for(3s);
+  EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
+}
+
+TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterItsClose) {
+  HandoffFixture group;
+  group.source.record_handoff_abort();
+  group.commit_batch(0);
+  group.cluster.get_process(0).is_paused = true;
+  const OwnershipId ownership{kSessionConnection, Epoch{1}, group.ownership.incarnation};
+  const auto query_member = [&](std::size_t slot) {
+    return group.cluster.get_log(group.members[slot]).answer_query(ownership, {}, QueryKind::kFence, {});
+  };
+  for (const std::size_t slot : {1, 2}) query_member(slot);
+  group.cluster.run_for(1500ms);
+  ASSERT_NE(query_member(1).state, DeliveryState::kPending);
+  group.source.record_end(CloseCause::kClosedByPeer, ReasonCode::kShuttingDown);
+  group.cluster.get_process(0).is_paused = false;
+  group.commit_batch(0);
+  group.cluster.run_for(1500ms);
+  EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
+}
+
+TEST(ExpectedFailureTest, EndKeepsTheCodeOfAClientThatFencedItsTargetBeforeTheActivation) {
+  HandoffFixture group;
+  group.end_source(CloseCause::kHandedOffUnconfirmed);
+  const OwnershipId ownership{kSessionConnection, kTargetEpoch,
+                              group.cluster.get_process(group.target).incarnation};
+  group.cluster.get_log(group.target).answer_query(ownership, {}, QueryKind::kFence, {});
+  group.cluster.run_for(100ms);
+  group.record_at_target(ActivationRecord{});
+  group.record_at_target(SessionRecord{
+      SessionRecord::Kind::kEnd, "alice", {}, CloseCause::kClosedByPeer, ReasonCode::kShuttingDown});
+  group.cluster.run_for(5s);
+  const std::vector<ReasonCode> codes = group.list_session_ends();
+  ASSERT_EQ(codes.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(codes.front(), ReasonCode::kShuttingDown), "kShuttingDown");
+}
+
+TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEndsTheSession) {
+  HandoffFixture group;
+  TestCluster& cluster = group.cluster;
+  group.end_source(CloseCause::kOwnerLost);
+  cluster.run_for(1s);
+  cluster.kill_node(group.members[1]);
+  for (const std::size_t index : {group.members[0], group.members[2]}) cluster.restart_node(index);
+  cluster.run_for(30s);
+  EXPECT_EQ(std::ranges::count(cluster.get_log(0).get_status().orphaned_logs, group.ownership.incarnation,
+                               &OrphanedLogStatus::log),
+            1);
+  for (const std::size_t index : {group.members[0], group.members[2]})
+    cluster.get_log(index).force_recovery("0");
+  cluster.run_for(10s);
+  EXPECT_EQ(group.list_session_ends().size(), 1U);
+  EXPECT_FALSE(group.holds_table(0));
+}
+
+}  // namespace
+}  // namespace hst::replication_test

@@ -1,0 +1,203 @@
+// Sessions whose connection has ended before their last handlers can run.
+#include "tests/unit/server/account_fixture.h"
+
+namespace hst::server {
+namespace {
+
+class EndedSessionTest : public AccountTest {
+ protected:
+  void charge_ends(CloseCause cause) {
+    for (TestNode& node : nodes_) node.probe.charged_end_cause = cause;
+  }
+
+  void wait_for_timeouts() {
+    run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
+    run_for(1s);
+  }
+
+  // The terminal is cut off until its connection has timed out, and can then still resume.
+  TestTerminal& make_timed_out_session() {
+    TestTerminal& terminal = log_on(account_);
+    place_order(terminal, 1);
+    terminal.is_cut_off = true;
+    wait_for_timeouts();
+    return terminal;
+  }
+
+  Reason expect_failed_resume(TestTerminal& terminal) {
+    terminal.is_cut_off = false;
+    resume_terminal(terminal);
+    run_for(3s);
+    const Closed closed = terminal.closed.value_or(Closed{});
+    EXPECT_TRUE(terminal.closed);
+    return {closed.reason_code, closed.reason};
+  }
+
+  std::uint64_t disconnect_account() {
+    std::uint64_t connection_count = 0;
+    for (const TestNode& node : nodes_)
+      connection_count +=
+          std::get<Disconnected>(send_request(node, DisconnectRequest{account_})).connection_count;
+    return connection_count;
+  }
+};
+
+TEST_F(EndedSessionTest, CloseBehindAMovedAccountGetsItAndDoesNotUndoTheMove) {
+  charge_ends(CloseCause::kClosedByPeer);
+  TestTerminal& moving = log_on(account_);
+  TestTerminal& closing = log_on(account_);
+  TestTerminal& paused = log_on(account_);
+  place_order(moving, 1);
+  closing.is_cut_off = paused.is_cut_off = true;
+  run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 1s});
+  ASSERT_THAT(list_owners(), ElementsAre("gateway-1"));
+  closing.endpoint->abort(closing.handle, "logoff");
+  closing.is_cut_off = false;
+  run_for(3s);
+  EXPECT_THAT(list_owners(), ElementsAre("gateway-1"));
+  EXPECT_THAT(get_gateway(1).probe.ends, testing::IsEmpty());
+  place_order(moving, 1002);
+}
+
+TEST_F(EndedSessionTest, CloseOfAFrozenSessionEndsItAtATargetThatLacksTheAccount) {
+  charge_ends(CloseCause::kClosedLocally);
+  TestTerminal& other = log_on(account_);
+  const SessionId other_id = get_source_session().get_id();
+  place_order(other, 1);
+  TestTerminal& closing = log_on(account_);
+  run_for(100ms);
+  Server& source = *get_gateway(0).server;
+  const std::vector<Session*> sessions = source.find_sessions(account_);
+  Session& session = *sessions.at(sessions.at(0)->get_id() == other_id ? 1 : 0);
+  source.move_sessions({other_id}, {.targets = {"gateway-1"}});
+  source.move_sessions({session.get_id()}, {.targets = {"gateway-2"}});
+  closing.is_cut_off = true;
+  run_until([&] { return list_owners() == std::vector<std::string>{"gateway-1"}; });
+  closing.is_cut_off = false;
+  run_until([&] { return session.write("") == WriteStatus::kHeld; });
+  session.close("risk limit");
+  run_for(3s);
+  EXPECT_THAT(get_gateway(2).probe.ends,
+              ElementsAre(testing::Field(&SessionEnd::cause, CloseCause::kClosedLocally)));
+  place_order(other, 1002);
+}
+
+TEST_F(EndedSessionTest, TimeoutGetsAnAccountThatHasLeftWithAnotherSession) {
+  charge_ends(CloseCause::kTimedOut);
+  make_timed_out_session();
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 2);
+  const MoveProgress result = run_control_request(get_gateway(0), DrainRequest{});
+  EXPECT_EQ(result.moved_count, 1);
+  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
+  stop_node(get_gateway(0));
+  place_order(terminal, 1003);
+}
+
+TEST_F(EndedSessionTest, DefaultDrainSucceedsAfterTheResumeTimeout) {
+  charge_ends(CloseCause::kTimedOut);
+  make_timed_out_session();
+  EXPECT_TRUE(std::holds_alternative<MoveProgress>(
+      send_request(get_gateway(0), DrainRequest{.policy = {.timeout = 10s}})));
+  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
+  expect_next_total(1002);
+}
+
+TEST_F(EndedSessionTest, ShutdownDoesNotWaitForALaterResumeTimeout) {
+  make_timed_out_session();
+  get_gateway(0).server->start_shutdown();
+  run_for(5s);
+  EXPECT_EQ(get_gateway(0).server->get_shutdown_result(), 0);
+  EXPECT_EQ(get_gateway(0).probe.ends.at(0).cause, CloseCause::kFenced);
+}
+
+TEST_F(EndedSessionTest, ShutdownWaitsForAnEarlierResumeTimeout) {
+  charge_ends(CloseCause::kTimedOut);
+  make_timed_out_session();
+  run_for(45s);
+  get_gateway(0).server->start_shutdown();
+  run_until([&] { return get_gateway(0).server->get_shutdown_result().has_value(); });
+  stop_node(get_gateway(0));
+  expect_next_total(1002);
+}
+
+TEST_F(EndedSessionTest, ExceptionDoesNotCostOtherPlainSessionsTheirAccount) {
+  connect_options_ = {};
+  charge_ends(CloseCause::kTimedOut);
+  for (int index = 0; index < 4; ++index) log_on(account_);
+  // The connections time out together, as they do after a cut of the terminals' network.
+  for (TestTerminal& terminal : terminals_) terminal.write_text("order\n");
+  run_for(500ms);
+  int call_count = 0;
+  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
+    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount&) {
+      if (++call_count == 1) throw std::runtime_error("internal detail");
+    };
+  }
+  terminals_.clear();
+  wait_for_timeouts();
+  run_for(5s);
+  expect_next_total(3005);
+}
+
+TEST_F(EndedSessionTest, DisconnectEndsATimedOutSession) {
+  charge_ends(CloseCause::kTimedOut);
+  TestTerminal& terminal = make_timed_out_session();
+  EXPECT_EQ(disconnect_account(), 1);
+  EXPECT_EQ(disconnect_account(), 0);
+  EXPECT_EQ(expect_failed_resume(terminal).code, ReasonCode::kNotResumable);
+  expect_next_total(1002);
+}
+
+TEST_F(EndedSessionTest, DisconnectEndsASessionThatItsClientHasFenced) {
+  TestTerminal& terminal = make_timed_out_session();
+  terminal.is_cut_off = false;
+  run_until([&] { return terminal.resume_state != nullptr; });
+  EXPECT_EQ(disconnect_account(), 1);
+  EXPECT_EQ(expect_failed_resume(terminal).code, ReasonCode::kNotResumable);
+}
+
+TEST_F(EndedSessionTest, DisconnectEndsASessionOfARestartedOwner) {
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  terminal.is_cut_off = true;
+  start_node(get_gateway(0));
+  run_for(5s);
+  EXPECT_EQ(disconnect_account(), 1);
+  terminal.write_text("order\n");
+  EXPECT_EQ(expect_failed_resume(terminal).code, ReasonCode::kNotResumable);
+  expect_next_total(2);
+}
+
+TEST_F(EndedSessionTest, DisconnectSparesTheSessionOfAnotherAccount) {
+  TestTerminal& terminal = make_timed_out_session();
+  send_request(get_gateway(0), DisconnectRequest{"other"});
+  run_for(1s);
+  terminal.is_cut_off = false;
+  resume_terminal(terminal);
+  place_order(terminal, 2);
+}
+
+TEST_F(EndedSessionTest, RevocationRejectsTheResumeOfATimedOutSession) {
+  TestTerminal& terminal = make_timed_out_session();
+  directory_.revocations = {make_account_revocation(account_)};
+  publish_directory();
+  EXPECT_THAT(expect_failed_resume(terminal).text, HasSubstr("the account is revoked"));
+}
+
+TEST_F(EndedSessionTest, EndReportsTheUnsavedSize) {
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  run_move(get_gateway(0), {.targets = {"gateway-1"}});
+  place_order(terminal, 2);
+  terminal.is_reading = false;
+  terminal.write_text("order\n");
+  run_for(100ms);
+  terminal.endpoint->abort(terminal.handle, "logoff");
+  run_for(1s);
+  EXPECT_EQ(get_gateway(0).probe.ends.at(0).unsaved_size, std::nullopt);
+  EXPECT_EQ(get_gateway(1).probe.ends.at(0).unsaved_size, 2);
+}
+
+}  // namespace
+}  // namespace hst::server

@@ -1,0 +1,148 @@
+// When handoffs start, and what peer links cost.
+#include "server/handoff_scheduler.h"
+#include "tests/unit/server/server_fixture.h"
+
+namespace hst::server {
+namespace {
+
+class PacingTest : public ServerFixture {
+ protected:
+  static const EndpointStatistics& get_statistics(const TestNode& node) {
+    return node.server->get_endpoint().get_statistics();
+  }
+
+  // The mean over all nodes.
+  double count_idle_datagrams(Duration duration) {
+    double count = 0;
+    for (const TestNode& node : nodes_) count -= static_cast<double>(get_statistics(node).datagrams_sent);
+    run_for(duration);
+    for (const TestNode& node : nodes_) count += static_cast<double>(get_statistics(node).datagrams_sent);
+    return count / static_cast<double>(nodes_.size());
+  }
+
+  // Too many for a node to open its links in advance.
+  static constexpr std::size_t kGatewayCount = 40;
+};
+
+TEST_F(PacingTest, SuspendedClientsDoNotDelayLiveOnes) {
+  start_cluster(2);
+  for (int index = 0; index < 400; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  int index = 0;
+  for (TestTerminal& terminal : terminals_) terminal.is_cut_off = index++ % 16 != 0;
+  get_gateway(0).server->start_drain({.rate = 1e6});
+  run_for(150ms);
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 25);
+}
+
+TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
+  constexpr std::size_t kBatchSize = HandoffScheduler::kMaxStartsPerIteration;
+  start_cluster(2);
+  for (std::size_t index = 0; index < 3 * kBatchSize; ++index)
+    start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  Server& source = *get_gateway(0).server;
+  source.start_drain({.rate = 1e6});
+  now_ += 10ms;  // Every move is due.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    const std::size_t earlier_count = source.get_pending_move_count();
+    EXPECT_LE(source.get_next_deadline(), now_);
+    source.run_due_work();
+    EXPECT_EQ(source.get_pending_move_count(), earlier_count + kBatchSize);
+  }
+  run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
+}
+
+TEST_F(PacingTest, FirstMovesOfAnUnpacedDrainStartTogether) {
+  start_cluster(2);
+  for (int index = 0; index < 100; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  get_gateway(0).server->start_drain();
+  EXPECT_EQ(get_gateway(0).server->get_pending_move_count(), 64);
+}
+
+TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
+  server_endpoint_config_.prepare_timeout = 10ms;
+  start_cluster(2);
+  run_for(1s);
+  for (int index = 0; index < 600; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
+  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  for (const TestTerminal& terminal : terminals_)
+    ASSERT_EQ(terminal.endpoint->get_info(terminal.handle)->epoch, Epoch{2});
+}
+
+TEST_F(PacingTest, IdleLinksSendNothing) {
+  start_cluster(kGatewayCount);
+  log_on("alice");
+  run_for(5s);
+  const std::uint64_t datagram_count = get_statistics(get_admission()).datagrams_sent;
+  run_for(5min);
+  EXPECT_EQ(get_statistics(get_admission()).datagrams_sent, datagram_count);
+  EXPECT_EQ(get_statistics(get_admission()).peer_link_count, 1);
+  EXPECT_EQ(get_statistics(get_gateway(1)).datagrams_sent, 0);
+}
+
+TEST_F(PacingTest, IdleReplicationDoesNotGrowWithTheCluster) {
+  is_replicated_ = true;
+  std::vector<double> counts;
+  for (const std::size_t gateway_count : {std::size_t{7}, 2 * kGatewayCount}) {
+    nodes_.clear();
+    directory_ = {};
+    start_cluster(gateway_count);
+    // The first process of each disk keeps links to all its partners for a minute.
+    run_for(70s);
+    counts.push_back(count_idle_datagrams(20s));
+  }
+  EXPECT_GT(counts[0], 0);
+  EXPECT_LT(counts[1], 1.2 * counts[0]);
+}
+
+TEST_F(PacingTest, LogonReachesItsGatewayOverALinkFromBeforeARestart) {
+  start_cluster(2);
+  log_on(choose_account(0));
+  run_for(1s);
+  start_node(get_gateway(0));
+  run_for(1min);
+  log_on(choose_account(0));
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 1);
+}
+
+TEST_F(PacingTest, DrainToNewPeersLimitsItsHandshakesAndAvoidsDeadOnes) {
+  start_cluster(kGatewayCount);
+  for (int index = 0; index < 100; ++index) log_on(choose_account(0));
+  for (std::size_t index = 1; index < kGatewayCount; ++index) get_gateway(index).is_cut_off = true;
+  const std::uint64_t link_count = get_statistics(get_gateway(0)).peer_link_count;
+  get_gateway(0).server->start_drain();
+  run_for(300ms);
+  EXPECT_EQ(get_statistics(get_gateway(0)).peer_link_count, link_count + 2);
+
+  for (std::size_t index = 1; index < kGatewayCount; index += 2) get_gateway(index).is_cut_off = false;
+  run_for(4s);
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
+  EXPECT_TRUE(std::ranges::none_of(terminals_,
+                                   [](const TestTerminal& terminal) { return terminal.closed.has_value(); }));
+}
+
+TEST_F(PacingTest, GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll) {
+  start_cluster(kGatewayCount);
+  const auto count_open_links = [&] {
+    return std::ranges::count(nodes_, PeerLinkState::kOpen, [&](const TestNode& node) {
+      return get_gateway(0).server->get_endpoint().get_peer_link_state(node.member.to_handoff_target());
+    });
+  };
+  while (terminals_.size() + 1 < 3 * nodes_.size()) log_on(choose_account(0));
+  run_for(3s);
+  EXPECT_EQ(count_open_links(), 0);
+
+  get_gateway(1).is_cut_off = true;
+  log_on(choose_account(0));
+  run_for(3s);
+  EXPECT_EQ(count_open_links(), kGatewayCount - 2);
+
+  const std::uint64_t datagram_count = get_statistics(get_gateway(2)).datagrams_received;
+  run_for(11s);
+  EXPECT_EQ(get_statistics(get_gateway(2)).datagrams_received, datagram_count);
+}
+
+}  // namespace
+}  // namespace hst::server

@@ -1,0 +1,1 @@
+hst_add_test(support_test hst_test_support)
