@@ -14,6 +14,7 @@ hst_add_layer(support hst::hst absl::strings fmt::fmt nlohmann_json::nlohmann_js
 target_link_libraries(hst_support PRIVATE CLI11::CLI11 spdlog::spdlog tomlplusplus::tomlplusplus)
 target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
 hst_add_layer(server hst_support absl::btree absl::flat_hash_map absl::inlined_vector)
+hst_add_layer(metadata hst_support)
 hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)
