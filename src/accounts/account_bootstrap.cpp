@@ -21,8 +21,7 @@ void AccountBootstrap::start_rounds() {
 }
 
 bool AccountBootstrap::is_first_node() const {
-  return std::ranges::none_of(context_.log_context.config.nodes,
-                              [&](const LogNode& node) { return node.name < context_.get_node_name(); });
+  return context_.get_node_name() <= context_.log_context.nodes.get_first_name();
 }
 
 void AccountBootstrap::handle_query(const std::string& sender_name, const BootstrapQuery& query) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "consensus/disk_witness.h"
+#include "consensus/node_index.h"
 #include "consensus/peer_table.h"
 #include "consensus/replica.h"
 #include "consensus/sync_queue.h"
@@ -37,6 +38,7 @@ struct Context {
   }
 
   ReplicatedLogConfig config;
+  NodeIndex nodes;                  // Of config.nodes.
   storage::FailureDomains domains;  // Of config.nodes.
   LogFileSystem& file_system;
   storage::GroupStorage storage;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "log_group/group_planner.h"
-
 namespace hst::replication {
 namespace {
 
@@ -15,18 +13,15 @@ bool has_other_running_owner(const Context& context, const HeldLog& log) {
 bool is_replaceable(const Context& context, const HeldLog& log) {
   if (!log.get_group().get_local_slot()) return true;
   const Generation& generation = log.get_generation();
-  std::vector<std::string> names;
+  const std::size_t serving_member_count = std::ranges::count_if(
+      generation.members, [&](const Member& member) { return context.nodes.is_serving_peer(member.name); });
+  const bool has_owner_returned = context.nodes.is_serving_peer(generation.get_owner_name()) &&
+                                  !generation.members[kOwnerSlot].is_voter && log.get_table().is_sealed() &&
+                                  context.peers.is_usable(log.get_group().get_member(kOwnerSlot));
+  const bool has_spare_node =
+      context.nodes.get_serving_peer_count() > serving_member_count || has_owner_returned;
+  std::vector<std::string> names = context.nodes.get_domain_representatives();
   if (has_other_running_owner(context, log)) names.push_back(generation.get_owner_name());
-  bool has_spare_node = false;
-  for (const LogNode& node : context.config.nodes) {
-    if (node.is_draining || node.name == context.config.node_name) continue;
-    const std::optional<std::size_t> slot = generation.find_slot(node.name);
-    const bool has_owner_returned = slot == kOwnerSlot && !generation.members[kOwnerSlot].is_voter &&
-                                    log.get_table().is_sealed() &&
-                                    context.peers.is_usable(log.get_group().get_member(kOwnerSlot));
-    has_spare_node = has_spare_node || !slot || has_owner_returned;
-    names.push_back(node.name);
-  }
   return has_spare_node && (context.domains.count_domains(names) > 1 ||
                             context.domains.share_domain(names.front(), context.config.node_name));
 }
@@ -41,8 +36,8 @@ bool is_move_due(const Context& context, const HeldLog& log) {
 
 // Whether a node that was drained with its logs, and thus will return, has left the group.
 bool has_returning_node(const Context& context, const Group& group) {
-  return std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
-    return node.is_draining && node.keeps_logs && !group.get_generation().find_slot(node.name);
+  return std::ranges::any_of(context.nodes.get_returning_names(), [&](const std::string& name) {
+    return !group.get_generation().find_slot(name);
   });
 }
 
@@ -55,7 +50,7 @@ bool is_needed_in_absence(const Context& context, const Group& group) {
     if (slot != group.get_local_slot() && group.get_member_state(slot) != LogMemberState::kCurrent)
       return true;
   }
-  return is_removable(context.config.nodes, context.config.node_name) && has_returning_node(context, group);
+  return context.nodes.is_removable(context.config.node_name) && has_returning_node(context, group);
 }
 
 // Whether this node votes, and the members that stay have no quorum.
@@ -63,17 +58,20 @@ bool needs_removable_voters(const Context& context, const Group& group) {
   const std::optional<std::size_t> local_slot = group.get_local_slot();
   return local_slot && group.get_generation().members[*local_slot].is_voter &&
          !group.has_usable_quorum([&](const Peer& peer) {
-           return !is_removable(context.config.nodes, peer.get_name()) && !peer.is_stopping();
+           return !context.nodes.is_removable(peer.get_name()) && !peer.is_stopping();
          });
 }
 
 bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
-  return std::ranges::any_of(context.config.nodes, [&](const LogNode& node) {
-    const std::optional<std::size_t> slot = log.get_generation().find_slot(node.name);
-    return slot && (!node.is_draining || node.keeps_logs) &&
-           context.peers.is_usable(log.get_group().get_member(*slot)) &&
-           (log.get_id() != context.incarnation || !lag_monitor.is_lagging(log, *slot));
-  });
+  const Group& group = log.get_group();
+  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
+    const Peer& peer = group.get_member(slot);
+    if (!context.nodes.is_removable(peer.get_name()) && context.peers.is_usable(peer) &&
+        (log.get_id() != context.incarnation || !lag_monitor.is_lagging(log, slot))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.
@@ -141,7 +139,7 @@ bool is_disk_needed(const Context& context, const LogRegistry& registry,
 }
 
 bool is_removal_unsafe(const Context& context, const LogRegistry& registry) {
-  return is_removable(context.config.nodes, context.config.node_name) &&
+  return context.nodes.is_removable(context.config.node_name) &&
          std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
            const HeldLog& log = entry.second;
            const Group& group = log.get_group();

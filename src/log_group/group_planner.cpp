@@ -102,18 +102,12 @@ bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::
   return domains.find_surplus_voter(voter_names).has_value();
 }
 
-bool is_removable(std::span<const LogNode> nodes, const std::string& name) {
-  const auto node = std::ranges::find(nodes, name, &LogNode::name);
-  return node == nodes.end() || (node->is_draining && !node->keeps_logs);
-}
-
-bool adds_dependence_on_removable_nodes(std::span<const LogNode> nodes,
-                                        const storage::FailureDomains& domains,
+bool adds_dependence_on_removable_nodes(const NodeIndex& nodes, const storage::FailureDomains& domains,
                                         const std::vector<Member>& members,
                                         const std::vector<Member>& next_members) {
   const auto has_permanent_majority = [&](const std::vector<Member>& group) {
     const std::size_t permanent_count = std::ranges::count_if(
-        group, [&](const Member& member) { return member.is_voter && !is_removable(nodes, member.name); });
+        group, [&](const Member& member) { return member.is_voter && !nodes.is_removable(member.name); });
     return 2 * permanent_count > count_voters(group);
   };
   return !has_permanent_majority(next_members) && has_permanent_majority(members) &&

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "consensus/generation.h"
+#include "consensus/node_index.h"
 #include "storage/failure_domains.h"
 
 namespace hst::replication {
@@ -38,13 +39,9 @@ std::optional<std::vector<Member>> plan_group_without_owner(const storage::Failu
 // Whether the voters of one failure domain are a majority, although the cluster has other domains.
 bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members);
 
-// Whether the node is drained without keeping its logs, or is not among `nodes`. It may never return.
-bool is_removable(std::span<const LogNode> nodes, const std::string& name);
-
 // Whether `members` have a valid majority without the removable nodes, and `next_members` have none. Such a
 // change would undo a drain: after the removal of those nodes, the log could never change its members again.
-bool adds_dependence_on_removable_nodes(std::span<const LogNode> nodes,
-                                        const storage::FailureDomains& domains,
+bool adds_dependence_on_removable_nodes(const NodeIndex& nodes, const storage::FailureDomains& domains,
                                         const std::vector<Member>& members,
                                         const std::vector<Member>& next_members);
 

@@ -124,8 +124,7 @@ std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes,
 
 void MemberSelector::handle_node_change() {
   const ReplicatedLogConfig& config = context_.config;
-  const auto local_node = std::ranges::find(config.nodes, config.node_name, &LogNode::name);
-  if (local_node != config.nodes.end()) local_node_ = *local_node;
+  if (const LogNode* node = context_.nodes.find_node(config.node_name)) local_node_ = *node;
   candidates_ = rank_candidates(config.nodes, config.node_name);
   partner_names_ = list_possible_owners(config.nodes, config.node_name);
   for (const LogNode& node : candidates_) partner_names_.push_back(node.name);
@@ -154,12 +153,10 @@ std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>
         {{node.name, node.public_address, peer.get_incarnation()}, get_suitability(node, peer, is_member)});
   };
   for (const LogNode& node : candidates_) add_option(node);
-  const std::vector<LogNode>& nodes = context_.config.nodes;
   for (const Member& member : current_members) {
     if (member.name == local_node_.name || std::ranges::count(candidates_, member.name, &LogNode::name) > 0)
       continue;
-    const auto node = std::ranges::find(nodes, member.name, &LogNode::name);
-    if (node != nodes.end()) add_option(*node);
+    if (const LogNode* node = context_.nodes.find_node(member.name)) add_option(*node);
   }
   return options;
 }
@@ -188,7 +185,7 @@ void MemberSelector::exclude_stopped_voter(const std::vector<Member>& current_me
   if (voter_count == 1 || voter_count % 2 == 0) return;
   for (Member& member : std::span(members).subspan(1)) {
     const Peer& stopped_peer = context_.peers.get_peer(member.name);
-    if (!member.is_voter || !stopped_peer.is_stopping() || !is_removable(context_.config.nodes, member.name))
+    if (!member.is_voter || !stopped_peer.is_stopping() || !context_.nodes.is_removable(member.name))
       continue;
     const auto current_member = std::ranges::find(current_members, member.name, &Member::name);
     const bool is_excluded = current_member != current_members.end() && !current_member->is_voter;
@@ -219,21 +216,19 @@ std::optional<std::vector<Member>> MemberSelector::select_members(const std::vec
                              : plan_group_without_owner(context_.domains, options).value_or(members);
   };
   const auto undoes_drain = [&](const std::vector<Member>& members) {
-    return adds_dependence_on_removable_nodes(context_.config.nodes, context_.domains, current_members,
-                                              members);
+    return adds_dependence_on_removable_nodes(context_.nodes, context_.domains, current_members, members);
   };
   // The whole cluster may be stopping. After its start, each log needs all of its voters, so no removable
   // node becomes one.
   const bool has_stopped_member = std::ranges::any_of(current_members, [&](const Member& member) {
-    return context_.peers.get_peer(member.name).is_stopping() &&
-           !is_removable(context_.config.nodes, member.name);
+    return context_.peers.get_peer(member.name).is_stopping() && !context_.nodes.is_removable(member.name);
   });
   std::vector<Member> members = plan_members();
   if (has_stopped_member || undoes_drain(members)) {
     for (MemberOption& option : std::span(options).subspan(1)) {
       const auto member = std::ranges::find(current_members, option.member.name, &Member::name);
       const bool is_voter = member != current_members.end() && member->is_voter;
-      if (!is_voter && is_removable(context_.config.nodes, option.member.name))
+      if (!is_voter && context_.nodes.is_removable(option.member.name))
         option.suitability = Suitability::kUnusable;
     }
     members = plan_members();

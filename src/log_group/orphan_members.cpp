@@ -17,8 +17,8 @@ bool is_slot_reserved(const std::vector<Member>& members, std::size_t slot) {
 MemberOption make_orphan_option(Context& context, Member member, bool is_member) {
   using enum Suitability;
   const Peer& peer = context.peers.get_peer(member.name);
-  const auto node = std::ranges::find(context.config.nodes, member.name, &LogNode::name);
-  if (!context.peers.is_usable(peer) || node == context.config.nodes.end())
+  const LogNode* node = context.nodes.find_node(member.name);
+  if (!context.peers.is_usable(peer) || node == nullptr)
     return {std::move(member), is_member ? kUnusableMember : kUnusable};
   member.original = peer.get_incarnation();
   member.public_address = node->public_address;
@@ -70,9 +70,8 @@ auto compute_group_cost(Context& context, const std::vector<Member>& members) {
 }  // namespace
 
 bool is_leaving(const Context& context, const Peer& peer) {
-  const auto node = std::ranges::find(context.config.nodes, peer.get_name(), &LogNode::name);
-  return node == context.config.nodes.end() || node->is_draining ||
-         peer.get_health().state != LogNodeState::kServing;
+  const LogNode* node = context.nodes.find_node(peer.get_name());
+  return node == nullptr || node->is_draining || peer.get_health().state != LogNodeState::kServing;
 }
 
 bool can_move_sealed_log(const Context& context, const Group& group) {
@@ -109,7 +108,7 @@ std::optional<std::vector<Member>> select_orphan_members(Context& context, const
     if (context.peers.is_usable(peer) && !peer.is_stopping()) usable_members[slot] = peer.get_incarnation();
   }
   if (!is_quorum(next_members, usable_members) || can_domain_commit_alone(context.domains, next_members) ||
-      adds_dependence_on_removable_nodes(context.config.nodes, context.domains, members, next_members) ||
+      adds_dependence_on_removable_nodes(context.nodes, context.domains, members, next_members) ||
       compute_group_cost(context, next_members) >= compute_group_cost(context, members)) {
     return std::nullopt;
   }

@@ -1,13 +1,6 @@
 #include "log_group/repair_adapter.h"
 
-#include <algorithm>
-
 namespace hst::replication {
-
-const LogNode* RepairAdapter::find_node(const std::string& name) const {
-  const auto node = std::ranges::find(context_.config.nodes, name, &LogNode::name);
-  return node == context_.config.nodes.end() ? nullptr : &*node;
-}
 
 void RepairAdapter::send_repair_message(const std::string& node_name, ByteView message) {
   // The repairer waits for each answer or its timeout, so appends queue behind little of its traffic.
@@ -15,7 +8,7 @@ void RepairAdapter::send_repair_message(const std::string& node_name, ByteView m
 }
 
 storage::Membership RepairAdapter::get_membership(const std::string& node_name) const {
-  const LogNode* node = find_node(node_name);
+  const LogNode* node = context_.nodes.find_node(node_name);
   if (!node) return storage::Membership::kRemoved;
   // A process before store version 2 ignores keeps_logs, and its drain waits for copies.
   const Peer& peer = context_.peers.get_peer(node_name);

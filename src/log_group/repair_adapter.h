@@ -21,8 +21,6 @@ class RepairAdapter final : public storage::RepairHost {
   std::vector<std::string> list_partners() const override { return selector_.get_partner_names(); }
 
  private:
-  const LogNode* find_node(const std::string& name) const;
-
   Context& context_;
   const MemberSelector& selector_;
 };

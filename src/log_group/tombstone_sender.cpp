@@ -24,9 +24,9 @@ void TombstoneSender::scan_catalog() {
   }
   reconnected_names_.clear();
   // No other message may reveal the restart of a former holder.
-  for (const LogNode& node : context_.config.nodes) {
-    if (!holder_names.contains(node.name)) continue;
-    Peer& peer = context_.peers.get_peer(node.name);
+  for (const std::string& name : holder_names) {
+    if (!context_.nodes.find_node(name)) continue;
+    Peer& peer = context_.peers.get_peer(name);
     if (peer.get_receive_time() <= now - PeerTable::kQuietInterval)
       context_.peers.send_ping(peer, PeerTable::kQuietInterval);
   }

@@ -299,9 +299,12 @@ void RangeRepairer::finish_round(TimePoint now) {
   std::map<Incarnation, LogState> states;
   std::deque<CopyTask> tasks;
   bool is_under_replicated = false;
+  has_unreplaced_log_ = false;
   for (const LogDescription& log : *round_logs_) {
     if (!outdated_logs_.contains(log.log)) plan_log(log, now, tasks);
-    is_under_replicated = (states[log.log] = log_states_[log.log]).is_under_replicated || is_under_replicated;
+    const LogState& state = states[log.log] = log_states_[log.log];
+    is_under_replicated |= state.is_under_replicated;
+    has_unreplaced_log_ |= !log.closed_ranges.empty() && !state.is_drained;
   }
   log_states_ = std::move(states);
   history_exchange_.answer_deferred_requests();

@@ -28,6 +28,9 @@ class RangeRepairer {
   // The logs of which this node holds a closed range with fewer reachable, serving holders or failure domains
   // than the cluster allows. For a draining node: those of which its own copy has not been replaced yet.
   std::vector<Incarnation> list_under_replicated_logs() const;
+  // For a draining node: whether that list is empty. Until a round has found every log replaced, it takes
+  // constant time, so it can be polled.
+  bool are_copies_replaced() const { return !has_unreplaced_log_ && list_under_replicated_logs().empty(); }
   // For each holder's process whose copies that function counts, one of the logs that it has confirmed.
   std::map<std::pair<std::string, Incarnation>, Incarnation> list_confirmations() const;
   // Whether a partner has not told this disk yet about the logs of its predecessor.
@@ -89,6 +92,7 @@ class RangeRepairer {
   std::optional<std::vector<LogDescription>> round_logs_;  // Set during a round: as they were at its start.
   std::size_t pending_reply_count_ = 0;
   bool is_round_restarted_ = false;
+  bool has_unreplaced_log_ = false;      // According to the last complete round.
   bool needs_next_round_ = false;        // Something has changed since the start of the round.
   std::set<Incarnation> outdated_logs_;  // Have a holder that the round has not asked.
   std::uint64_t closing_count_ = 0;

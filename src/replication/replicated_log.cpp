@@ -76,10 +76,11 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
            owner.is_vote_settled() &&
            (repair_adapter.get_membership(context.config.node_name) == storage::Membership::kServing ||
             (!is_disk_needed(context, registry, lag_monitor) && !context.storage.has_pending_release() &&
-             repairer->list_under_replicated_logs().empty()));
+             repairer->are_copies_replaced()));
   }
 
   void handle_node_change() {
+    context.nodes = {context.config.nodes, context.config.node_name};
     context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
     drain_witness.set_nodes(context.config.nodes);

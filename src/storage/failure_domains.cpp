@@ -1,17 +1,20 @@
 #include "storage/failure_domains.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <set>
 
 namespace hst::storage {
 
 FailureDomains::FailureDomains(std::span<const LogNode> nodes, std::size_t replica_count)
     : replica_count_(replica_count) {
-  std::map<std::string_view, std::size_t> indexes;
-  std::set<std::string_view> serving_domains;
+  absl::flat_hash_map<std::string_view, std::size_t> indexes;
+  absl::flat_hash_set<std::size_t> serving_domains;
+  domain_indexes_.reserve(nodes.size());
   for (const LogNode& node : nodes) {
-    domain_indexes_[node.name] = indexes.try_emplace(node.failure_domain, indexes.size()).first->second;
-    if (!node.is_draining) serving_domains.insert(node.failure_domain);
+    const std::size_t index = indexes.try_emplace(node.failure_domain, indexes.size()).first->second;
+    domain_indexes_[node.name] = index;
+    if (!node.is_draining) serving_domains.insert(index);
   }
   target_count_ = std::min(replica_count, serving_domains.size());
   is_spread_required_ = replica_count > 1 && indexes.size() > 1;
@@ -29,11 +32,16 @@ std::size_t FailureDomains::count_in_domain(NodeNames names, const std::string& 
 }
 
 std::size_t FailureDomains::count_domains(NodeNames names) const {
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    if (count_in_domain(names.first(index), names[index]) == 0) ++count;
+  absl::flat_hash_set<std::size_t> domains;
+  absl::flat_hash_set<std::string_view> unknown_names;
+  for (const std::string& name : names) {
+    if (const auto entry = domain_indexes_.find(name); entry != domain_indexes_.end()) {
+      domains.insert(entry->second);
+    } else {
+      unknown_names.insert(name);
+    }
   }
-  return count;
+  return domains.size() + unknown_names.size();
 }
 
 std::size_t FailureDomains::count_missing_copies(NodeNames holders) const {

@@ -1,7 +1,8 @@
 // The only code that compares failure domains (docs/internals/replication.md, "Failure domains").
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -36,7 +37,7 @@ class FailureDomains {
  private:
   std::size_t count_in_domain(NodeNames names, const std::string& name) const;
 
-  std::map<std::string, std::size_t> domain_indexes_;  // By node name.
+  absl::flat_hash_map<std::string, std::size_t> domain_indexes_;  // By node name.
   std::size_t replica_count_ = 0;
   std::size_t target_count_ = 0;
   bool is_spread_required_ = false;
