@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hst VERSION 0.1.0 DESCRIPTION "Handoff Stream Transport" LANGUAGES C CXX)
+project(hst VERSION 0.5.0 DESCRIPTION "Handoff Stream Transport" LANGUAGES C CXX)
 
 option(HST_BUILD_PROGRAM "Build the server library and the hst program" ${PROJECT_IS_TOP_LEVEL})
 option(HST_INSTALL "Generate the install rules" ${PROJECT_IS_TOP_LEVEL})

@@ -10,7 +10,7 @@ endforeach()
 set_target_properties(hst_c_shared PROPERTIES EXCLUDE_FROM_ALL OFF)
 install(TARGETS hst_c_shared)
 install(DIRECTORY ../include/hst TYPE INCLUDE)
-write_basic_package_version_file(hst-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(hst-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES hst-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/hst-config-version.cmake
         DESTINATION ${config_directory})
 

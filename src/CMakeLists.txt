@@ -55,7 +55,7 @@ foreach(linkage static shared c_shared)
   target_link_libraries(hst_${linkage} PRIVATE absl::btree absl::flat_hash_map absl::inlined_vector absl::strings
                                                fmt::fmt OpenSSL::SSL Threads::Threads ${HST_ISAL_LIBRARY})
 endforeach()
-set_target_properties(hst_shared PROPERTIES SOVERSION 2)
+set_target_properties(hst_shared PROPERTIES SOVERSION 3)
 target_link_options(hst_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
 set_target_properties(hst_c_shared PROPERTIES SUFFIX .so.1)

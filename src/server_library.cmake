@@ -27,7 +27,7 @@ add_library(hst::server ALIAS hst_runtime)
 # The installed hst::server is only a shared library, because Debian ships four of its dependencies only so.
 add_library(hst_server_shared SHARED EXCLUDE_FROM_ALL ${layer_objects})
 set_target_properties(hst_server_shared PROPERTIES OUTPUT_NAME hst-server LINKER_LANGUAGE CXX
-                      SOVERSION 2 INSTALL_RPATH $ORIGIN)
+                      SOVERSION 3 INSTALL_RPATH $ORIGIN)
 target_link_libraries(hst_server_shared PUBLIC hst_shared
                       PRIVATE absl::btree absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL PkgConfig::cjose
                               PkgConfig::httplib PkgConfig::prometheus PkgConfig::xdp spdlog::spdlog
