@@ -21,9 +21,18 @@ struct Readiness {
   bool operator==(const Readiness&) const = default;
 };
 
+// The time from the end of an iteration's wait to the end of its work.
+struct IterationProfile {
+  Duration duration{};
+  Duration longest_work_duration{};  // Of one callback, of the event handlers, or of sending.
+  const char* longest_work_class = "";
+};
+
 // Each iteration waits, receives datagrams, runs callbacks and event handlers, runs the batch callback, and
 // then sends. Its cost is proportional to the drivers that have work. Only post() and stop() are thread-safe.
 // Requires Linux 5.11, and sets the timer slack of the thread that runs it to the minimum.
+// A `work_class` is a string literal that names its callback in an IterationProfile. It defaults to the
+// caller.
 class EventLoop {
  public:
   EventLoop();
@@ -37,7 +46,7 @@ class EventLoop {
   void run_once(TimePoint deadline);
   // Makes the current or next run() return, after the current iteration has sent its datagrams.
   void stop();
-  void post(std::function<void()> callback);
+  void post(std::function<void()> callback, const char* work_class = __builtin_FUNCTION());
 
   // To nest this loop in another one: wait until the descriptor is readable or the deadline has passed, then
   // call run_once(read_clock()). Any call on the loop or on one of its endpoints can change the deadline.
@@ -46,11 +55,13 @@ class EventLoop {
 
   // The time at which the current iteration's wait ended.
   TimePoint get_time() const;
-  TimerId add_timer(TimePoint deadline, std::function<void()> callback);
+  TimerId add_timer(TimePoint deadline, std::function<void()> callback,
+                    const char* work_class = __builtin_FUNCTION());
   // Has no effect on a timer that has run.
   void cancel_timer(TimerId timer);
   // Level-triggered. Replaces an earlier watch of `descriptor`. Throws Error, also for a regular file.
-  void watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback);
+  void watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback,
+                        const char* work_class = __builtin_FUNCTION());
   // Call it before closing `descriptor`. Has no effect if that is not watched.
   void unwatch_descriptor(int descriptor);
   // `callback` runs once per iteration, between event handling and sending.
@@ -59,6 +70,8 @@ class EventLoop {
   void set_batch_callback(std::function<void()> callback);
   // Adds a callback that runs after the batch callback, and that nothing replaces or removes.
   void add_batch_callback(std::function<void()> callback);
+  // `callback` runs at the end of each iteration. It costs one reading of the clock for each piece of work.
+  void set_iteration_callback(std::function<void(const IterationProfile&)> callback);
 
  private:
   friend class UdpDriver;

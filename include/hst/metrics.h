@@ -14,7 +14,7 @@ struct DurationHistogram {
   static constexpr std::array kUpperBoundSeconds{0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025,
                                                  0.05,   0.1,     0.25,   0.5,   1.0,    2.0,   5.0,  10.0};
 
-  void add_sample(Duration duration);
+  void add_sample(Duration duration, std::uint64_t count = 1);
 
   std::array<std::uint64_t, kUpperBoundSeconds.size() + 1> counts{};  // The last bucket has no bound.
   Duration sum{};

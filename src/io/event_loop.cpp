@@ -23,25 +23,30 @@ TimePoint read_clock() {
 
 EventLoop::Implementation::Implementation()
     : interrupt_event_(io::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")) {
-  poller.watch_descriptor(interrupt_event_.get(), {.is_readable = true},
-                          [this](Readiness) { schedule_posted_callbacks(); });
+  poller.watch_descriptor(
+      interrupt_event_.get(), {.is_readable = true}, [this](Readiness) { schedule_posted_callbacks(); },
+      "schedule_posted_callbacks");
 }
 
 void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   const TimePoint now = read_clock();
   const TimePoint wait_end = std::min(deadline, get_next_deadline());
-  poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time);
+  poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time, profiler);
   // A long iteration makes more timers due in the next, so they must not outnumber the descriptors.
-  timers.run_due_timers(wakeup_time, poller.has_backlog() ? io::Poller::kMaxReadyCount : SIZE_MAX);
+  timers.run_due_timers(wakeup_time, poller.has_backlog() ? io::Poller::kMaxReadyCount : SIZE_MAX, profiler);
   tasks.dispatch_events();
+  profiler.finish_work("event_handlers");
   if (batch_callback) batch_callback();
   for (const std::function<void()>& callback : added_batch_callbacks) callback();
+  profiler.finish_work("batch_callbacks");
   tasks.send_datagrams();
+  profiler.finish_work("send_datagrams");
+  profiler.finish_iteration();
 }
 
-void EventLoop::Implementation::post_callback(std::function<void()> callback) {
+void EventLoop::Implementation::post_callback(std::function<void()> callback, const char* work_class) {
   const std::lock_guard lock(mutex_);
-  posted_callbacks_.push_back(std::move(callback));
+  posted_callbacks_.emplace_back(std::move(callback), work_class);
   if (posted_callbacks_.size() == 1) eventfd_write(interrupt_event_.get(), 1);
 }
 
@@ -61,8 +66,8 @@ void EventLoop::Implementation::schedule_posted_callbacks() {
   eventfd_read(interrupt_event_.get(), &interrupt_count);
   const std::lock_guard lock(mutex_);
   // As due timers they run in order in this iteration, and an exception from one does not discard the others.
-  for (std::function<void()>& callback : posted_callbacks_)
-    timers.add_timer(wakeup_time, std::move(callback));
+  for (auto& [callback, work_class] : posted_callbacks_)
+    timers.add_timer(wakeup_time, std::move(callback), work_class);
   posted_callbacks_.clear();
 }
 
@@ -77,7 +82,9 @@ void EventLoop::run_once(TimePoint deadline) { implementation_->run_iteration(de
 
 void EventLoop::stop() { implementation_->request_stop(); }
 
-void EventLoop::post(std::function<void()> callback) { implementation_->post_callback(std::move(callback)); }
+void EventLoop::post(std::function<void()> callback, const char* work_class) {
+  implementation_->post_callback(std::move(callback), work_class);
+}
 
 int EventLoop::get_descriptor() const { return implementation_->poller.get_descriptor(); }
 
@@ -85,21 +92,25 @@ TimePoint EventLoop::get_next_deadline() const { return implementation_->get_nex
 
 TimePoint EventLoop::get_time() const { return implementation_->wakeup_time; }
 
-TimerId EventLoop::add_timer(TimePoint deadline, std::function<void()> callback) {
-  return implementation_->timers.add_timer(deadline, std::move(callback));
+TimerId EventLoop::add_timer(TimePoint deadline, std::function<void()> callback, const char* work_class) {
+  return implementation_->timers.add_timer(deadline, std::move(callback), work_class);
 }
 
 void EventLoop::cancel_timer(TimerId timer) { implementation_->timers.remove_timer(timer); }
 
-void EventLoop::watch_descriptor(int descriptor, Readiness interest,
-                                 std::function<void(Readiness)> callback) {
-  implementation_->poller.watch_descriptor(descriptor, interest, std::move(callback));
+void EventLoop::watch_descriptor(int descriptor, Readiness interest, std::function<void(Readiness)> callback,
+                                 const char* work_class) {
+  implementation_->poller.watch_descriptor(descriptor, interest, std::move(callback), work_class);
 }
 
 void EventLoop::unwatch_descriptor(int descriptor) { implementation_->poller.unwatch_descriptor(descriptor); }
 
 void EventLoop::add_batch_callback(std::function<void()> callback) {
   implementation_->added_batch_callbacks.push_back(std::move(callback));
+}
+
+void EventLoop::set_iteration_callback(std::function<void(const IterationProfile&)> callback) {
+  implementation_->profiler.set_callback(std::move(callback));
 }
 
 void EventLoop::set_batch_callback(std::function<void()> callback) {

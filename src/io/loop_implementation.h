@@ -19,10 +19,11 @@ class EventLoop::Implementation {
   void run_iteration(TimePoint deadline);
   TimePoint get_next_deadline() const { return tasks.is_empty() ? timers.get_next_deadline() : wakeup_time; }
   // These three are thread-safe.
-  void post_callback(std::function<void()> callback);
+  void post_callback(std::function<void()> callback, const char* work_class);
   void request_stop();
   bool take_stop_request();
 
+  io::IterationProfiler profiler;
   io::Poller poller;
   io::TimerQueue timers;
   io::TaskList tasks;
@@ -39,7 +40,7 @@ class EventLoop::Implementation {
   // Also held while signalling interrupt_event_, so that the loop can be destroyed as soon as run() returns.
   std::mutex mutex_;
   bool is_stop_requested_ = false;
-  std::vector<std::function<void()>> posted_callbacks_;
+  std::vector<std::pair<std::function<void()>, const char*>> posted_callbacks_;
 };
 
 }  // namespace hst

@@ -26,7 +26,7 @@ Poller::Poller()
     : epoll_(check_result(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
       fork_depth_(get_fork_depth()) {}
 
-void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callback) {
+void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callback, const char* work_class) {
   if (descriptor < 0) throw_system_error(EBADF, fmt::format("watch descriptor {}", descriptor));
   const auto index = static_cast<std::uint32_t>(descriptor);
   if (index >= watches_.size()) watches_.resize(index + 1);
@@ -40,6 +40,7 @@ void Poller::watch_descriptor(int descriptor, Readiness interest, Callback callb
   }
   fork_depth_ = get_fork_depth();
   watch.interest = interest;
+  watch.work_class = work_class;
   watch.callback = std::make_shared<Callback>(std::move(callback));
 }
 
@@ -51,7 +52,7 @@ void Poller::unwatch_descriptor(int descriptor) {
   watches_[index].callback.reset();
 }
 
-void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
+void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time, IterationProfiler& profiler) {
   minimize_timer_slack();
   fork_depth_ = get_fork_depth();
   constexpr std::chrono::seconds kSecond{1};
@@ -60,6 +61,7 @@ void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
   const int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
   if (ready_count < 0 && errno != EINTR) throw_system_error(errno, "call epoll_pwait2 (Linux 5.11 or later)");
   wakeup_time = read_clock();
+  profiler.start_iteration(wakeup_time);
   has_backlog_ = ready_count == kMaxReadyCount;
 
   for (int index = 0; index < ready_count; ++index) {
@@ -72,6 +74,7 @@ void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time) {
         .is_readable = has_error || (watch.interest.is_readable && event.events & EPOLLIN),
         .is_writable = watch.interest.is_writable && (has_error || event.events & EPOLLOUT)};
     if (readiness.is_readable || readiness.is_writable) (*watch.callback)(readiness);
+    profiler.finish_work(watch.work_class);
   }
 }
 

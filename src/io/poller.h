@@ -1,7 +1,7 @@
 #pragma once
 
-#include "hst/event_loop.h"
 #include "io/descriptor.h"
+#include "io/iteration_profiler.h"
 
 namespace hst::io {
 
@@ -17,10 +17,10 @@ class Poller {
   Poller();
 
   int get_descriptor() const { return epoll_.get(); }
-  void watch_descriptor(int descriptor, Readiness interest, Callback callback);
+  void watch_descriptor(int descriptor, Readiness interest, Callback callback, const char* work_class);
   void unwatch_descriptor(int descriptor);
   // Waits at most `timeout`, stores the time in `wakeup_time`, and runs a bounded number of callbacks.
-  void poll_descriptors(Duration timeout, TimePoint& wakeup_time);
+  void poll_descriptors(Duration timeout, TimePoint& wakeup_time, IterationProfiler& profiler);
   // Whether the last poll may have left ready descriptors for the next.
   bool has_backlog() const { return has_backlog_; }
 
@@ -28,6 +28,7 @@ class Poller {
   struct Watch {
     std::shared_ptr<Callback> callback;  // Null if the descriptor is not watched.
     Readiness interest;
+    const char* work_class = "";
     // Distinguishes a descriptor from one with the same number that an earlier callback has closed.
     std::uint32_t generation = 0;
   };

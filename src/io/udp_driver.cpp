@@ -43,9 +43,11 @@ class UdpDriver::Implementation final : public io::Task {
     if (config.alternate_bind_address) open_alternate_socket(config);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
     endpoint_.set_commit_callback([&loop, driver = std::weak_ptr(self_)] {
-      loop.post_callback([driver] {
-        if (const auto self = driver.lock()) (*self)->advance_endpoint();
-      });
+      loop.post_callback(
+          [driver] {
+            if (const auto self = driver.lock()) (*self)->advance_endpoint();
+          },
+          "apply_commits");
     });
     set_deadline(endpoint_.get_next_deadline());
   }
@@ -79,11 +81,13 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void add_socket(std::unique_ptr<DatagramSocket> socket) {
-    loop_.poller.watch_descriptor(socket->get_descriptor(), {.is_readable = true},
-                                  [this, &added_socket = *socket](Readiness) {
-                                    loop_.tasks.add_task(*this);
-                                    receive_datagrams(added_socket);
-                                  });
+    loop_.poller.watch_descriptor(
+        socket->get_descriptor(), {.is_readable = true},
+        [this, &added_socket = *socket](Readiness) {
+          loop_.tasks.add_task(*this);
+          receive_datagrams(added_socket);
+        },
+        "receive_datagrams");
     added_sockets_.push_back(std::move(socket));
   }
 
@@ -140,10 +144,13 @@ class UdpDriver::Implementation final : public io::Task {
   void watch_socket(const io::UdpSocket& socket) {
     is_watching_writable_ = should_watch_writable(socket);
     const Readiness interest{.is_readable = true, .is_writable = is_watching_writable_};
-    loop_.poller.watch_descriptor(socket.get_descriptor(), interest, [this](Readiness readiness) {
-      loop_.tasks.add_task(*this);
-      if (readiness.is_readable) receive_datagrams(socket_);
-    });
+    loop_.poller.watch_descriptor(
+        socket.get_descriptor(), interest,
+        [this](Readiness readiness) {
+          loop_.tasks.add_task(*this);
+          if (readiness.is_readable) receive_datagrams(socket_);
+        },
+        "receive_datagrams");
   }
 
   void open_alternate_socket(const SocketConfig& config) try {
@@ -171,12 +178,15 @@ class UdpDriver::Implementation final : public io::Task {
     if (std::exchange(deadline_, deadline) == deadline) return;
     loop_.timers.remove_timer(timer_);
     if (deadline == kNever) return;
-    timer_ = loop_.timers.add_timer(deadline, [this] {
-      deadline_ = kNever;
-      // An unread answer would cause a retransmission, and so lengthen the backlog.
-      if (loop_.poller.has_backlog()) receive_datagrams(socket_);
-      advance_endpoint();
-    });
+    timer_ = loop_.timers.add_timer(
+        deadline,
+        [this] {
+          deadline_ = kNever;
+          // An unread answer would cause a retransmission, and so lengthen the backlog.
+          if (loop_.poller.has_backlog()) receive_datagrams(socket_);
+          advance_endpoint();
+        },
+        "transport_and_log_timers");
   }
 
   void advance_endpoint() {

@@ -78,7 +78,7 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
 }
 
 bool NodeProcess::run_until_stopped() try {
-  loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); });
+  loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); }, "trim_heap");
   if (std::exchange(configuration_.pending_reload_count, 0) > 0) handle_signal(SIGHUP);
   check_certificate();
   if (log_) check_disk_space();
@@ -254,6 +254,7 @@ std::string NodeProcess::format_metrics() {
   writer.write_value("hst_certificate_expiry_timestamp_seconds",
                      "Unix time at which the loaded certificate expires.",
                      credentials_.tls->get_expiry().time_since_epoch().count());
+  loop_monitor_.collect_metrics(writer);
   collect_process_metrics(writer);
   return writer.format_text();
 }

@@ -4,6 +4,7 @@
 #include "cluster/revocation_poller.h"
 #include "runtime/client_gate.h"
 #include "runtime/handshake_workers.h"
+#include "runtime/loop_monitor.h"
 #include "runtime/metrics_server.h"
 #include "runtime/node_credentials.h"
 #include "runtime/node_log.h"
@@ -63,6 +64,7 @@ class NodeProcess final : private Runtime {
   void trim_heap();
 
   EventLoop loop_;
+  LoopMonitor loop_monitor_{loop_};
   SignalWatcher signal_watcher_;
   NodeConfiguration& configuration_;
   const ClusterConfig cluster_;

@@ -218,6 +218,7 @@ void Server::run_due_work() {
   parts.accounts.run_due_work();
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
+  parts.metrics.order_latency.update_batches(parts.endpoint, get_time());
   parts.scheduler.start_attempts();
   parts.operations.report_finished_operations();
   parts.control.run_due_work();

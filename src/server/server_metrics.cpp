@@ -4,9 +4,10 @@
 
 namespace hst {
 
-void DurationHistogram::add_sample(Duration duration) {
-  ++counts[std::ranges::lower_bound(kUpperBoundSeconds, to_seconds(duration)) - kUpperBoundSeconds.begin()];
-  sum += duration;
+void DurationHistogram::add_sample(Duration duration, std::uint64_t count) {
+  counts[std::ranges::lower_bound(kUpperBoundSeconds, to_seconds(duration)) - kUpperBoundSeconds.begin()] +=
+      count;
+  sum += duration * static_cast<Duration::rep>(count);
 }
 
 void MetricWriter::write_values(std::string_view name, std::string_view help, const std::string& label,
@@ -47,6 +48,8 @@ void ServerMetrics::collect_metrics(MetricWriter& writer) const {
                       {{"verified", verified_logon_count}, {"rejected", rejected_logon_count}});
   writer.write_value("hst_resumes_total", "Connections resumed on this node.", resume_count);
   writer.write_value("hst_orders_total", "Orders placed.", order_count);
+  writer.write_histogram("hst_order_latency_seconds", "Time from the arrival of an order until it is saved.",
+                         order_latency.get_histogram());
   writer.write_value("hst_malformed_orders_total", "Orders that closed their connection.",
                      malformed_order_count);
   writer.write_value("hst_undelivered_output_bytes_total", "Written bytes returned to the application.",

@@ -6,6 +6,7 @@
 #include "hst/metrics.h"
 #include "hst/move.h"
 #include "hst/replicated_log.h"
+#include "server/order_latency_meter.h"
 #include "server/rate_meter.h"
 
 namespace hst::server {
@@ -18,6 +19,7 @@ struct ServerMetrics {
 
   std::uint64_t order_count = 0;
   RateMeter order_rate;
+  OrderLatencyMeter order_latency;
   std::uint64_t malformed_order_count = 0;
   std::uint64_t undelivered_output_size = 0;
   std::uint64_t verified_logon_count = 0;

@@ -250,6 +250,7 @@ void SessionRunner::count_orders(SessionHost& host, std::uint64_t order_count) {
   host.order_rate.add_events(now, order_count);
   context_.metrics.order_rate.add_events(now, order_count);
   context_.metrics.order_count += order_count;
+  context_.metrics.order_latency.add_orders(host.handle, order_count);
   watchdog_.record_progress(host);
 }
 

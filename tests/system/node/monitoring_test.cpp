@@ -31,7 +31,7 @@ TEST_F(MonitoringTest, MetricsAndReadinessFollowADrain) {
   EXPECT_GE(read_metric("gateway-0", "hst_log_sync_duration_seconds_count"), 1);
   const std::string metrics = fetch_page("gateway-0", "/metrics").body;
   for (const std::string line :
-       {"hst_orders_total 1", "hst_handoff_duration_seconds_count 1",
+       {"hst_orders_total 1", "hst_order_latency_seconds_count 1", "hst_handoff_duration_seconds_count 1",
         "hst_handoff_requests_total{outcome=\"committed\"} 1", "hst_node_state{state=\"drained\"} 1"}) {
     EXPECT_THAT(metrics, HasSubstr('\n' + line + '\n'));
   }

@@ -38,6 +38,21 @@ TEST_F(EventLoopTest, ChildProcessDoesNotRemoveItsParentsWatch) {
   EXPECT_THAT(calls, ElementsAre(1));
 }
 
+TEST_F(EventLoopTest, ProfileNamesTheLongestWorkAndOmitsTheWait) {
+  std::vector<IterationProfile> profiles;
+  loop.set_iteration_callback([&](const IterationProfile& profile) { profiles.push_back(profile); });
+  const TimePoint due_time = read_clock() + 20ms;
+  loop.add_timer(due_time, make_recorder(1));
+  loop.add_timer(due_time, [] { std::this_thread::sleep_for(300ms); }, "sleep");
+  loop.add_timer(due_time, [&] { loop.stop(); });
+  loop.run();
+  ASSERT_FALSE(profiles.empty());
+  EXPECT_STREQ(profiles.back().longest_work_class, "sleep");
+  EXPECT_GE(profiles.back().longest_work_duration, 300ms);
+  EXPECT_GE(profiles.back().duration, profiles.back().longest_work_duration);
+  EXPECT_LE(profiles.back().duration, read_clock() - due_time);
+}
+
 TEST_F(EventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
   const TimePoint start_time = read_clock();
   loop.add_timer(start_time + 3ms, [&] { loop.stop(); });
