@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: test-sanitizers.sh [--all]
+# Usage: test-sanitizers.sh [--all | --build-only]
 # Runs the libraries' tests, the simulator and two clusters of the hst program under AddressSanitizer, with its
 # leak check, and UndefinedBehaviorSanitizer, and the threaded code under ThreadSanitizer. --all adds the other
 # tests of the hst program.
@@ -11,25 +11,29 @@ tsan_tests=(crypto io storage)
 if [[ $* == --all ]]; then
   asan_tests+=(cli cluster connect ctl directory history node proxy report runner scenario support terminals venue)
   tsan_tests+=(connect directory node runner support)
-elif (($# > 0)); then
-  echo "usage: $0 [--all]" >&2
+elif [[ -n $* && $* != --build-only ]]; then
+  echo "usage: $0 [--all | --build-only]" >&2
   exit 2
 else
   export GTEST_FILTER='-PerformanceTest.*' # They take minutes under a sanitizer.
 fi
 
-# run_tests PRESET NAME...: builds and runs each program NAME_test.
+# build_targets PRESET TARGET...
+build_targets() {
+  cmake --preset "$1" >/dev/null
+  cmake --build "build/$1" --target "${@:2}"
+}
+
+# run_tests PRESET NAME...: runs each program NAME_test.
 run_tests() {
-  local preset=$1
-  shift
-  local targets=("${@/%/_test}")
-  cmake --preset "$preset" >/dev/null
-  cmake --build "build/$preset" --target "${targets[@]}"
-  ctest --test-dir "build/$preset" --output-on-failure --parallel "$(nproc)" \
-    --tests-regex "^($(IFS='|' && echo "${targets[*]}"))"
+  ctest --test-dir "build/$1" --output-on-failure --parallel "$(nproc)" \
+    --tests-regex "^($(IFS='|' && echo "${*:2}"))_test"
 }
 
 scripts/install-packages.sh build test fuzz
+build_targets asan "${asan_tests[@]/%/_test}" hst_sim hst_program
+build_targets tsan "${tsan_tests[@]/%/_test}"
+[[ $* != --build-only ]] || exit 0
 
 # A test may ignore the exit status of a node that it stops, so every report goes to a file and fails the script.
 report_directory=$PWD/build/sanitizer-reports
@@ -40,7 +44,6 @@ export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
 UBSAN_OPTIONS+=:print_stacktrace=1
 
 run_tests asan "${asan_tests[@]}"
-cmake --build build/asan --target hst_sim hst_program
 PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
   test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
 for suite in transport calls replication machines server accounts; do
