@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/simulator/host_config.h"
+#include "sim/simulator/machine_queue.h"
 
 namespace hst::sim {
 
@@ -22,7 +23,8 @@ struct TerminalClass {
 // with 5 of its 600 gateways.
 struct LoadConfig {
   std::size_t gateway_count = 5;
-  std::size_t admission_count = 0;  // By default one for 15 gateways.
+  std::size_t spare_gateway_count = 0;  // Further gateways, which get terminals only from a drain.
+  std::size_t admission_count = 0;      // By default one for 15 gateways.
   std::size_t terminals_per_gateway = 667;
   std::size_t terminals_per_host = 1;
   double orders_per_gateway = 3333;  // Per second.
@@ -39,9 +41,16 @@ struct LoadConfig {
   Duration network_cost{};
   std::size_t core_count = 0;  // Shared by all nodes. Zero gives each its own.
 
+  // The nodes, and the terminals' hosts, are dealt to this many machines with a MachineQueue. Zero is none.
+  std::size_t server_machine_count = 0;
+  std::size_t terminal_machine_count = 0;
+  MachineConditions machine{.datagram_cost = 6us, .stall_share = 0.15};
+  double machine_spread = 0.4;  // As `cpu_spread`, for each machine's `datagram_cost` and `stall_share`.
+
   double steady_loss = 0;  // On the terminals' links, in every phase.
   double fault_loss = 0;   // On all links.
   double mean_burst_length = 1;
+  Duration mean_burst_duration{};
   double slow_cpu_share =
       0;  // In the fault, the first gateway gets this share of the CPU that it used before.
   // From the start of the fault until the first gateway's machine is destroyed. Zero is never.
@@ -73,6 +82,14 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .fault_loss = 0.3,
         .drained_share = 0.1,
         .tail_duration = 6s}},
+      {"machines",
+       {.spare_gateway_count = 115,
+        .admission_count = 2,
+        .server_machine_count = 40,
+        .terminal_machine_count = 2,
+        .fault_loss = 0.3,
+        .drained_share = 1,
+        .tail_duration = 2s}},
       {"failover", {.failover_timeout = 100ms, .kill_delay = 1s, .fault_duration = 3s}},
       {"slow_node", {.slow_cpu_share = 0.1, .fault_duration = 6s}},
       {"drain",

@@ -28,6 +28,7 @@ constexpr std::size_t kSocketCapacity = 8192;  // The default socket_buffer_size
 constexpr double kMaxOrderRate = 5000;
 constexpr double kLogonsPerNode = 1000;  // Per second.
 constexpr Duration kWarmUpDuration = 1s;
+constexpr double kSpareWeight = 1e-9;
 constexpr Duration kMaxWait = 60s;
 
 class LoadRun {
@@ -36,7 +37,7 @@ class LoadRun {
       : config_(config), random_(seed), simulation_(seed) {
     history_.terminals_per_account = config.terminals_per_account;
     if (!classifies_packets) return;
-    classifier_.emplace(admission_count_ + config.gateway_count);
+    classifier_.emplace(node_count_);
     simulation_.get_network().set_filter([this](const Datagram& datagram) {
       classifier_->count_datagram(datagram);
       return true;
@@ -75,8 +76,9 @@ class LoadRun {
     return std::span(simulation_.get_servers()).subspan(admission_count_);
   }
   std::span<Host* const> get_drained_gateways() const {
-    return get_gateways().last(
-        std::lround(config_.drained_share * static_cast<double>(config_.gateway_count)));
+    return get_gateways()
+        .first(config_.gateway_count)
+        .last(std::lround(config_.drained_share * static_cast<double>(config_.gateway_count)));
   }
   static Server& get_server(const Host& host) { return host.get_program<GatewayProgram>().get_server(); }
 
@@ -96,6 +98,7 @@ class LoadRun {
       directory_.members.push_back(
           {.name = target.name,
            .role = host->get_index() < admission_count_ ? NodeRole::kAdmission : NodeRole::kGateway,
+           .weight = host->get_index() < admission_count_ + config_.gateway_count ? 1 : kSpareWeight,
            .public_address = target.public_address,
            .peer_address = target.peer_address,
            .failure_domain = target.name});
@@ -116,11 +119,9 @@ class LoadRun {
       return std::make_unique<GatewayProgram>(process, history_, directory_,
                                               observe_keys(process, std::move(endpoint)));
     };
-    std::vector<HostConfig> nodes(admission_count_ + config_.gateway_count, node);
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      cpu_factors_.push_back(config_.cpu_factor *
-                             (1 + config_.cpu_spread * (2 * random_.draw_fraction() - 1)));
-    }
+    std::vector<HostConfig> nodes(node_count_, node);
+    for (std::size_t index = 0; index < nodes.size(); ++index)
+      cpu_factors_.push_back(config_.cpu_factor * draw_factor(config_.cpu_spread));
     simulation_.add_servers(nodes);
     wait_until("start", [&] {
       return std::ranges::all_of(simulation_.get_servers(),
@@ -182,7 +183,24 @@ class LoadRun {
     wait_until("logon", [&] { return history_.connected_count == history_.terminals.size(); });
     for (Host* host : simulation_.get_servers())
       host->set_cpu_costs(scale_cpu_costs(cpu_factors_[host->get_index()], config_.network_cost));
+    add_machines(simulation_.get_servers(), config_.server_machine_count);
+    add_machines(terminal_hosts_, config_.terminal_machine_count);
   }
+
+  void add_machines(const std::vector<Host*>& hosts, std::size_t machine_count) {
+    for (std::size_t machine_index = 0; machine_index < machine_count; ++machine_index) {
+      std::vector<HostIndex> indexes;
+      for (std::size_t index = machine_index; index < hosts.size(); index += machine_count)
+        indexes.push_back(hosts[index]->get_index());
+      const double factor = draw_factor(config_.machine_spread);
+      MachineConditions conditions = config_.machine;
+      conditions.datagram_cost = std::chrono::round<Duration>(factor * conditions.datagram_cost);
+      conditions.stall_share *= factor;
+      simulation_.get_network().add_machine(indexes, conditions, random_.draw_bits());
+    }
+  }
+
+  double draw_factor(double spread) { return 1 + spread * (2 * random_.draw_fraction() - 1); }
 
   void wait_until(std::string_view name, const std::function<bool()>& condition) {
     for (const TimePoint deadline = simulation_.get_time() + kMaxWait; !condition();
@@ -195,6 +213,7 @@ class LoadRun {
     const auto set_link = [&](LinkConditions& link, double probability) {
       link.loss_probability = probability;
       link.mean_burst_length = config_.mean_burst_length;
+      link.mean_burst_duration = config_.mean_burst_duration;
     };
     set_link(network.get_server_link(), loss);
     for (const Host* host : terminal_hosts_)
@@ -304,6 +323,7 @@ class LoadRun {
   const LoadConfig& config_;
   const std::size_t admission_count_ = config_.admission_count > 0 ? config_.admission_count
                                                                    : (config_.gateway_count + 14) / 15;
+  const std::size_t node_count_ = admission_count_ + config_.gateway_count + config_.spare_gateway_count;
   // For the workload and the machines, which therefore do not depend on the protocol's draws.
   Random random_;
   LoadRecord record_;

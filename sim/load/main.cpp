@@ -40,6 +40,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   app.add_flag("--timeline", sweep.prints_timeline, "Print the first seed in steps of 250 ms");
   app.add_flag("--log", sweep.prints_log, "Print the nodes' logs");
   app.add_option("--gateways", config.gateway_count)->check(CLI::Range(2, 10'000));
+  app.add_option("--spare-gateways", config.spare_gateway_count, "Further ones, without terminals");
   app.add_option("--admission-nodes", config.admission_count, "0 is one for 15 gateways");
   app.add_option("--terminals", config.terminals_per_gateway, "For each gateway")->check(CLI::PositiveNumber);
   app.add_option("--terminals-per-host", config.terminals_per_host)->check(CLI::PositiveNumber);
@@ -64,17 +65,24 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
                  "Terminals for each account; 0 is no state");
   app.add_option("--cpu-factor", config.cpu_factor, "Multiplies every CPU cost")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--cpu-spread", config.cpu_spread, "Relative difference between machines")->check(share);
+  app.add_option("--cpu-spread", config.cpu_spread, "Relative difference between nodes")->check(share);
   add_duration_option(app, "--network-cost", config.network_cost, "Seconds of CPU time for each datagram");
   app.add_option("--cores", config.core_count, "Shared by all nodes; 0 gives each its own");
+  app.add_option("--server-machines", config.server_machine_count, "Each has one queue for all datagrams");
+  app.add_option("--terminal-machines", config.terminal_machine_count, "Likewise; 0 is no queue");
+  add_duration_option(app, "--machine-cost", config.machine.datagram_cost, "Seconds for each datagram");
+  app.add_option("--machine-stalls", config.machine.stall_share, "Share of the time")
+      ->check(CLI::Range(0.0, 0.5));
+  app.add_option("--machine-spread", config.machine_spread, "Relative difference in both")->check(share);
   app.add_option("--loss", config.fault_loss, "On all links, in the fault")->check(share);
   app.add_option("--steady-loss", config.steady_loss, "On the terminals' links")->check(share);
   app.add_option("--burst", config.mean_burst_length, "Mean length of a loss burst")
       ->check(CLI::Range(1.0, 1e3));
+  add_duration_option(app, "--burst-duration", config.mean_burst_duration, "Mean seconds of a loss burst");
   app.add_option("--slow-share", config.slow_cpu_share, "Of one gateway's CPU need, from the fault on")
       ->check(CLI::NonNegativeNumber);
   add_duration_option(app, "--kill", config.kill_delay, "Seconds into the fault; 0 destroys no gateway");
-  app.add_option("--drain", config.drained_share, "Share of the gateways")->check(share);
+  app.add_option("--drain", config.drained_share, "Share of the gateways")->check(CLI::Range(0.0, 1.0));
   add_duration_option(app, "--drain-delay", config.drain_delay, "Seconds after the start of the fault");
   add_duration_option(app, "--drain-duration", config.drain_duration, "Seconds; 0 is unpaced");
   app.add_option("--move-rate", config.move_rate, "Of each gateway, in the rebalance")

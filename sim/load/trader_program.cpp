@@ -1,9 +1,13 @@
 #include "sim/load/trader_program.h"
 
-#include "sim/load/order_messages.h"
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
+namespace {
+
+constexpr MessageHeader kProbeOrder{.size = 160, .reply_size = 145};
+
+}  // namespace
 
 Trader::Trader(Process& process, Client& client, const LoadConfig& config, LoadHistory& history,
                TerminalRecord& record, std::vector<ServerAddress> servers)
@@ -44,6 +48,9 @@ void Trader::handle_event(const ConnectorEvent& event) {
 
 void Trader::handle_preparation() {
   if (!record_.is_connected) return;
+  // As in `hst terminals`, a probe order gives an idle connection a sample of the handoff's delay.
+  append_order(kProbeOrder);
+  write_output();
   const TimePoint begin_time = scheduler_.get_time() - record_.rtt;
   if (is_retry_expected_ && record_.handoffs.back().end_time + HandoffWindow::kTail >= begin_time) {
     record_.handoffs.back().end_time = kNever;
@@ -61,13 +68,17 @@ void Trader::schedule_orders() {
 void Trader::submit_orders() {
   if (scheduler_.get_time() >= history_.order_end_time) return;
   for (std::size_t index = 0; index < config_.batch_size; ++index) {
-    append_message(output_, {.size = static_cast<std::uint16_t>(random_.draw_integer(48, 274)),
-                             .reply_size = static_cast<std::uint16_t>(random_.draw_integer(65, 226))});
-    record_.orders.push_back({scheduler_.get_time()});
-    ++history_.unanswered_count;
+    append_order({.size = static_cast<std::uint16_t>(random_.draw_integer(48, 274)),
+                  .reply_size = static_cast<std::uint16_t>(random_.draw_integer(65, 226))});
   }
   write_output();
   schedule_orders();
+}
+
+void Trader::append_order(const MessageHeader& order) {
+  append_message(output_, order);
+  record_.orders.push_back({scheduler_.get_time()});
+  ++history_.unanswered_count;
 }
 
 void Trader::write_output() {

@@ -5,6 +5,7 @@
 #include "hst/client.h"
 #include "sim/load/load_config.h"
 #include "sim/load/load_history.h"
+#include "sim/load/order_messages.h"
 #include "sim/simulator/process.h"
 
 namespace hst::sim {
@@ -21,6 +22,7 @@ class Trader {
   void handle_event(const ConnectorEvent& event);
   void handle_preparation();
   void submit_orders();
+  void append_order(const MessageHeader& order);
   void write_output();
   void read_replies();
 

@@ -1,5 +1,7 @@
 #include "sim/simulator/network.h"
 
+#include <utility>
+
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
@@ -35,7 +37,8 @@ void remove_faults(LinkConditions& link) {
   link = {.delay = link.delay,
           .mtu = link.mtu,
           .bits_per_second = link.bits_per_second,
-          .queue_size = link.queue_size};
+          .queue_size = link.queue_size,
+          .is_policed = link.is_policed};
 }
 
 }  // namespace
@@ -62,7 +65,6 @@ void Network::send_datagram(HostIndex sender, const SocketAddress& destination, 
       is_known && destination.ip[12] == (is_private ? kPrivatePrefix : kPublicPrefix) && !bytes.empty(),
       "routing: {} sent {} bytes to the unreachable address {}", from.name, bytes.size(),
       to_string(destination));
-  const Interface& to = interfaces_[receiver];
   if (!from.is_server && std::ranges::count(from.admitted_servers, receiver) == 0) {
     from.admitted_servers.push_back(receiver);
   }
@@ -70,11 +72,42 @@ void Network::send_datagram(HostIndex sender, const SocketAddress& destination, 
   ++statistics_.datagram_count;
   const SocketAddress source = is_private ? get_private_address(sender) : get_public_address(sender);
   Datagram datagram{sender, receiver, source, destination, {bytes.begin(), bytes.end()}};
+  if (from.machine == interfaces_[receiver].machine) return enter_link(std::move(datagram));
+  // Both queues precede the link, so a datagram that the link loses has cost both machines.
+  pass_machine(from.machine, [this, leaving = std::move(datagram)]() mutable {
+    MachineQueue* machine = interfaces_[leaving.receiver].machine;
+    pass_machine(machine,
+                 [this, arriving = std::move(leaving)]() mutable { enter_link(std::move(arriving)); });
+  });
+}
+
+void Network::add_machine(std::span<const HostIndex> hosts, const MachineConditions& conditions,
+                          std::uint64_t seed) {
+  MachineQueue& machine = machines_.emplace_back(conditions, seed, scheduler_.get_time());
+  for (const HostIndex host : hosts) interfaces_[host].machine = &machine;
+}
+
+void Network::pass_machine(MachineQueue* machine, Scheduler::Task task) {
+  if (machine == nullptr) return task();
+  if (const std::optional<TimePoint> time = machine->enqueue_datagram(scheduler_.get_time())) {
+    scheduler_.schedule_at(*time, std::move(task));
+  } else {
+    ++statistics_.overflow_count;
+  }
+}
+
+void Network::enter_link(Datagram datagram) {
+  const HostIndex sender = datagram.sender;
+  const HostIndex receiver = datagram.receiver;
+  const std::size_t size = datagram.bytes.size();
+  const Interface& from = interfaces_[sender];
+  const Interface& to = interfaces_[receiver];
+  const bool is_private = from.is_server && to.is_server;
   const LinkConditions& link = is_private ? server_link_ : from.is_server ? to.access_link : from.access_link;
   LinkState& state = link_states_[{from.is_server && !is_private ? kAnyHost : sender,
                                    to.is_server && !is_private ? kAnyHost : receiver}];
   const std::string_view disposition = transmit_datagram(std::move(datagram), link, state);
-  SIM_TRACE(scheduler_, from.name, "  datagram to {}, {} bytes: {}", to.name, bytes.size(), disposition);
+  SIM_TRACE(scheduler_, from.name, "  datagram to {}, {} bytes: {}", to.name, size, disposition);
 }
 
 std::string_view Network::transmit_datagram(Datagram datagram, const LinkConditions& link, LinkState& state) {
@@ -91,11 +124,11 @@ std::string_view Network::transmit_datagram(Datagram datagram, const LinkConditi
   state.idle_time = std::max(state.idle_time, now) + get_serialization_delay(link, packet_size);
 
   Random& random = scheduler_.get_random();
-  const auto draw_arrival = [&] { return state.idle_time + link.delay + random.draw_duration(link.jitter); };
+  const TimePoint arrival_time = (link.is_policed ? now : state.idle_time) + link.delay;
+  const auto draw_arrival = [&] { return arrival_time + random.draw_duration(link.jitter); };
   // Drawn before the loss, so that some replays are the first copy and pass the receiver's replay filter.
   if (random.draw_bool(link.replay_probability)) {
-    schedule_arrival(datagram,
-                     state.idle_time + link.delay + random.draw_log_uniform(1ms, link.max_replay_delay));
+    schedule_arrival(datagram, arrival_time + random.draw_log_uniform(1ms, link.max_replay_delay));
   }
   if (draw_loss(link, state)) return "dropped at random";
   if (random.draw_bool(link.duplication_probability)) schedule_arrival(datagram, draw_arrival());
@@ -116,6 +149,16 @@ bool Network::is_cut(const Datagram& datagram) const {
 // The Gilbert model: a two-state Markov chain whose stationary loss rate is `loss_probability`.
 bool Network::draw_loss(const LinkConditions& link, LinkState& state) {
   Random& random = scheduler_.get_random();
+  if (link.mean_burst_duration > 0s) {
+    // The chain in continuous time: the previous state's influence decays exponentially.
+    const Duration elapsed = scheduler_.get_time() - std::exchange(state.draw_time, scheduler_.get_time());
+    const double memory =
+        std::exp(-to_seconds(elapsed) / to_seconds(link.mean_burst_duration) / (1 - link.loss_probability));
+    state.is_in_burst =
+        link.loss_probability > 0 &&
+        random.draw_bool(std::lerp(link.loss_probability, state.is_in_burst ? 1.0 : 0.0, memory));
+    return state.is_in_burst;
+  }
   if (link.mean_burst_length <= 1) return random.draw_bool(link.loss_probability);
   const double exit_probability = 1 / link.mean_burst_length;
   const double entry_probability = exit_probability * link.loss_probability / (1 - link.loss_probability);

@@ -2,11 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <limits>
 #include <vector>
 
 #include "hst/address.h"
+#include "sim/simulator/machine_queue.h"
 #include "sim/simulator/scheduler.h"
 
 namespace hst::sim {
@@ -20,6 +22,8 @@ struct LinkConditions {
   Duration jitter{};  // A uniform extra delay, which reorders.
   double loss_probability = 0;
   double mean_burst_length = 1;  // Consecutive datagrams lost. 1 means independent losses.
+  // If set, the link instead loses everything in outages of this mean duration, whatever its packet rate.
+  Duration mean_burst_duration{};
   double duplication_probability = 0;
   double corruption_probability = 0;  // One inverted bit, or truncation.
   double replay_probability = 0;      // A copy that arrives up to `max_replay_delay` later.
@@ -27,6 +31,7 @@ struct LinkConditions {
   std::size_t mtu = 1500;
   std::uint64_t bits_per_second = 0;  // 0 is unlimited.
   std::size_t queue_size = 64 << 10;  // Bytes that may wait for `bits_per_second`.
+  bool is_policed = false;            // Those bytes pass at once instead of waiting: a token bucket.
 };
 
 struct Datagram {
@@ -60,6 +65,8 @@ class Network {
   // The conditions may be modified at any time.
   LinkConditions& get_server_link() { return server_link_; }
   LinkConditions& get_access_link(HostIndex client) { return interfaces_[client].access_link; }
+  // The datagrams between `hosts` and any other host then pass one queue.
+  void add_machine(std::span<const HostIndex> hosts, const MachineConditions& conditions, std::uint64_t seed);
   // Drops one direction. Either host may be kAnyHost.
   void cut_link(HostIndex sender, HostIndex receiver, Duration duration);
   void rebind_port(HostIndex client);
@@ -77,9 +84,11 @@ class Network {
     std::uint16_t port = 7000;
     LinkConditions access_link;
     std::vector<HostIndex> admitted_servers;
+    MachineQueue* machine = nullptr;
   };
   struct LinkState {
     bool is_in_burst = false;
+    TimePoint draw_time;  // Of `is_in_burst`.
     TimePoint idle_time;  // When the queue will be empty.
   };
   struct Cut {
@@ -92,6 +101,9 @@ class Network {
   bool draw_loss(const LinkConditions& link, LinkState& state);
   // Returns the datagram's disposition, for the trace.
   std::string_view transmit_datagram(Datagram datagram, const LinkConditions& link, LinkState& state);
+  // Runs `task` when the datagram has passed the queue of `machine`, which may be null, unless it is full.
+  void pass_machine(MachineQueue* machine, Scheduler::Task task);
+  void enter_link(Datagram datagram);
   void schedule_arrival(Datagram datagram, TimePoint time);
   void deliver_datagram(Datagram datagram);
 
@@ -99,6 +111,7 @@ class Network {
   std::vector<Interface> interfaces_;
   LinkConditions server_link_;
   absl::flat_hash_map<std::pair<HostIndex, HostIndex>, LinkState> link_states_;
+  std::deque<MachineQueue> machines_;
   std::vector<Cut> cuts_;
   Filter filter_;
   NetworkStatistics statistics_;
