@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED GLOBAL)
 find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED GLOBAL)
+find_package(SQLite3 REQUIRED GLOBAL)
 find_package(tomlplusplus REQUIRED GLOBAL)
 pkg_check_modules(cjose REQUIRED IMPORTED_TARGET GLOBAL cjose jansson)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
@@ -15,6 +16,7 @@ target_link_libraries(hst_support PRIVATE CLI11::CLI11 spdlog::spdlog tomlpluspl
 target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
 hst_add_layer(server hst_support absl::btree absl::flat_hash_map absl::inlined_vector)
 hst_add_layer(metadata hst_support)
+target_link_libraries(hst_metadata PRIVATE OpenSSL::SSL PkgConfig::httplib SQLite::SQLite3)
 hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)
@@ -31,6 +33,6 @@ set_target_properties(hst_server_shared PROPERTIES OUTPUT_NAME hst-server LINKER
 target_link_libraries(hst_server_shared PUBLIC hst_shared
                       PRIVATE absl::btree absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL PkgConfig::cjose
                               PkgConfig::httplib PkgConfig::prometheus PkgConfig::xdp spdlog::spdlog
-                              Threads::Threads tomlplusplus::tomlplusplus)
+                              SQLite::SQLite3 Threads::Threads tomlplusplus::tomlplusplus)
 target_link_options(hst_server_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)

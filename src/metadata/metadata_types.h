@@ -36,9 +36,9 @@ struct MetadataCommit {
 };
 
 struct RecordQuery {
-  std::string prefix;     // Empty selects all records.
-  std::string first_key;  // Inclusive. For a later page, the previous page's next_key.
-  std::size_t max_record_count = 1000;
+  std::string prefix;                   // Empty selects all records.
+  std::string first_key;                // Inclusive. For a later page, the previous page's next_key.
+  std::size_t max_record_count = 1000;  // At least 1.
 };
 
 enum class StoreStatus : std::uint8_t {
