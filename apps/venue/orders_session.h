@@ -36,6 +36,9 @@ class OrdersSession : public Session {
   void handle_writable() override;
   Bytes save_state() const override;
 
+ protected:
+  std::uint32_t get_order_count() const { return next_order_index_; }
+
  private:
   std::size_t reject_order(std::string_view reason);
   void write_pending_output();

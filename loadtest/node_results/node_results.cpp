@@ -12,9 +12,11 @@ namespace hst::node_results {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffResult, account, is_admission, outcome, is_overlapped, is_confirmed,
                                    is_cancelled, scheduled_unix_ns, duration_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccountStateCounts, current, stale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeCounters, datagrams_sent, datagrams_received, bytes_sent,
                                    bytes_received, stale_packets_rejected, frames_forwarded,
-                                   socket_receive_drops, pending_request_count, cpu_ns, peak_rss_bytes)
+                                   socket_receive_drops, pending_request_count, cpu_ns, peak_rss_bytes,
+                                   account_state)
 
 namespace {
 
@@ -25,6 +27,8 @@ void add_counters(NodeCounters& total, const NodeCounters& counters) {
         &NodeCounters::socket_receive_drops, &NodeCounters::pending_request_count, &NodeCounters::cpu_ns}) {
     total.*member += counters.*member;
   }
+  total.account_state.current += counters.account_state.current;
+  total.account_state.stale += counters.account_state.stale;
   total.peak_rss_bytes = std::max(total.peak_rss_bytes, counters.peak_rss_bytes);
 }
 

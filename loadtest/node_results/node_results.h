@@ -29,6 +29,12 @@ struct HandoffResult {
   std::int64_t duration_ns = 0;  // From the scheduled time to the confirmation, or to the end of the request.
 };
 
+// The orders that changed their account's state, by whether it included the session's earlier orders.
+struct AccountStateCounts {
+  std::uint64_t current = 0;
+  std::uint64_t stale = 0;
+};
+
 struct NodeCounters {
   std::uint64_t datagrams_sent = 0;
   std::uint64_t datagrams_received = 0;
@@ -41,6 +47,7 @@ struct NodeCounters {
   std::uint64_t pending_request_count = 0;
   std::uint64_t cpu_ns = 0;
   std::uint64_t peak_rss_bytes = 0;
+  AccountStateCounts account_state;
 };
 
 struct NodeResults {

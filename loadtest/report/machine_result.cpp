@@ -30,6 +30,8 @@ void MachineResult::merge(const MachineResult& other) {
   peak_rss_bytes = std::max(peak_rss_bytes, other.peak_rss_bytes);
   stale_packets_rejected += other.stale_packets_rejected;
   frames_forwarded += other.frames_forwarded;
+  account_update_count += other.account_update_count;
+  stale_account_update_count += other.stale_account_update_count;
   under_replicated_count += other.under_replicated_count;
   wire_datagrams += other.wire_datagrams;
   wire_dropped += other.wire_dropped;
@@ -55,7 +57,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineResult, scenario_name, seed, machine_i
                                    trace_counts, connection_counts, setup_duration_s, server_cpu_s,
                                    peak_rss_bytes, stale_packets_rejected, frames_forwarded,
                                    under_replicated_count, wire_datagrams, wire_dropped, wire_bytes,
-                                   wire_overload_drops)
+                                   wire_overload_drops, account_update_count, stale_account_update_count)
 
 void write_machine_result(const std::filesystem::path& output_directory,
                           const std::filesystem::path& scenario_path, MachineResult result) {

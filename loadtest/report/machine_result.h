@@ -63,6 +63,8 @@ struct MachineResult {
   std::uint64_t peak_rss_bytes = 0;  // Of the largest node.
   std::uint64_t stale_packets_rejected = 0;
   std::uint64_t frames_forwarded = 0;
+  std::uint64_t account_update_count = 0;
+  std::uint64_t stale_account_update_count = 0;  // The state lacked an earlier order of the session.
   std::uint64_t under_replicated_count = 0;  // After the scenario. Each node counts the logs that it holds.
   std::uint64_t wire_datagrams = 0;
   std::uint64_t wire_dropped = 0;

@@ -138,6 +138,7 @@ ReportFields describe_measurements(const RunResults& run) {
       {"peak_rss_bytes", run.machines.peak_rss_bytes},
       {"stale_packets_rejected", run.machines.stale_packets_rejected + run.terminals.stale_packets_rejected},
       {"frames_forwarded", run.machines.frames_forwarded},
+      {"account_updates", run.machines.account_update_count},
       {"under_replicated_count", run.machines.under_replicated_count}};
   fields["wire"] = {{"datagrams", run.machines.wire_datagrams + run.terminals.datagrams_sent},
                     {"dropped", run.machines.wire_dropped},
@@ -189,6 +190,10 @@ std::vector<std::string> list_errors(const RunResults& run) {
   }
   if (const std::uint64_t lost_count = run.terminals.get_total().orders.lost; lost_count > 0) {
     errors.push_back(fmt::format("{} orders were never answered", lost_count));
+  }
+  if (const std::uint64_t stale_count = run.machines.stale_account_update_count; stale_count > 0) {
+    errors.push_back(
+        fmt::format("{} orders changed an account state that lacked earlier orders", stale_count));
   }
   for (const auto& [node, count] : run.terminals.unexplained_failure_counts) {
     if (std::ranges::count(run.machines.crashed_nodes, node) > 0) continue;

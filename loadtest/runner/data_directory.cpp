@@ -57,12 +57,11 @@ std::vector<ClusterNode> make_clones(std::vector<ClusterNode> nodes) {
 }  // namespace
 
 DataDirectory::DataDirectory(const RunConfig& config) : path_(fs::absolute(config.data_directory)) {
-  const std::string scenario_text = read_file(config.scenario_path);
   acquire_lock();
   fs::create_directories(config.output_directory);
   is_resumed_ = config.coordination && fs::exists(path_ / kIdentityFile) &&
                 read_file(path_ / kIdentityFile) == format_identity(config) &&
-                read_file(get_scenario_file()) == scenario_text;
+                read_file(get_scenario_file()) == config.scenario_text;
   if (is_resumed_) {
     log_info("resuming the run on the existing delivery logs", {{"data_directory", path_.string()}});
   } else if (config.coordination && config.coordination->start_time < std::chrono::system_clock::now()) {
@@ -72,7 +71,7 @@ DataDirectory::DataDirectory(const RunConfig& config) : path_(fs::absolute(confi
   } else {
     for (const char* entry : kEntries) fs::remove_all(path_ / entry);
     remove_results(config.output_directory);
-    write_file_atomically(get_scenario_file(), scenario_text);
+    write_file_atomically(get_scenario_file(), config.scenario_text);
   }
   for (const char* directory : {kProcessLogs, kNodeResults, kLogSnapshots})
     fs::create_directories(path_ / directory);

@@ -37,6 +37,8 @@ void add_node_results(const node_results::NodeResults& node, bool is_gateway, re
   result.server_cpu_s += to_seconds(Duration{node.counters.cpu_ns});
   result.peak_rss_bytes = std::max(result.peak_rss_bytes, node.counters.peak_rss_bytes);
   result.stale_packets_rejected += node.counters.stale_packets_rejected;
+  result.account_update_count += node.counters.account_state.current + node.counters.account_state.stale;
+  result.stale_account_update_count += node.counters.account_state.stale;
   result.frames_forwarded += node.counters.frames_forwarded;
   result.wire_datagrams += node.counters.datagrams_sent;
   result.wire_bytes += node.counters.bytes_sent;

@@ -9,6 +9,7 @@
 #include "loadtest/runner/host_run.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/node_totals.h"
+#include "loadtest/scenario/overrides.h"
 #include "support/errors.h"
 #include "support/port_reservation.h"
 
@@ -18,6 +19,7 @@ namespace {
 struct RunOptions {
   std::filesystem::path scenario_path;
   std::optional<std::uint64_t> seed;
+  std::vector<std::string> overrides;
   std::filesystem::path output_directory;
   std::filesystem::path data_directory;
   bool is_json = false;
@@ -60,8 +62,14 @@ RunConfig make_run_config(const RunOptions& options, PortReservation& ports) {
       (options.coordination.start_time != WallTime{}) != has_hosts) {
     throw_invalid_input("--hosts, --host-index, --credentials and --start-time must be given together");
   }
+  const std::string text =
+      scenario::apply_overrides(scenario::read_scenario_text(options.scenario_path), options.overrides);
+  // With overrides, the line numbers in a message are not those of the file.
+  const std::string source_name =
+      options.scenario_path.string() + (options.overrides.empty() ? "" : " with --set");
   RunConfig config{.scenario_path = options.scenario_path,
-                   .scenario = scenario::load_scenario(options.scenario_path, report::list_report_fields),
+                   .scenario_text = text,
+                   .scenario = scenario::parse_scenario(text, source_name, report::list_report_fields),
                    .output_directory = options.output_directory,
                    .data_directory = options.data_directory};
   config.scenario.seed = options.seed.value_or(config.scenario.seed);
@@ -139,10 +147,13 @@ Then merge the output directories with "hst report". See docs/operations/deploym
 
 Examples:
   hst run scenarios/demo.toml
+  hst run scenarios/demo.toml --set node.account_state=true --set terminals.0.count=100
   hst run venue.toml --hosts hosts.toml --host-index 3 --credentials venue/credentials \
       --start-time 2027-01-31T09:30:00Z --data-directory /var/tmp/hst --output-directory results)",
       .options = {{"SCENARIO", &options->scenario_path, "Scenario file", Presence::kRequired},
                   {"--seed", &options->seed, "Overrides the scenario's seed"},
+                  {"--set", &options->overrides,
+                   "KEY=VALUE that overrides a key of the scenario, the same on all hosts; repeatable"},
                   {"--output-directory", &options->output_directory,
                    "Results and reports; default: output/SCENARIO_NAME"},
                   {"--data-directory", &options->data_directory,

@@ -23,6 +23,7 @@ struct Coordination {
 
 struct RunConfig {
   std::filesystem::path scenario_path;
+  std::string scenario_text;  // With the overrides of --set.
   scenario::Scenario scenario;
   HostPlan plan;
   std::filesystem::path output_directory;

@@ -1,1 +1,2 @@
 hst_add_module(hst_scenario hst_cluster hst_support hst_venue)
+target_link_libraries(hst_scenario PRIVATE tomlplusplus::tomlplusplus)

@@ -88,8 +88,12 @@ const Link& find_link(const std::vector<LinkPeriod>& periods, Duration time);
 
 using ReportFieldLister = std::function<std::vector<std::string>(const Scenario&)>;
 
+std::string read_scenario_text(const std::filesystem::path& path);
 // Throws Error(kInvalidArgument) with a message that names the file, line and key. If `list_report_fields` is
 // set, each expectation must name one of the fields that it returns.
 Scenario load_scenario(const std::filesystem::path& path, const ReportFieldLister& list_report_fields = {});
+// Like load_scenario(), with `text` as the content of the file.
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path,
+                        const ReportFieldLister& list_report_fields = {});
 
 }  // namespace hst::scenario

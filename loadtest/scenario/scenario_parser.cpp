@@ -8,11 +8,13 @@
 #include "loadtest/scenario/event_parser.h"
 #include "loadtest/scenario/value_parser.h"
 #include "support/errors.h"
+#include "support/files.h"
 #include "support/units.h"
 
 namespace hst::scenario {
 namespace {
 
+constexpr std::size_t kMaxFileSize = std::size_t{64} << 20;
 constexpr std::uint32_t kMaxNodeCount = 5000;  // Of each role.
 constexpr std::size_t kMaxClassCount = 256;
 constexpr std::size_t kMaxNameSize = 40;
@@ -167,8 +169,15 @@ void parse_expectations(const TomlValue& table, const std::string& prefix,
 
 }  // namespace
 
+std::string read_scenario_text(const std::filesystem::path& path) { return read_file(path, kMaxFileSize); }
+
 Scenario load_scenario(const std::filesystem::path& path, const ReportFieldLister& list_report_fields) {
-  const TomlValue root = TomlValue::load_file(path);
+  return parse_scenario(read_scenario_text(path), path, list_report_fields);
+}
+
+Scenario parse_scenario(std::string_view text, const std::filesystem::path& path,
+                        const ReportFieldLister& list_report_fields) {
+  const TomlValue root = TomlValue::parse_text(text, path);
   const auto parse_node_count = [](const TomlValue& value) {
     return static_cast<std::uint32_t>(value.as_integer(1, kMaxNodeCount));
   };

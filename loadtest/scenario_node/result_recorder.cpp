@@ -32,9 +32,12 @@ Duration to_duration(const timeval& time) {
 
 }  // namespace
 
-ResultRecorder::ResultRecorder(Runtime& runtime, Server& server, const std::filesystem::path& path)
+ResultRecorder::ResultRecorder(Runtime& runtime, Server& server,
+                               const node_results::AccountStateCounts& account_state_counts,
+                               const std::filesystem::path& path)
     : runtime_(runtime),
       server_(server),
+      account_state_counts_(account_state_counts),
       writer_(path, Incarnation{std::random_device{}()}),
       timers_(runtime.get_loop()) {
   flush_periodically();
@@ -86,7 +89,8 @@ node_results::NodeCounters ResultRecorder::read_counters() const {
           .pending_request_count = server_.get_pending_move_count(),
           .cpu_ns =
               static_cast<std::uint64_t>((to_duration(usage.ru_utime) + to_duration(usage.ru_stime)).count()),
-          .peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
+          .peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024,
+          .account_state = account_state_counts_};
 }
 
 }  // namespace hst::scenario_node

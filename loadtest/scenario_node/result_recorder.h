@@ -11,7 +11,9 @@ namespace hst::scenario_node {
 // Appends one Server's moves and counters to the runner's results file.
 class ResultRecorder {
  public:
-  ResultRecorder(Runtime& runtime, Server& server, const std::filesystem::path& path);
+  ResultRecorder(Runtime& runtime, Server& server,
+                 const node_results::AccountStateCounts& account_state_counts,
+                 const std::filesystem::path& path);
 
   // The next move of `connection` counts from `scheduled_time`, so that a late request is a slow handoff.
   void set_scheduled_time(ConnectionId connection, TimePoint scheduled_time);
@@ -24,6 +26,7 @@ class ResultRecorder {
 
   Runtime& runtime_;
   Server& server_;
+  const node_results::AccountStateCounts& account_state_counts_;
   node_results::NodeResultsWriter writer_;
   std::map<ConnectionId, TimePoint> scheduled_times_;
   TimerSet timers_;

@@ -16,25 +16,28 @@ class ScenarioApplication final : public venue::VenueApplication {
         runtime_(runtime),
         results_path_(std::move(results_path)) {
     auto gate = std::make_unique<ReaderGate>(runtime);
-    gate_ = gate.get();
+    context_.gate = gate.get();
     runtime.set_authenticator(std::move(gate));
     runtime.wrap_log_file_system([sync_delay = sync_delay_](std::unique_ptr<LogFileSystem> file_system) {
       return intercept_syncs(std::move(file_system), [sync_delay] { sync_delay->delay_sync(); });
     });
   }
 
-  ApplicationProtocol get_protocol() const override { return {"scenario-orders"}; }
+  ApplicationProtocol get_protocol() const override {
+    return {.name = "scenario-orders", .has_accounts = VenueApplication::get_protocol().has_accounts};
+  }
 
   std::unique_ptr<Session> create_session(const Logon& logon) override {
-    return std::make_unique<ScenarioSession>(get_orders_context(), get_server(), *gate_, logon);
+    return std::make_unique<ScenarioSession>(context_, get_server(), logon);
   }
 
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override {
-    return std::make_unique<ScenarioSession>(get_orders_context(), get_server(), *gate_, saved);
+    return std::make_unique<ScenarioSession>(context_, get_server(), saved);
   }
 
   void handle_start() override {
-    results_ = std::make_unique<ResultRecorder>(runtime_, get_server(), results_path_);
+    results_ = std::make_unique<ResultRecorder>(runtime_, get_server(), context_.account_state_counts,
+                                                results_path_);
     moves_ = std::make_unique<MoveGenerator>(runtime_.get_loop(), get_server(), *results_);
   }
 
@@ -65,7 +68,7 @@ class ScenarioApplication final : public venue::VenueApplication {
                                      },
                                      [&](const PauseReader& pause) {
                                        // `now` can precede the command's arrival.
-                                       gate_->pause_until(read_clock() + pause.duration, [this] {
+                                       context_.gate->pause_until(read_clock() + pause.duration, [this] {
                                          for (const Session* session : get_server().get_sessions())
                                            get_server().find_session(session->get_id())->resume_input();
                                        });
@@ -86,7 +89,7 @@ class ScenarioApplication final : public venue::VenueApplication {
  private:
   Runtime& runtime_;
   std::filesystem::path results_path_;
-  ReaderGate* gate_ = nullptr;  // The Runtime owns it.
+  ScenarioContext context_{get_orders_context()};
   std::shared_ptr<SyncDelay> sync_delay_ = std::make_shared<SyncDelay>();
   TimePoint refusal_end_time_;
   // Both exist from handle_start() to handle_stop().

@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
+#include "apps/venue/order_totals.h"
+
 namespace hst::scenario_node {
 
-ScenarioSession::ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate,
-                                 const Logon& logon)
-    : OrdersSession(context, logon), server_(server), gate_(gate) {}
+ScenarioSession::ScenarioSession(ScenarioContext& context, Server& server, const Logon& logon)
+    : OrdersSession(context.orders, logon), context_(context), server_(server) {}
 
-ScenarioSession::ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate,
-                                 const SavedSession& saved)
-    : OrdersSession(context, SavedSession{saved.account, saved.state_version,
-                                          StateReader(saved.state).read_field<ByteView>()}),
-      server_(server),
-      gate_(gate) {
+ScenarioSession::ScenarioSession(ScenarioContext& context, Server& server, const SavedSession& saved)
+    : OrdersSession(context.orders, SavedSession{saved.account, saved.state_version,
+                                                 StateReader(saved.state).read_field<ByteView>()}),
+      context_(context),
+      server_(server) {
   ByteView orders_state;
   decode_state(saved.state, orders_state, remaining_hop_count_, targets_, source_name_);
 }
@@ -33,9 +33,17 @@ void ScenarioSession::handle_activation(ActivationCause cause) {
 }
 
 std::size_t ScenarioSession::handle_input(ByteView input) {
-  if (!gate_.is_paused()) return OrdersSession::handle_input(input);
-  pause_input();
-  return 0;
+  if (context_.gate->is_paused()) {
+    pause_input();
+    return 0;
+  }
+  const std::size_t order_size = OrdersSession::handle_input(input);
+  if (order_size > 0 && context_.orders.has_account_state) {
+    // The account also counts the orders of its other sessions.
+    const bool is_current = get_account_state<venue::OrderTotals>().order_count >= get_order_count();
+    ++(is_current ? context_.account_state_counts.current : context_.account_state_counts.stale);
+  }
+  return order_size;
 }
 
 Bytes ScenarioSession::save_state() const {

@@ -3,16 +3,23 @@
 #include "apps/venue/orders_session.h"
 #include "hst/server.h"
 #include "hst/state_codec.h"
+#include "loadtest/node_results/node_results.h"
 #include "loadtest/scenario_node/reader_gate.h"
 
 namespace hst::scenario_node {
 
+// What the ScenarioSessions of a node share.
+struct ScenarioContext {
+  venue::OrdersContext& orders;
+  ReaderGate* gate = nullptr;  // The Runtime owns it.
+  node_results::AccountStateCounts account_state_counts;
+};
+
 // An orders session that obeys a ReaderGate, and carries the rest of a chain of handoffs in its state.
 class ScenarioSession final : public venue::OrdersSession {
  public:
-  ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate, const Logon& logon);
-  ScenarioSession(venue::OrdersContext& context, Server& server, const ReaderGate& gate,
-                  const SavedSession& saved);
+  ScenarioSession(ScenarioContext& context, Server& server, const Logon& logon);
+  ScenarioSession(ScenarioContext& context, Server& server, const SavedSession& saved);
 
   // The next move is the first of `hop_count`.
   void plan_hops(std::uint32_t hop_count, const std::vector<std::string>& targets);
@@ -23,8 +30,8 @@ class ScenarioSession final : public venue::OrdersSession {
   Bytes save_state() const override;
 
  private:
+  ScenarioContext& context_;
   Server& server_;
-  const ReaderGate& gate_;
   std::uint32_t remaining_hop_count_ = 0;  // After the move in progress.
   std::vector<std::string> targets_;
   std::string source_name_;  // The next hop avoids it.

@@ -29,6 +29,27 @@ wire.dropped = 0
   EXPECT_THAT(result.errors, testing::HasSubstr("drain gateway-0: moved 40 of 40"));
 }
 
+TEST_F(EventTest, AccountStateFollowsMovesDrainsAndFailovers) {
+  std::vector<std::string> arguments = make_arguments(R"(duration = "4s"
+gateway_count = 5
+terminals = [{ name = "a", count = 20, order_rate = 400, failover_timeout = "500ms" }]
+events = [{ at = "200ms", action = "move", class = "a", fraction = 1, hop_count = 2 },
+          { at = "1s", action = "drain", nodes = "gateway-0", targets = "gateway-1" },
+          { at = "2s", action = "move", nodes = "gateway-[2-4]", fraction = 1, targets = "gateway-1" },
+          { at = "3s", action = "kill", nodes = "gateway-1" }]
+[expect]
+connections.established = 20
+connections.resumed = { min = 1 }
+handoffs.committed = { min = 40 }
+orders.in_doubt = 0
+servers.account_updates = { min = 1200 }
+)");
+  arguments.insert(arguments.end(), {"--set", "node.account_state=true"});
+  const ProgramResult result = RunningProgram(arguments).wait_for_result();
+  EXPECT_EQ(result.exit_status, 0) << result.errors << result.output;
+  EXPECT_THAT(read_file(get_path("output/scenario.toml")), testing::HasSubstr("account_state = true"));
+}
+
 TEST_F(EventTest, MoveAppliesClassRateAndHopCount) {
   expect_pass(R"(duration = "2s"
 gateway_count = 3
