@@ -69,7 +69,7 @@ struct FeedCursor {
   std::uint64_t account_hash = 0;  // Zero for all accounts.
   // Set from a skip that has not waited for a node or a missing log until all have returned. It has each
   // connection that was continued without its previous record meanwhile: the records before that offset are
-  // skipped.
+  // skipped. For an account with state, it likewise has the hash of the name and the last account epoch.
   std::optional<std::map<ConnectionId, StreamOffset>> overtaking_offsets{};
 
   bool operator==(const FeedCursor&) const = default;

@@ -30,6 +30,16 @@ std::unique_ptr<Account> restore_ledger(std::optional<ByteView> state) {
   return account;
 }
 
+// The reply and the feed record of an order arrive in either order, so the later one completes the check.
+void verify_feed_order(VenueHistory& history, const std::string& account, std::uint64_t order_number) {
+  const std::vector<std::size_t>& fed_terminals = history.fed_terminals[account];
+  const auto reply = history.order_numbers[account].find(order_number);
+  if (reply == history.order_numbers[account].end() || order_number > fed_terminals.size()) return;
+  SIM_REQUIRE(fed_terminals.at(order_number - 1) == reply->second,
+              "feed: {}: its order number {} is of terminal {}, expected {}", account, order_number,
+              fed_terminals.at(order_number - 1), reply->second);
+}
+
 }  // namespace
 
 std::uint64_t AccountLedger::get_order_count(std::uint64_t terminal_index) const {
@@ -53,6 +63,15 @@ void record_order_number(VenueHistory& history, const TerminalHistory& terminal,
       history.order_numbers[terminal.account].try_emplace(order_number, terminal.index);
   SIM_REQUIRE(is_new, "P7: {}: terminals {} and {} both placed its order number {}", terminal.account,
               entry->second, terminal.index, order_number);
+  verify_feed_order(history, terminal.account, order_number);
+}
+
+void record_fed_orders(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_count) {
+  std::vector<std::size_t>& fed_terminals = history.fed_terminals[terminal.account];
+  for (; order_count > 0; --order_count) {
+    fed_terminals.push_back(terminal.index);
+    verify_feed_order(history, terminal.account, fed_terminals.size());
+  }
 }
 
 void verify_account_ledger(const VenueHistory& history, const std::string& account,

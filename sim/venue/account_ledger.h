@@ -26,6 +26,8 @@ std::unique_ptr<Account> make_ledger_account(std::string_view name, std::optiona
 // P7, as the terminals see it: each reply to an order has the account's total, which no other order can have
 // had.
 void record_order_number(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_number);
+// Checks that the feed has the account's orders in the order of the numbers in their replies.
+void record_fed_orders(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_count);
 // P7, at the end: `ledger` counts exactly the account's orders in the feed.
 void verify_account_ledger(const VenueHistory& history, const std::string& account,
                            const AccountLedger& ledger);

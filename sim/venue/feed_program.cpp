@@ -2,12 +2,14 @@
 
 #include "sim/simulator/payload.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/account_ledger.h"
 
 namespace hst::sim {
 
 void FeedProgram::start_consumer() {
-  FeedOptions options{.event_callback = std::bind_front(&FeedProgram::verify_event, this)};
-  if (client_) options.cursor = parse_feed_cursor(format_feed_cursor(client_->get_cursor()));
+  stop_consumer();
+  const FeedOptions options{.cursor = cursor_,
+                            .event_callback = std::bind_front(&FeedProgram::verify_event, this)};
   const HostConfig& config = process_.get_environment().servers.front()->get_config();
   client_.emplace(endpoint_, options, config.replication.replica_count,
                   std::bind_front(&FeedProgram::verify_record, this));
@@ -15,6 +17,11 @@ void FeedProgram::start_consumer() {
   for (const Host* node : process_.get_environment().servers)
     addresses[node->get_name()] = node->get_target().public_address;
   client_->set_nodes(addresses, process_.get_local_time());
+}
+
+void FeedProgram::stop_consumer() {
+  if (client_) cursor_ = parse_feed_cursor(format_feed_cursor(client_->get_cursor()));
+  client_.reset();
 }
 
 void FeedProgram::handle_event(const Event& event) {
@@ -42,6 +49,7 @@ void FeedProgram::verify_record(const FeedRecord& record) {
                                                            record.data.size())),
       "feed: ID {:x}: the record at {} has the wrong account or data", record.connection.get_value(),
       record.begin_offset.get_value());
+  if (venue_.has_accounts) record_fed_orders(venue_, *terminal, record.data.size() / kOrderSize);
   terminal->fed_count += record.data.size() / kOrderSize;
   venue_.coverage["venue orders in the feed"] += record.data.size() / kOrderSize;
 }

@@ -14,9 +14,9 @@ class FeedProgram final : public Program {
   FeedProgram(Process& process, VenueHistory& venue, EndpointConfig config)
       : process_(process), venue_(venue), endpoint_(std::move(config), process.get_local_time()) {}
 
-  // A running consumer is replaced with one that starts at its cursor.
+  // The consumer starts at the cursor of the previous one, which it replaces.
   void start_consumer();
-  void stop_consumer() { client_.reset(); }
+  void stop_consumer();
 
   // Empty if each session that has started in the feed has also ended there.
   std::string describe_open_sessions() const;
@@ -41,6 +41,7 @@ class FeedProgram final : public Program {
   VenueHistory& venue_;
   Endpoint endpoint_;
   std::optional<FeedClient> client_;
+  FeedCursor cursor_;
   std::map<ConnectionId, StreamOffset> end_offsets_;
   std::map<ConnectionId, FedSession> sessions_;
 };

@@ -76,6 +76,8 @@ struct VenueHistory {
   std::set<HostIndex> self_draining_nodes;
   // For each account, the terminal that has got a reply with each total.
   std::map<std::string, std::map<std::uint64_t, std::size_t>> order_numbers;
+  // For each account, the terminal of each of its orders in the feed.
+  std::map<std::string, std::vector<std::size_t>> fed_terminals;
 };
 
 }  // namespace hst::sim

@@ -219,10 +219,29 @@ class VenueRun {
     SIM_REQUIRE(misplaced.empty(), "command: a rebalance has finished{}", misplaced);
   }
 
+  // No connection links the logs of these sessions, and the consumer finds all of them in its backlog.
+  void run_consecutive_sessions() {
+    venue_.stop_feed();
+    const std::string account = draw_account();
+    for (std::uint64_t count = random_.draw_integer(2, 4); count > 0; --count) {
+      DirectoryState directory = venue_.get_directory();
+      if (const Host& gateway = draw_gateway(); gateway.is_running())
+        directory.overrides[account] = gateway.get_name();
+      venue_.set_directory(directory);
+      simulation_.run_for(1s);
+      venue_.start_terminal(*terminal_hosts_.front(),
+                            {.account = account, .order_interval = 1ms, .order_count = 2});
+      simulation_.run_for(1s);
+      simulation_.run_until_closed();
+    }
+    venue_.start_feed();
+  }
+
   void finish_terminals() {
     history_.may_terminals_finish = true;
     for (Host* host : terminal_hosts_) host->schedule_task({}, [] {});
     simulation_.run_until_closed();
+    if (has_accounts_) run_consecutive_sessions();
     if (is_replicated_) verify_feed(simulation_, history_);
     if (has_accounts_) verify_accounts(simulation_, history_);
     if (is_replicated_) abandon_sessions(simulation_, venue_, history_);

@@ -42,8 +42,11 @@ AccountOwner::Ownership& AccountOwner::add_ownership(Epoch epoch, const AccountS
   context_.log_context.has_seen_accounts = true;
   epochs_[state.account] = epoch;
   Ownership& ownership = ownerships_[epoch] = {epoch, state.account, state.version, state.predecessors};
-  context_.log_owner.append_own_record(
-      {kAccountConnection, epoch, ActivationRecord{.resume_secret_hash = Secret{}}}, 0);
+  // The link orders the account's records in the feed. A partition has none, so its link could only block.
+  ActivationRecord activation{.resume_secret_hash = Secret{}};
+  if (!state.predecessors.empty() && !AccountStore::is_partition_name(state.account))
+    activation.predecessor = {state.predecessors.back().log, state.predecessors.back().first_position};
+  context_.log_owner.append_own_record({kAccountConnection, epoch, activation}, 0);
   record_state(epoch, {/*is_checkpoint=*/true, state.version, state.checkpoint});
   for (const Bytes& change : state.changes)
     record_state(epoch, {/*is_checkpoint=*/false, state.version, change});

@@ -98,7 +98,8 @@ struct SelectedRecord {
   Epoch epoch;
   StreamOffset begin_offset;
   StreamOffset end_offset;
-  Bytes payload;
+  Bytes payload;          // Without its account epoch.
+  Epoch account_epoch{};  // The reply's extension carries it.
   HST_WIRE_FIELDS(record_index, connection, epoch, begin_offset, end_offset, payload)
 };
 
@@ -142,6 +143,11 @@ struct ReadReply {
     // The last entry is a seal before which committed entries may be lost.
     bool ends_with_lossy_seal = false;
     std::vector<SelectedEvent> events;
+    struct AccountEpochs {
+      std::vector<Epoch> epochs;  // One for each record of `entries`.
+      HST_WIRE_FIELDS(epochs)
+    };
+    std::optional<AccountEpochs> extension;  // Absent if no record has an account epoch.
     HST_WIRE_FIELDS(ends_with_lossy_seal, events)
   };
   std::optional<Extension> extension;

@@ -36,10 +36,17 @@ void set_cursor_selection(FeedCursor& cursor, const FeedOptions& options) {
   cursor.account_hash = hash;
 }
 
-void move_events_to_entries(ReadReply& reply) {
+void move_extension_to_entries(ReadReply& reply) {
   if (!reply.extension) return;
   std::span<SelectedEvent> events = reply.extension->events;
+  std::span<const Epoch> account_epochs;
+  if (reply.extension->extension) account_epochs = reply.extension->extension->epochs;
   for (SelectedEntry& entry : reply.entries) {
+    for (SelectedRecord& record : entry.records) {
+      if (account_epochs.empty()) break;
+      record.account_epoch = account_epochs.front();
+      account_epochs = account_epochs.subspan(1);
+    }
     for (; !events.empty() && events.front().entry_index == entry.index; events = events.subspan(1))
       entry.events.push_back(std::move(events.front()));
   }
@@ -197,7 +204,7 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
   // An older node omits the events, so the request times out and goes to the next holder.
   if (!logs_.contains(id) || reply.entries.empty() || (event_callback_ && !reply.extension)) return;
   ActiveLog& log = activate_log(id);
-  move_events_to_entries(reply);
+  move_extension_to_entries(reply);
   if (const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
       reply.begin_index < end_index && reply.entries.back().index + 1 >= end_index) {
     // A cursor beyond the seal's position shows a loss that no member has detected.

@@ -1,7 +1,7 @@
-// A record or session start that a skip has let a later item of its connection overtake must not follow when
-// its node or disk returns: docs/guides/feed.md, "What blocks the feed". The cursor has the offset of each
-// connection that may have overtaken one, because the overtaking record may be unreachable or expired by
-// then.
+// A record or session start that a skip has let a later item of its connection or account overtake must not
+// follow when its node or disk returns: docs/guides/feed.md, "What blocks the feed". The cursor has the
+// offset of each connection that may have overtaken one, because the overtaking record may be unreachable or
+// expired by then.
 #include <algorithm>
 
 #include "feed/feed_reader.h"
@@ -15,9 +15,13 @@ constexpr std::size_t kMaxMissingLogOffsetCount = 4096;
 }  // namespace
 
 bool FeedReader::track_record(const ActiveLog& log, const SelectedRecord& record) {
+  const std::optional<AccountPosition> account = find_account_position(record);
   const bool is_overtaken = ((skips_missing_records_ || log.was_abandoned || cursor_.overtaking_offsets) &&
                              streams_->is_overtaken(record)) ||
-                            precedes_overtaking_offset(record.connection, record.begin_offset);
+                            precedes_overtaking_offset(record.connection, record.begin_offset) ||
+                            (account && precedes_overtaking_offset(account->id, account->offset));
+  // Epochs are not consecutive, so no record shows that its account has no missing predecessor.
+  if (account && is_scan_partial_) add_overtaking_offset(account->id, account->offset);
   // An earlier process may have delivered the records that follow an overtaken one.
   if (streams_->add_delivered_record(record, cursor_.has_skipped_links || is_overtaken, is_scan_partial_))
     add_overtaking_offset(record.connection, record.end_offset);

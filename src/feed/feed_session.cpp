@@ -17,6 +17,27 @@ constexpr std::size_t kMaxRequestSize = 1024;
 // A name and a share.
 constexpr std::size_t kMaxConsumerNameSize = core::kMaxNameSize + 32;
 
+// `payload` is the parsed payload of `delivery`.
+SelectedRecord make_selected_record(std::uint64_t record_index, const DeliveryRecord& delivery,
+                                    const std::optional<LogPayload>& payload) {
+  SelectedRecord record{record_index, delivery.connection, delivery.epoch, delivery.begin_offset,
+                        delivery.end_offset};
+  if (!payload) return record;
+  record.payload.reserve(delivery.payload.size());
+  append_log_payload(record.payload, {payload->account, payload->stream_bytes});
+  record.account_epoch = payload->account_epoch;
+  return record;
+}
+
+std::optional<ReadReply::Extension::AccountEpochs> list_account_epochs(const ReadReply& reply) {
+  std::vector<Epoch> epochs;
+  for (const SelectedEntry& entry : reply.entries) {
+    for (const SelectedRecord& record : entry.records) epochs.push_back(record.account_epoch);
+  }
+  if (std::ranges::count(epochs, Epoch{}) == std::ssize(epochs)) return std::nullopt;
+  return ReadReply::Extension::AccountEpochs{std::move(epochs)};
+}
+
 }  // namespace
 
 FeedSession::~FeedSession() {
@@ -142,6 +163,7 @@ bool FeedSession::finish_read(Incarnation log) {
     extension.ends_with_lossy_seal = entry.is_unconfirmed() || storage::is_lossy_seal(entry);
     if (extension.ends_with_lossy_seal) break;
   }
+  extension.extension = list_account_epochs(reply);
   channel_.write_message(reply);
   reads_.erase(log);
   return true;
@@ -154,9 +176,7 @@ SelectedEntry FeedSession::select_records(std::uint64_t index, const storage::En
     if (const auto* delivery = std::get_if<DeliveryRecord>(&*record)) {
       const std::optional<LogPayload> payload = parse_log_payload(delivery->payload);
       if (payload && !subscription_.includes_account(payload->account)) continue;
-      selected.records.push_back({record_index, delivery->connection, delivery->epoch, delivery->begin_offset,
-                                  delivery->end_offset,
-                                  Bytes(delivery->payload.begin(), delivery->payload.end())});
+      selected.records.push_back(make_selected_record(record_index, *delivery, payload));
     } else if (const auto* activation =
                    std::get_if<ActivationRecord>(&std::get<OwnershipRecord>(*record).details)) {
       const LogPosition& predecessor = activation->predecessor;

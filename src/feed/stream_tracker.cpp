@@ -12,10 +12,20 @@ constexpr std::size_t kMaxRecentCount = 1'000'000;
 
 }  // namespace
 
+std::optional<AccountPosition> find_account_position(const SelectedRecord& record) {
+  if (record.account_epoch == Epoch{}) return std::nullopt;
+  const std::string_view account = parse_log_payload(record.payload).value_or(LogPayload{}).account;
+  return AccountPosition{ConnectionId{storage::compute_checksum(to_bytes(account))},
+                         StreamOffset{record.account_epoch.get_value()}};
+}
+
 // Nothing follows a session's end, so it needs no span.
 void StreamTracker::add_scanned_entry(Incarnation log, const SelectedEntry& entry) {
-  for (const SelectedRecord& record : entry.records)
+  for (const SelectedRecord& record : entry.records) {
     add_span(record.connection, {log, record.epoch, get_order_key(record), entry.index});
+    if (const auto account = find_account_position(record))
+      add_span(account->id, {log, record.account_epoch, {account->offset, false}, entry.index});
+  }
   for (const SelectedEvent& event : entry.events) {
     if (!event.is_end) add_span(event.connection, {log, Epoch{}, {event.offset, false}, entry.index});
   }
@@ -48,7 +58,10 @@ bool StreamTracker::has_delivered_prefix(ConnectionId connection, StreamOffset o
 }
 
 void StreamTracker::remove_entry(const SelectedEntry& entry) {
-  for (const SelectedRecord& record : entry.records) remove_delivered_spans(record.connection);
+  for (const SelectedRecord& record : entry.records) {
+    remove_delivered_spans(record.connection);
+    if (const auto account = find_account_position(record)) remove_delivered_spans(account->id);
+  }
   for (const SelectedEvent& event : entry.events) remove_delivered_spans(event.connection);
 }
 
@@ -69,6 +82,9 @@ StreamTracker::Continuity StreamTracker::get_continuity(Incarnation log, const S
   Continuity worst = Continuity::kContiguous;
   absl::flat_hash_set<std::pair<ConnectionId, Epoch>> ownerships;
   for (const SelectedRecord& record : entry.records) {
+    if (const auto account = find_account_position(record);
+        account && has_pending_predecessor(log, account->id, {account->offset, false}))
+      return Continuity::kPredecessorBuffered;
     if (!ownerships.emplace(record.connection, record.epoch).second || record.begin_offset == StreamOffset{})
       continue;
     if (has_pending_predecessor(log, record.connection, get_order_key(record)))

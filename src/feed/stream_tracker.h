@@ -7,6 +7,15 @@
 
 namespace hst::feed {
 
+// An account with state is ordered like a connection: its ID is the hash of its name, and a record's offset
+// is its account epoch.
+struct AccountPosition {
+  ConnectionId id;
+  StreamOffset offset;
+};
+// Empty if `record` has no account epoch.
+std::optional<AccountPosition> find_account_position(const SelectedRecord& record);
+
 // Orders records and events by their offsets, where no activation does: in logs without replication, and
 // behind a skipped range. It needs memory for each ownership, but none for each record.
 class StreamTracker {

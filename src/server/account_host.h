@@ -15,6 +15,7 @@ class AccountHost {
       : context_(context), name_(std::move(name)), epoch_(epoch) {}
 
   const std::string& get_name() const { return name_; }
+  Epoch get_epoch() const { return epoch_; }
   // Null unless restore_account() has succeeded. The log keeps the state either way.
   Account* find_account() const { return account_.get(); }
 

@@ -1,6 +1,7 @@
 #include "server/input_dispatcher.h"
 
 #include "hst/log_payload.h"
+#include "server/account_host.h"
 #include "server/session_runner.h"
 #include "support/errors.h"
 
@@ -27,7 +28,9 @@ InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::
   }
   const std::size_t output_limit = std::min(context_.endpoint.get_send_capacity(host.handle), kTurnSize);
   payload_.clear();
-  append_log_payload(payload_, {.account = host.state.account});
+  append_log_payload(payload_,
+                     {.account = host.state.account,
+                      .account_epoch = host.account != nullptr ? host.account->get_epoch() : Epoch{}});
   const TimePoint deadline = clock_() + kMaxTurnDuration;
   while (!input.empty() && !is_input_stopped(host)) {
     if (order_count_ == max_order_count) return End::kOrderLimit;

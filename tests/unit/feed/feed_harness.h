@@ -90,6 +90,26 @@ struct FeedHarness {
     commit_entry(name, std::move(entry), is_copied);
   }
 
+  // The node takes over the account's state, and commits `text` as the only record of a new connection.
+  void commit_account_session(const std::string& name, const std::string& account, std::string_view text) {
+    Stream& stream = streams[account];
+    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    storage::Entry entry{.position = ++end_positions[log]};
+    if (stream.position.incarnation != log) {
+      stream.epoch = Epoch{stream.epoch.get_value() + 200};
+      storage::encode_record(
+          {replication::kAccountConnection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
+          entry.data);
+    }
+    stream.position = {log, entry.position};
+    stream.text += text;
+    Bytes payload;
+    append_log_payload(payload, {account, to_bytes(text), stream.epoch});
+    storage::encode_record(
+        DeliveryRecord{ConnectionId{random()}, Epoch{1}, {}, StreamOffset{text.size()}, payload}, entry.data);
+    commit_entry(name, std::move(entry), /*is_copied=*/false);
+  }
+
   // A snapshot repeats the position of the previous entry.
   void commit_snapshot(const std::string& name, bool is_copied) {
     const Incarnation log = nodes.at(name).get_source().get_incarnation();
