@@ -5,6 +5,7 @@
 #include <set>
 
 #include "accounts/account_owner.h"
+#include "accounts/account_search.h"
 
 namespace hst::replication {
 
@@ -25,23 +26,13 @@ class AccountClaimant {
   void handle_reply(const std::string& sender_name, const ClaimReply& reply);
   void handle_grant(Grant grant);
   void handle_fence(Epoch epoch);
-  void handle_node_change() { candidate_names_.clear(); }
   void run_update();
 
  private:
-  struct Search {
-    AccountClaim options;
-    TimePoint start_time;
-    std::size_t width = 0;  // How many other nodes the round has asked.
-    TimePoint round_time;
-    std::size_t awaited_count = 0;  // Of the asked nodes, those that may still grant the claim in this round.
-    Epoch known_epoch;
-    std::vector<std::string> holder_names;  // Of `known_epoch`.
-  };
   struct Attempt {
     Epoch epoch;
     TimePoint deadline = kNever;  // Of the search's round, or else of the attempt.
-    std::optional<Search> search;
+    std::optional<AccountSearch> search;
   };
   using Attempts = std::map<std::string, Attempt>;
 
@@ -51,8 +42,6 @@ class AccountClaimant {
   void set_deadline(Attempt& attempt, TimePoint deadline);
   void send_claim(Attempts::iterator entry, const std::string& node_name);
   void start_round(Attempts::iterator entry);
-  std::vector<std::string> list_targets(const Search& search);
-  const std::vector<std::string>& get_candidate_names(const std::string& owner_name);
 
   AccountContext& context_;
   AccountOwner& owner_;
@@ -60,7 +49,7 @@ class AccountClaimant {
   std::map<Epoch, Attempts::iterator> attempts_by_epoch_;
   std::set<std::pair<TimePoint, Epoch>> deadlines_;
   Epoch last_epoch_ = AccountOwner::kFirstClaimEpoch;
-  std::map<std::string, std::vector<std::string>> candidate_names_;
+  SearchScope scope_{context_};
 };
 
 }  // namespace hst::replication

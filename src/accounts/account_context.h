@@ -37,6 +37,7 @@ struct AccountContext {
   Context& log_context;
   LogRegistry& registry;
   LogOwner& log_owner;
+  const CandidateRing& ring;
   std::deque<AccountEvent> events;
   std::deque<Bytes> local_messages;
 };

@@ -15,6 +15,11 @@ ClaimReply make_claim_reply(const Claim& claim, ClaimResult result, Epoch known_
   return {claim.account, claim.successor.epoch, result, known_epoch, std::move(holder_names)};
 }
 
+bool is_from_holder(const ClaimReply& reply) {
+  return reply.result != ClaimResult::kAbsent && reply.result != ClaimResult::kElsewhere &&
+         reply.result != ClaimResult::kPartitionHeld;
+}
+
 bool is_same_row(const RowReference& left, const RowReference& right) {
   return left.log == right.log && left.epoch == right.epoch;
 }
@@ -45,6 +50,7 @@ bool AccountHolder::release_account(const std::string& account, const std::strin
   if (!ownership || ownership->release_position || !claim || claim->successor.epoch <= ownership->epoch)
     return false;
   if (is_idle) idle_release_times_[make_ownership_id(claim->successor)] = context_.get_time();
+  next_owners_.set_next_owner(account, claimant_name);
   owner_.release_account(account, claim->successor);
   return true;
 }
@@ -62,10 +68,11 @@ void AccountHolder::handle_claim(const std::string& sender_name, const Claim& cl
   Requests& requests = requests_[claim.account];
   requests.by_claimant[sender_name] = {claim, context_.get_time()};
   const std::optional<ClaimReply> reply = serve_claim(sender_name, claim, requests);
-  if (!reply || reply->result == ClaimResult::kAbsent) requests.by_claimant.erase(sender_name);
+  if (!reply || !is_from_holder(*reply)) requests.by_claimant.erase(sender_name);
   if (requests.by_claimant.empty()) requests_.erase(claim.account);
-  // A claimant waits for the nodes that have not answered, as it does for those with a pending result.
-  if (reply && reply->result != ClaimResult::kPending) context_.send_message(sender_name, *reply);
+  // Only a search needs a pending result, which keeps it from asking further nodes.
+  if (reply && (reply->result != ClaimResult::kPending || claim.has_sessions))
+    context_.send_message(sender_name, *reply);
 }
 
 // The epochs of an account increase from each row to its successor.
@@ -92,8 +99,26 @@ std::optional<ClaimReply> AccountHolder::serve_claim(const std::string& claimant
     return make_claim_reply(claim, ClaimResult::kPending);
   }
   if (log) return serve_row(claimant_name, claim, requests, *log, epoch);
-  const bool is_created = claim.has_sessions && owner_.try_create_account(claim.account, claim.successor);
-  return make_claim_reply(claim, is_created ? ClaimResult::kPending : ClaimResult::kAbsent);
+  return claim.has_sessions ? serve_without_row(claim) : make_claim_reply(claim, ClaimResult::kAbsent);
+}
+
+ClaimReply AccountHolder::serve_without_row(const Claim& claim) {
+  const std::string partition = AccountStore::get_partition_name(claim.account);
+  const AccountOwner::Ownership* ownership = owner_.find_ownership(partition);
+  ClaimReply reply = make_claim_reply(claim, ClaimResult::kElsewhere);
+  reply.owns_partition = ownership && !ownership->release_position;
+  if (owner_.try_create_account(claim.account, claim.successor)) {
+    reply.result = ClaimResult::kPending;
+  } else if (const std::string* next_owner = next_owners_.find_next_owner(claim.account)) {
+    reply.holder_names = {*next_owner};
+  } else if (!reply.owns_partition) {
+    const auto [log, epoch] = find_newest_row(partition);
+    if (!log) return make_claim_reply(claim, ClaimResult::kAbsent);
+    const Successor* successor = log->get_table().find_row(make_account_key(epoch))->successor.get();
+    reply.result = ClaimResult::kPartitionHeld;
+    reply.holder_names = successor ? successor->member_names : log->get_generation().list_member_names();
+  }
+  return reply;
 }
 
 std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_name, const Claim& claim,

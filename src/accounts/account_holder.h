@@ -3,6 +3,7 @@
 #pragma once
 
 #include "accounts/account_claimant.h"
+#include "accounts/next_owner_cache.h"
 
 namespace hst::replication {
 
@@ -61,6 +62,7 @@ class AccountHolder {
                                         Requests& requests);
   std::optional<ClaimReply> serve_row(const std::string& claimant_name, const Claim& claim,
                                       Requests& requests, HeldLog& log, Epoch epoch);
+  ClaimReply serve_without_row(const Claim& claim);
   void send_grant(const std::string& claimant_name, const OwnershipRow& row, RowReference reference);
   // Removes the grants that have left the link's backlog.
   bool poll_capacity(const std::string& claimant_name, GrantWindow& window);
@@ -76,6 +78,7 @@ class AccountHolder {
   std::map<OwnershipId, PendingRetirement> retirements_;
   // When this node has released an idle account, by successor.
   std::map<OwnershipId, TimePoint> idle_release_times_;
+  NextOwnerCache next_owners_;
 };
 
 }  // namespace hst::replication

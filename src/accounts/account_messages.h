@@ -28,13 +28,15 @@ struct Claim {
 };
 
 enum class ClaimResult : std::uint8_t {
-  kAbsent,      // The sender holds no row of the account.
-  kRedirected,  // The holders know more.
-  kPending,     // The sender is committing a fence or a successor.
-  kRefused,     // The sender owns the account, and keeps it.
-  kStaleEpoch,  // A claim needs a higher epoch than the reply has.
+  kAbsent,         // The sender knows nothing about the account.
+  kRedirected,     // The holders know more.
+  kPending,        // The sender is committing a fence or a successor.
+  kRefused,        // The sender owns the account, and keeps it.
+  kStaleEpoch,     // A claim needs a higher epoch than the reply has.
+  kElsewhere,      // The account exists, and the sender holds no row of it. It may name its next owner.
+  kPartitionHeld,  // The sender holds a row of the account's partition, whose owner is among the holders.
 };
-constexpr ClaimResult get_last_enumerator(ClaimResult) { return ClaimResult::kStaleEpoch; }
+constexpr ClaimResult get_last_enumerator(ClaimResult) { return ClaimResult::kPartitionHeld; }
 
 struct ClaimReply {
   static constexpr std::uint8_t kType = 3;
@@ -43,7 +45,8 @@ struct ClaimReply {
   ClaimResult result = ClaimResult::kAbsent;
   Epoch known_epoch;  // The highest of the account that the sender knows.
   std::vector<std::string> holder_names;
-  HST_WIRE_FIELDS(account, claim_epoch, result, known_epoch, holder_names)
+  bool owns_partition = false;
+  HST_WIRE_FIELDS(account, claim_epoch, result, known_epoch, holder_names, owns_partition)
 };
 
 // The claim is the committed successor of the last of the state's predecessors.

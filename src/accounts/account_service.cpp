@@ -52,11 +52,6 @@ void AccountService::offer_account(const std::string& account, const std::string
     context_.send_message(target, ClaimInvitation{account, ownership->epoch});
 }
 
-void AccountService::handle_node_change() {
-  claimant_.handle_node_change();
-  bootstrap_.handle_node_change();
-}
-
 void AccountService::handle_message(const std::string& sender_name, ByteView message) {
   std::optional<AccountMessageBody> body = decode_tagged<AccountMessageBody>(message);
   if (!body) return;

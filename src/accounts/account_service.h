@@ -9,11 +9,11 @@ namespace hst::replication {
 
 class AccountService final : public AccountStore {
  public:
-  AccountService(Context& context, LogRegistry& registry, LogOwner& log_owner)
-      : context_{context, registry, log_owner} {}
+  AccountService(Context& context, LogRegistry& registry, LogOwner& log_owner, const CandidateRing& ring)
+      : context_{context, registry, log_owner, ring} {}
 
   void handle_message(const std::string& sender_name, ByteView message);
-  void handle_node_change();
+  void handle_node_change() { bootstrap_.handle_node_change(); }
   // See AccountOwner::run_update().
   void run_update(bool is_tick);
   // The account rows that other nodes must take before this one can be removed.

@@ -4,14 +4,13 @@
 #include <vector>
 
 #include "consensus/context.h"
+#include "log_group/candidate_ring.h"
 #include "log_group/group_planner.h"
 
 namespace hst::replication {
 
-// The other nodes in the order in which `owner_name` prefers them, at most 16. With equally large failure
-// domains, every node has each rank for exactly one owner.
+// As in CandidateRing, for a single query.
 std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const std::string& owner_name);
-// The nodes that have `name` among their candidates.
 std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes, const std::string& name);
 
 class MemberSelector {
@@ -21,6 +20,7 @@ class MemberSelector {
   // Call it after each change of the configured nodes.
   void handle_node_change();
   const LogNode& get_local_node() const { return local_node_; }
+  const CandidateRing& get_ring() const { return ring_; }
   const std::vector<LogNode>& get_candidates() const { return candidates_; }
   // The candidates and the possible owners, in ascending order.
   const std::vector<std::string>& get_partner_names() const { return partner_names_; }
@@ -41,6 +41,7 @@ class MemberSelector {
 
   Context& context_;
   LogNode local_node_;
+  CandidateRing ring_;
   std::vector<LogNode> candidates_;
   std::vector<std::string> partner_names_;
 };

@@ -149,7 +149,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   MemberSelector selector{context};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
-  AccountService accounts{context, registry, owner};
+  AccountService accounts{context, registry, owner, selector.get_ring()};
   SessionCloser sessions{context, registry, owner};
   MemberLagMonitor lag_monitor{context.config.member_timeout};
   RepairAdapter repair_adapter{context, selector};
