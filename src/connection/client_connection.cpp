@@ -84,17 +84,22 @@ void ClientConnection::handle_cleartext_packet(const BusyPacket& packet) {
   if (handshake_ && handshake_->handle_packet(packet)) keepalive_.record_packet();
 }
 
-void ClientConnection::handle_query_reply(const auto& reply) {
-  if (resolver_) return resolver_->handle_reply(reply);
+bool ClientConnection::handle_query_reply(const auto& reply) {
+  if (resolver_) {
+    resolver_->handle_reply(reply);
+    return false;
+  }
   if (has_consented() && candidate_->owner.handle_reply(reply)) {
     candidate_->has_ended |= candidate_->owner.has_ended();
   } else if (!owner_ || !owner_->handle_reply(reply)) {
-    return context_.count_drop(DropReason::kAuthenticationFailed);
+    context_.count_drop(DropReason::kAuthenticationFailed);
+    return false;
   } else if (owner_->has_ended() && !owner_end_) {
     owner_end_ = std::make_unique<OwnerEnd>(OwnerEnd{
         CloseCause::kOwnerLost, "the server has failed, restarted or dropped the connection", context_.now});
   }
   end_if_no_owner_is_left();
+  return true;
 }
 
 void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) {
@@ -102,9 +107,9 @@ void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) 
 }
 
 void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) {
-  if (failover_ && owner_ && owner_->confirms_activity(packet)) failover_->handle_active_owner();
   if (!resolver_ && failover_ && failover_->handle_reply(packet)) return;
-  handle_query_reply(packet);
+  if (handle_query_reply(packet) && failover_ && packet.state == DeliveryState::kPending)
+    failover_->handle_verdict(packet.end_offset == GroupReplyPacket::kOwnerIsActive);
 }
 
 void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {
@@ -397,11 +402,11 @@ TimePoint ClientConnection::get_status_query_time() const {
   const bool is_source_lost = owner_end_ && has_consented();
   const TimePoint request_time = is_source_lost ? owner_end_->time : keepalive_.get_request_time();
   if (has_ended() || request_time == kNever || (!owner_ && !is_source_lost)) return kNever;
+  if (failover_ && failover_->get_suspicion().defers_owner_query(std::max(last_query_time_, request_time)))
+    return kNever;
   if (last_query_time_ >= request_time) {
-    const TimePoint time =
-        last_query_time_ +
-        std::max(get_answer_timeout(), std::min<Duration>((last_query_time_ - request_time) / 4, 500ms));
-    return failover_ ? std::max(time, failover_->get_pause_end_time()) : time;
+    return last_query_time_ +
+           std::max(get_answer_timeout(), std::min<Duration>((last_query_time_ - request_time) / 4, 500ms));
   }
   // The server of a resume denies the ownership until the last handshake flight has reached it.
   const bool may_lack_flight = is_awaiting_activation() && failover_->is_resuming();
@@ -433,12 +438,11 @@ void ClientConnection::update_timers() {
 }
 
 void ClientConnection::monitor_owner() {
-  const Duration rtt = stream_.get_min_rtt() + stream_.get_peer_queue_delay();
   if (owner_end_ && has_consented())
-    return failover_->monitor_owner(&candidate_->owner, owner_end_->time, rtt);
+    return failover_->monitor_owner(&candidate_->owner, owner_end_->time, stream_);
   failover_->monitor_owner(owner_ && !has_ended() ? &*owner_ : nullptr,
-                           std::min(keepalive_.get_request_time(), stall_start_time_), rtt);
-  if (failover_->is_fencing()) failover_->prepare_resume(*owner_, get_resume_point());
+                           std::min(keepalive_.get_request_time(), stall_start_time_), stream_);
+  if (failover_->get_suspicion().is_confirmed()) failover_->prepare_resume(*owner_, get_resume_point());
 }
 
 ResumePoint ClientConnection::get_resume_point() const {
@@ -475,7 +479,7 @@ TimePoint ClientConnection::get_deadline() const {
   TimePoint deadline =
       std::min(std::max(Connection::get_deadline(), get_batch_time()), retired_channels_.get_deadline());
   if (handshake_) deadline = std::min(deadline, handshake_->get_deadline());
-  if (failover_) deadline = std::min(deadline, failover_->get_deadline());
+  if (failover_) deadline = std::min(deadline, failover_->get_suspicion().get_deadline());
   deadline = std::min(deadline,
                       std::max(std::min(get_status_query_time(), get_input_ping_time()), get_batch_time()));
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());

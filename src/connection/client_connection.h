@@ -56,7 +56,8 @@ class ClientConnection final : public Connection {
 
   void open_channel_if_complete();
   void start_resumed_epoch(const ResumeOffer& offer);
-  void handle_query_reply(const auto& reply);
+  // Returns whether `reply` is an authentic one about a possible owner of the open connection.
+  bool handle_query_reply(const auto& reply);
   // Returns whether `datagram` belongs to `channel`.
   bool try_handle_datagram(const Channel& channel, ByteView datagram);
   void handle_packet(Epoch epoch, const Packet& packet);

@@ -5,12 +5,6 @@
 #include "crypto/key_schedule.h"
 
 namespace hst::core {
-namespace {
-
-// It bounds how much later the clients of a slow owner notice its failure.
-constexpr Duration kMaxQueryPause = 1s;
-
-}  // namespace
 
 Failover::Failover(EndpointContext& context, Duration timeout)
     : context_(context), timeout_(timeout), secret_(context.generate_random<Secret>()) {}
@@ -52,36 +46,23 @@ void Failover::write_frames(Writer& frames) const {
                                   clamp_to_wire_range(context_.now - outage_start_time_)});
 }
 
-void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, Duration rtt) {
-  query_deadline_ = kNever;
-  is_fencing_ = false;
+void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, const Stream& stream) {
   if (owner != nullptr && !attempt_) outage_start_time_ = silence_start_time;
-  if (owner == nullptr || !owner->has_group() || silence_start_time == kNever) return;
-  // The probes let the members check the owner during the second half. No answer is overdue before that.
+  if (owner == nullptr || !owner->has_group() || silence_start_time == kNever)
+    return suspicion_.handle_answering_owner();
+  // No answer is overdue before half of the timeout.
+  const Duration rtt = stream.get_min_rtt() + stream.get_peer_queue_delay();
   const Duration base_timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
   // Otherwise no resume could succeed whose activation takes longer than that to commit.
   const Duration timeout =
       base_timeout * static_cast<Duration::rep>(attempt_ ? attempt_->index * attempt_->index + 1 : 1);
-  const TimePoint probe_time = silence_start_time + timeout / 2;
-  const TimePoint fence_time = silence_start_time + timeout;
-  const auto get_next_time = [&] {
-    if (last_query_time_ < probe_time) return probe_time;
-    Duration interval = get_repeat_interval(timeout, last_query_time_ - probe_time);
-    // The reply that will probably confirm it again takes up to half of the timeout.
-    if (was_owner_active_) interval = std::max(interval, timeout / 2);
-    if (is_owner_active_) interval = std::min(last_query_time_ - silence_start_time, kMaxQueryPause);
-    return last_query_time_ < fence_time ? std::min(last_query_time_ + interval, fence_time)
-                                         : last_query_time_ + interval;
-  };
-  if (last_query_time_ < probe_time) is_owner_active_ = was_owner_active_ = false;
-  if (context_.now >= get_next_time()) {
-    last_query_time_ = context_.now;
-    const bool is_fence_due = context_.now >= fence_time;
-    was_owner_active_ = std::exchange(is_owner_active_, false);
-    is_fencing_ = is_fence_due && !was_owner_active_;
-    owner->query_group(context_, is_fence_due ? QueryKind::kFenceIfSilent : QueryKind::kProbe, timeout);
-  }
-  query_deadline_ = get_next_time();
+  const Duration queue_delay =
+      std::max({rtt, stream.get_rtt(), stream.get_latest_rtt()}) - stream.get_min_rtt();
+  const auto query = suspicion_.poll_query(context_.now, {silence_start_time, timeout, queue_delay});
+  if (!query) return;
+  const QueryKind kind = query->is_fence ? QueryKind::kFenceIfSilent : QueryKind::kProbe;
+  if (query->rotation) return owner->query_member(context_, *query->rotation, kind, timeout);
+  owner->query_group(context_, kind, timeout);
 }
 
 void Failover::prepare_resume(const PossibleOwner& owner, const ResumePoint& point) {

@@ -2,6 +2,7 @@
 
 #include "connection/input_monitor.h"
 #include "connection/possible_owner.h"
+#include "connection/suspicion.h"
 #include "stream/stream.h"
 
 namespace hst {
@@ -64,17 +65,14 @@ class Failover {
   // --- Detection ---
 
   // `silence_start_time` is kNever while `owner` answers.
-  void monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, Duration rtt);
-  // Requires is_fencing(). Starts the handshake of a resume at `point`, unless it has recently started one.
+  void monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, const Stream& stream);
+  void handle_verdict(bool is_owner_active) { suspicion_.handle_verdict(context_.now, is_owner_active); }
+  const Suspicion& get_suspicion() const { return suspicion_; }
+  // Requires a confirmed suspicion. Starts the handshake of a resume at `point`, unless it has recently
+  // started one.
   void prepare_resume(const PossibleOwner& owner, const ResumePoint& point);
-  bool is_fencing() const { return is_fencing_; }
   void handle_owner_data() { input_monitor_.record_data(context_.now); }
   TimePoint get_ping_time(TimePoint last_ping_time) const;
-  // A member has just heard the owner, which is therefore slow or behind a lossy path. Queries would only add
-  // to its load, so they pause until its silence has doubled.
-  void handle_active_owner() { is_owner_active_ = true; }
-  TimePoint get_pause_end_time() const { return is_owner_active_ ? query_deadline_ : kImmediately; }
-  TimePoint get_deadline() const { return query_deadline_; }
 
   // --- After a failure ---
 
@@ -104,16 +102,12 @@ class Failover {
   std::optional<PossibleOwner> former_owner_;
   std::optional<Attempt> attempt_;
   std::optional<SavedStream> saved_stream_;
-  TimePoint last_query_time_ = TimePoint::min();
-  TimePoint query_deadline_ = kNever;
+  Suspicion suspicion_;
   TimePoint outage_start_time_ = kNever;
   TimePoint next_early_handshake_time_ = kImmediately;
   InputMonitor input_monitor_;
   TimePoint batch_time_ = kImmediately;
   bool is_batch_open_ = false;
-  bool is_fencing_ = false;
-  bool is_owner_active_ = false;   // According to a reply since the last query.
-  bool was_owner_active_ = false;  // The same for the query before.
 };
 
 }  // namespace core

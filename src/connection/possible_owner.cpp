@@ -51,14 +51,26 @@ void PossibleOwner::query_owner(EndpointContext& context, bool is_fence) const {
   context.send_cleartext(address_, encode_with_mac(status_key_, query));
 }
 
+void PossibleOwner::send_group_query(EndpointContext& context, std::size_t member_index, QueryKind kind,
+                                     Duration failover_timeout) const {
+  const GroupQueryPacket query{question_, kind, failover_timeout, group_.version,
+                               static_cast<std::uint8_t>(member_index)};
+  context.send_cleartext(member_index == 0 ? address_ : group_.members[member_index].public_address,
+                         encode_with_mac(status_key_, query));
+}
+
 void PossibleOwner::query_group(EndpointContext& context, QueryKind kind, Duration failover_timeout) const {
   // The owner's node cannot confirm the owner's silence.
-  for (std::size_t index = kind == QueryKind::kFence ? 0 : 1; index < group_.members.size(); ++index) {
-    const GroupQueryPacket query{question_, kind, failover_timeout, group_.version,
-                                 static_cast<std::uint8_t>(index)};
-    context.send_cleartext(index == 0 ? address_ : group_.members[index].public_address,
-                           encode_with_mac(status_key_, query));
-  }
+  for (std::size_t index = kind == QueryKind::kFence ? 0 : 1; index < group_.members.size(); ++index)
+    send_group_query(context, index, kind, failover_timeout);
+}
+
+void PossibleOwner::query_member(EndpointContext& context, std::size_t rotation, QueryKind kind,
+                                 Duration failover_timeout) const {
+  const std::size_t other_count = group_.members.size() - 1;
+  if (other_count == 0) return;
+  send_group_query(context, 1 + (question_.connection.get_value() + rotation) % other_count, kind,
+                   failover_timeout);
 }
 
 void PossibleOwner::send_fence(EndpointContext& context) const {
@@ -90,11 +102,6 @@ bool PossibleOwner::handle_reply(const GroupReplyPacket& reply) {
   update_group(reply.newer_group);
   record_answer({reply.state, reply.end_offset});
   return true;
-}
-
-bool PossibleOwner::confirms_activity(const GroupReplyPacket& reply) const {
-  return reply.state == DeliveryState::kPending && reply.end_offset == GroupReplyPacket::kOwnerIsActive &&
-         is_own_reply(reply);
 }
 
 void PossibleOwner::record_answer(const DeliveryAnswer& answer) {

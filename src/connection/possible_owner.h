@@ -31,14 +31,15 @@ class PossibleOwner {
   void send_liveness_query(EndpointContext& context) const { query_owner(context, /*is_fence=*/false); }
   // Requires has_group().
   void query_group(EndpointContext& context, QueryKind kind, Duration failover_timeout = {}) const;
+  // Requires has_group(). Successive values of `rotation` select the members other than the owner in turn.
+  void query_member(EndpointContext& context, std::size_t rotation, QueryKind kind,
+                    Duration failover_timeout) const;
   void send_fence(EndpointContext& context) const;
   // Sends the fence to a server that need not be a member, and that answers with the present group.
   void send_lookup(EndpointContext& context, const SocketAddress& address) const;
   // These return whether the reply is about this ownership.
   bool handle_reply(const StatusReplyPacket& reply);
   bool handle_reply(const GroupReplyPacket& reply);
-  // Whether an authentic `reply` says that its sender has just heard the owner.
-  bool confirms_activity(const GroupReplyPacket& reply) const;
   void record_answer(const DeliveryAnswer& answer);
 
   // Whether a server has reported that the ownership is over.
@@ -48,6 +49,8 @@ class PossibleOwner {
 
  private:
   void query_owner(EndpointContext& context, bool is_fence) const;
+  void send_group_query(EndpointContext& context, std::size_t member_index, QueryKind kind,
+                        Duration failover_timeout) const;
   bool is_own_reply(const auto& reply) const;
 
   SocketAddress address_;

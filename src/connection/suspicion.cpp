@@ -1,0 +1,63 @@
+#include "connection/suspicion.h"
+
+namespace hst::core {
+namespace {
+
+// It bounds how much later the clients of a slow owner notice its failure.
+constexpr Duration kMaxQueryInterval = 1s;
+// Longer than the pause between two orders of a quiet terminal.
+constexpr Duration kFalseSuspicionLifetime = 5s;
+// A shorter queue than the timeout divided by this does not explain a false suspicion. Its cause was then
+// packet loss, against which repeated queries help.
+constexpr int kMinQueueDivisor = 32;
+
+}  // namespace
+
+std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silence& silence) {
+  if (last_query_time_ < silence.start_time + silence.timeout / 2) handle_answering_owner();
+  std::optional<Query> query;
+  if (now >= get_query_time(silence)) {
+    has_sent_fence_ = now >= silence.start_time + silence.timeout;
+    query = {has_sent_fence_, should_back_off(silence) ? std::optional(rotation_++) : std::nullopt};
+    last_query_time_ = now;
+    if (verdict_ == Verdict::kActive) verdict_ = Verdict::kNone;
+  }
+  is_backoff_ = should_back_off(silence);
+  deadline_ = get_query_time(silence);
+  return query;
+}
+
+void Suspicion::handle_answering_owner() {
+  false_suspicion_time_ = std::max(false_suspicion_time_, last_query_time_);
+  last_query_time_ = TimePoint::min();
+  deadline_ = kNever;
+  verdict_ = Verdict::kNone;
+  has_sent_fence_ = is_backoff_ = false;
+}
+
+void Suspicion::handle_verdict(TimePoint now, bool is_owner_active) {
+  if (is_owner_active) false_suspicion_time_ = now;
+  if (verdict_ != Verdict::kActive) verdict_ = is_owner_active ? Verdict::kActive : Verdict::kSilent;
+}
+
+bool Suspicion::should_back_off(const Silence& silence) const {
+  if (verdict_ != Verdict::kNone) return verdict_ == Verdict::kActive;
+  return silence.start_time < false_suspicion_time_ + kFalseSuspicionLifetime &&
+         silence.queue_delay > silence.timeout / kMinQueueDivisor;
+}
+
+TimePoint Suspicion::get_query_time(const Silence& silence) const {
+  // The probes let the members check the owner during the second half of the timeout.
+  const TimePoint probe_time = silence.start_time + silence.timeout / 2;
+  const TimePoint fence_time = silence.start_time + silence.timeout;
+  const bool is_backoff = should_back_off(silence);
+  if (last_query_time_ < fence_time && is_backoff) return fence_time;
+  if (last_query_time_ < probe_time) return probe_time;
+  if (verdict_ == Verdict::kActive)
+    return last_query_time_ + std::min(last_query_time_ - silence.start_time, kMaxQueryInterval);
+  const Duration interval = get_repeat_interval(silence.timeout, last_query_time_ - probe_time);
+  const TimePoint time = last_query_time_ + (is_backoff ? std::max(interval, silence.timeout / 2) : interval);
+  return last_query_time_ < fence_time ? std::min(time, fence_time) : time;
+}
+
+}  // namespace hst::core

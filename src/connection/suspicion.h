@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "base/timers.h"
+
+namespace hst::core {
+
+// Decides when a client asks the members of a log group about their silent owner (protocol.md, "Failover").
+//
+// In an overload every client's answers are late, and the members are gateways with the same overload. A
+// client that has reason to think its owner slow therefore backs off. It loses little if the owner has
+// failed, because a member has one verdict for all clients of that owner.
+class Suspicion {
+ public:
+  struct Silence {
+    TimePoint start_time;
+    Duration timeout;      // After it, the members may fence the owner.
+    Duration queue_delay;  // On the path to the owner.
+  };
+  struct Query {
+    bool is_fence = false;
+    // If set, the query goes to one member, which this number selects. Otherwise it goes to all.
+    std::optional<std::size_t> rotation;
+  };
+
+  // Call one of these two whenever the time or the silence may have changed.
+  std::optional<Query> poll_query(TimePoint now, const Silence& silence);
+  void handle_answering_owner();
+  // A member's reply says whether it has just heard the owner.
+  void handle_verdict(TimePoint now, bool is_owner_active);
+
+  // Whether the timeout has passed, and a member misses the owner too.
+  bool is_confirmed() const { return has_sent_fence_ && verdict_ == Verdict::kSilent; }
+  // In a backoff, only a query to a member permits another to the owner, whose last was at `last_time`.
+  bool defers_owner_query(TimePoint last_time) const { return is_backoff_ && last_time >= last_query_time_; }
+  TimePoint get_deadline() const { return deadline_; }
+
+ private:
+  enum class Verdict : std::uint8_t { kNone, kActive, kSilent };
+
+  bool should_back_off(const Silence& silence) const;
+  TimePoint get_query_time(const Silence& silence) const;
+
+  TimePoint last_query_time_ = TimePoint::min();  // In the present silence.
+  TimePoint false_suspicion_time_ = TimePoint::min();
+  TimePoint deadline_ = kNever;
+  Verdict verdict_ = Verdict::kNone;  // kActive prevails, and lasts until the next query.
+  std::uint8_t rotation_ = 0;
+  bool has_sent_fence_ = false;
+  bool is_backoff_ = false;
+};
+
+}  // namespace hst::core

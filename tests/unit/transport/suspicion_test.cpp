@@ -1,0 +1,73 @@
+#include "connection/suspicion.h"
+
+#include <gmock/gmock.h>
+
+namespace hst::core {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Duration kTimeout = 400ms;
+constexpr Duration kLongQueue = 50ms;
+
+class SuspicionTest : public testing::Test {
+ protected:
+  // Returns each query's time in ms since the start of the silence, and its receivers. If `is_owner_active`
+  // is set, a member answers at once.
+  std::vector<std::string> run_silence(Duration duration, Duration queue_delay,
+                                       std::optional<bool> is_owner_active = std::nullopt) {
+    suspicion_.handle_answering_owner();
+    const Suspicion::Silence silence{now_, kTimeout, queue_delay};
+    std::vector<std::string> queries;
+    for (; now_ < silence.start_time + duration; now_ += 1ms) {
+      const auto query = suspicion_.poll_query(now_, silence);
+      if (!query) continue;
+      queries.push_back(std::to_string((now_ - silence.start_time) / 1ms) +
+                        (query->rotation ? " one" : " all"));
+      if (is_owner_active) suspicion_.handle_verdict(now_, *is_owner_active);
+    }
+    return queries;
+  }
+
+  Suspicion suspicion_;
+  TimePoint now_;
+};
+
+TEST_F(SuspicionTest, FirstSuspicionProbesAllMembersEvenBehindAQueue) {
+  EXPECT_THAT(run_silence(450ms, kLongQueue), ElementsAre("200 all", "300 all", "400 all"));
+}
+
+TEST_F(SuspicionTest, ActiveOwnerDoublesTheInterval) {
+  EXPECT_THAT(run_silence(4s, 0s, /*is_owner_active=*/true),
+              ElementsAre("200 all", "400 one", "800 one", "1600 one", "2600 one", "3600 one"));
+  EXPECT_FALSE(suspicion_.is_confirmed());
+}
+
+TEST_F(SuspicionTest, FalseSuspicionBehindAQueueCausesABackoffThatExpires) {
+  run_silence(250ms, kLongQueue);
+  EXPECT_THAT(run_silence(650ms, kLongQueue), ElementsAre("400 one", "600 one"));
+  now_ += 5s;
+  EXPECT_THAT(run_silence(250ms, kLongQueue), ElementsAre("200 all"));
+}
+
+TEST_F(SuspicionTest, FalseSuspicionWithoutAQueueDoesNotDelayTheNext) {
+  run_silence(250ms, 0s, /*is_owner_active=*/true);
+  EXPECT_THAT(run_silence(450ms, 0s), ElementsAre("200 all", "300 all", "400 all"));
+}
+
+TEST_F(SuspicionTest, MemberThatMissesTheOwnerEndsTheBackoff) {
+  run_silence(250ms, kLongQueue);
+  EXPECT_THAT(run_silence(550ms, kLongQueue, /*is_owner_active=*/false), ElementsAre("400 one", "500 all"));
+}
+
+TEST_F(SuspicionTest, ConfirmationNeedsTheTimeoutAndAVerdict) {
+  run_silence(1s, 0s);
+  EXPECT_FALSE(suspicion_.is_confirmed());
+  run_silence(399ms, 0s, /*is_owner_active=*/false);
+  EXPECT_FALSE(suspicion_.is_confirmed());
+  run_silence(401ms, 0s, /*is_owner_active=*/false);
+  EXPECT_TRUE(suspicion_.is_confirmed());
+}
+
+}  // namespace
+}  // namespace hst::core
