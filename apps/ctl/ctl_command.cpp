@@ -13,7 +13,7 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                             Presence::kRequired};
   const CommandOption account{"ACCOUNT", &options->account, "Account name", Presence::kRequired};
   const CommandOption rate{"--rate", &options->policy.rate,
-                           "Connections to move per second, in total; 0 is unpaced"};
+                           "Connections to move per second, in total; 0 is the default pace"};
   const CommandOption duration{"--duration", &options->policy.duration,
                                "Without --rate, spread the moves over this time"};
   const CommandOption timeout{"--timeout", &options->policy.timeout,

@@ -15,7 +15,7 @@ struct MovePolicy {
   // The gateways to choose from, by the account's placement. Empty allows all.
   std::vector<std::string> targets;
   double rate = 0;      // Connections started per second. If zero, `duration` paces them.
-  Duration duration{};  // The starts are spread evenly over it. Zero is unpaced.
+  Duration duration{};  // The starts are spread evenly over it. Zero selects the default pace.
   // The operation ends this long after the last scheduled start. A draining node then starts another.
   Duration timeout = std::chrono::seconds{30};
   std::string avoided_target;  // Chosen only if no other gateway is available.

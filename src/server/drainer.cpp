@@ -17,7 +17,7 @@ void Drainer::start_drain(const MovePolicy& policy) {
   if (!is_draining()) {
     log_info("drain started");
     if (ReplicatedLog* log = context_.replicated_log) log->set_node_state(LogNodeState::kDraining);
-  } else if (!is_burst(policy) || !policy.targets.empty()) {
+  } else if (!has_default_pace(policy) || !policy.targets.empty()) {
     // The requests of the replaced drain would ignore the new pace and targets.
     scheduler_.cancel_requests(MoveCause::kDrain);
   }

@@ -9,10 +9,11 @@ namespace {
 
 // Handoffs that start together share their wake-ups and peer-link packets, which are most of their cost.
 constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
-// An overloaded node postpones the moves of a drain while this many, and this share of all, are in progress.
-// A move then takes that share of the drain's time, however little CPU time there is.
-constexpr std::size_t kMinWindowSize = 32;
-constexpr std::size_t kWindowsPerOperation = 16;
+// A drain postpones its moves while this many, and this share of all, are in progress. That happens once a
+// move takes this share of the drain's time, whether the source, a target, the network or the clients delay
+// it.
+constexpr std::size_t kMinWindowSize = 16;
+constexpr std::size_t kWindowsPerOperation = 32;
 // A handoff causes the same work at any RTT, so one that waits longer than this for each round trip fills
 // proportionally less of the window.
 constexpr Duration kWindowRtt = std::chrono::milliseconds{30};
@@ -45,10 +46,10 @@ MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler
                              MoveCause cause)
     : context_(context),
       scheduler_(scheduler),
-      steps_(make_move_schedule(context, hosts, policy)),
+      steps_(make_move_schedule(context, hosts, policy, cause)),
       plan_(std::make_shared<MovePlan>(
           make_plan(policy, cause, steps_.empty() ? context.get_time() : steps_.back().time))) {
-  if (is_burst(policy)) burst_time_ = context.get_time();
+  if (has_default_pace(policy) && cause != MoveCause::kDrain) burst_time_ = context.get_time();
   results_->progress.selected_count = hosts.size();
   for (SessionHost* host : hosts) host->scheduled_operations.push_back(this);
   request_due_moves();
@@ -97,7 +98,7 @@ SessionHost* MoveOperation::take_step() {
 bool MoveOperation::should_postpone_step() const {
   const MoveStep& step = steps_[next_step_index_];
   const std::size_t window_size = std::max(kMinWindowSize, steps_.size() / kWindowsPerOperation);
-  return has_met_overload_ && plan_->cause == MoveCause::kDrain && context_.get_time() < step.latest_time &&
+  return context_.get_time() < step.latest_time &&
          results_->window_usage >= static_cast<double>(window_size) &&
          step.time != steps_[next_step_index_ - 1].time;
 }
@@ -117,15 +118,16 @@ void MoveOperation::request_move(const SessionHost& host, TimePoint scheduled_ti
 }
 
 void MoveOperation::request_due_moves() {
-  has_met_overload_ |= context_.endpoint.get_queue_delay() > Duration{};
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
-    const TimePoint time = steps_[next_step_index_].time;
+    const MoveStep& step = steps_[next_step_index_];
+    const TimePoint time = std::min(step.time + postponement_, step.latest_time);
     if (time > now) return timer_.set_deadline(std::max(time, now + kMinBatchInterval));
     if (step_count == HandoffScheduler::kMaxStartsPerIteration) return timer_.set_deadline(now);
-    const bool was_postponed = std::exchange(is_postponed_, should_postpone_step());
-    if (is_postponed_) return timer_.set_timeout(kMinBatchInterval);
-    if (was_postponed) burst_time_ = std::min(now, steps_[next_step_index_].latest_time);
+    if (should_postpone_step()) {
+      postponement_ = now + kMinBatchInterval - step.time;
+      return timer_.set_timeout(kMinBatchInterval);
+    }
     if (const SessionHost* host = take_step()) request_move(*host, burst_time_.value_or(time));
   }
 }

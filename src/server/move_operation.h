@@ -48,11 +48,8 @@ class MoveOperation {
   HandoffScheduler& scheduler_;
   std::vector<MoveStep> steps_;
   std::size_t next_step_index_ = 0;
-  // The moves of a burst count as requested at its start, or when its last postponement ended.
-  std::optional<TimePoint> burst_time_;
-  bool is_postponed_ = false;
-  // It stays set: the postponement ends the overload, and all overdue moves together would renew it.
-  bool has_met_overload_ = false;
+  std::optional<TimePoint> burst_time_;  // If set, all moves count as requested at that time.
+  Duration postponement_{};  // Of all remaining steps, because catching up would renew the overload.
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
   Timer timer_{context_.timers, [this] { request_due_moves(); }};

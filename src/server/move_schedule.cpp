@@ -10,20 +10,23 @@ namespace {
 
 // Keeps the schedule of a tiny rate within the range of Duration.
 constexpr double kMaxScheduleSeconds = 1e9;
-// A connection trades normally while it waits for its move, whereas handoffs delay the orders of the others.
-// This rate takes a tenth of the source's core.
-constexpr double kMinDefaultRate = 1000;
-// That rate begins after this many moves, which take their source 3 ms.
-constexpr std::ptrdiff_t kInitialMoveCount = 64;
-// What is left of P5's 2 s after the six round trips of a handoff at 230 ms RTT and 30% loss.
-constexpr double kMaxDefaultSeconds = 0.6;
-// A drain has 10 s, of which the slowest handoff at 30% loss takes the other half.
-constexpr Duration kMaxPostponement = std::chrono::seconds{5};
 
-double get_interval_seconds(const MovePolicy& policy, double connection_count) {
-  if (is_burst(policy)) return std::min(1 / kMinDefaultRate, kMaxDefaultSeconds / connection_count);
-  return policy.rate > 0 ? 1 / policy.rate : to_seconds(policy.duration) / connection_count;
-}
+// The schedule of an operation without a rate or a duration.
+struct DefaultPace {
+  std::ptrdiff_t initial_count;  // Of the moves that start at once.
+  double min_rate;               // Of the others, per second.
+  double max_seconds;            // Until the last start.
+  Duration max_postponement;     // Of the last start.
+};
+
+// A connection trades normally while it waits for its move, whereas handoffs delay the orders of the others.
+// The rate takes a tenth of the source's core. The time is what is left of P5's 2 s after the six round trips
+// of a handoff at 230 ms RTT and 30% loss.
+constexpr DefaultPace kBurstPace{.initial_count = 64, .min_rate = 1000, .max_seconds = 0.6};
+// Many nodes drain together, and share their targets, terminal machines and network. Of a drain's 10 s, the
+// last 4 s remain for the slowest handoff.
+constexpr DefaultPace kDrainPace{
+    .initial_count = 8, .min_rate = 200, .max_seconds = 3, .max_postponement = std::chrono::seconds{3}};
 
 using HandleGroup = absl::InlinedVector<ConnectionHandle, 2>;
 
@@ -44,15 +47,20 @@ std::vector<HandleGroup> group_by_account(const std::vector<SessionHost*>& hosts
 }  // namespace
 
 std::vector<MoveStep> make_move_schedule(const Context& context, const std::vector<SessionHost*>& hosts,
-                                         const MovePolicy& policy) {
-  const double interval_seconds = get_interval_seconds(policy, static_cast<double>(hosts.size()));
+                                         const MovePolicy& policy, MoveCause cause) {
+  const auto host_count = static_cast<double>(hosts.size());
+  const DefaultPace& pace = cause == MoveCause::kDrain ? kDrainPace : kBurstPace;
+  const bool is_default = has_default_pace(policy);
+  const double interval_seconds = is_default ? std::min(1 / pace.min_rate, pace.max_seconds / host_count)
+                                  : policy.rate > 0 ? 1 / policy.rate
+                                                    : to_seconds(policy.duration) / host_count;
   auto groups = group_by_account(hosts);
   std::ranges::shuffle(groups, context.random_generator);
   const Duration max_postponement =
-      is_burst(policy) ? std::min(kMaxPostponement, policy.timeout / 2) : Duration{};
+      is_default ? std::min(pace.max_postponement, policy.timeout / 2) : Duration{};
   std::vector<MoveStep> steps;
   for (const HandleGroup& group : groups) {
-    const std::ptrdiff_t paced_count = std::ssize(steps) - (is_burst(policy) ? kInitialMoveCount : 0);
+    const std::ptrdiff_t paced_count = std::ssize(steps) - (is_default ? pace.initial_count : 0);
     const double delay_seconds = std::max(0.0, static_cast<double>(paced_count) * interval_seconds);
     const TimePoint time = context.get_time() + from_seconds(std::min(kMaxScheduleSeconds, delay_seconds));
     const TimePoint latest_time = time + max_postponement * std::ssize(steps) / std::ssize(hosts);

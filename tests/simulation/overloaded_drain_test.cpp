@@ -34,11 +34,11 @@ TEST(OverloadedDrainTest, StartsNoMoreHandoffsThanCanFinish) {
   expect_drain_within(make_drain_config(/*cpu_factor=*/22), /*max_drain_seconds=*/10);
 }
 
-// The source has a queue delay only while the first moves start. Then it waits for the clients.
+// The last move starts on schedule, after 3 s, although each takes about a second.
 TEST(OverloadedDrainTest, DoesNotIdleBehindDistantClients) {
   LoadConfig config = make_drain_config(/*cpu_factor=*/10);
   config.classes.front().min_rtt = config.classes.front().max_rtt = 230ms;
-  expect_drain_within(config, /*max_drain_seconds=*/3.5);
+  expect_drain_within(config, /*max_drain_seconds=*/3 + 1.5);
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ class PacingTest : public ServerFixture {
     return node.server->get_endpoint().get_statistics();
   }
 
+  void log_on_to_first_gateway(std::size_t terminal_count) {
+    while (terminals_.size() < terminal_count) start_logon({choose_account(0), kDefaultLogonParameters});
+    run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  }
+
   // The mean over all nodes.
   double count_idle_datagrams(Duration duration) {
     double count = 0;
@@ -26,8 +31,7 @@ class PacingTest : public ServerFixture {
 
 TEST_F(PacingTest, SuspendedClientsDoNotDelayLiveOnes) {
   start_cluster(2);
-  for (int index = 0; index < 400; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
-  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  log_on_to_first_gateway(400);
   int index = 0;
   for (TestTerminal& terminal : terminals_) terminal.is_cut_off = index++ % 16 != 0;
   get_gateway(0).server->start_drain({.rate = 1e6});
@@ -38,9 +42,7 @@ TEST_F(PacingTest, SuspendedClientsDoNotDelayLiveOnes) {
 TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
   constexpr std::size_t kBatchSize = HandoffScheduler::kMaxStartsPerIteration;
   start_cluster(2);
-  for (std::size_t index = 0; index < 3 * kBatchSize; ++index)
-    start_logon({choose_account(0), kDefaultLogonParameters});
-  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  log_on_to_first_gateway(3 * kBatchSize);
   Server& source = *get_gateway(0).server;
   source.start_drain({.rate = 1e6});
   now_ += 10ms;  // Every move is due.
@@ -53,20 +55,51 @@ TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
   run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
 }
 
-TEST_F(PacingTest, FirstMovesOfAnUnpacedDrainStartTogether) {
+TEST_F(PacingTest, SmallDrainEndsWithinAFractionOfASecond) {
   start_cluster(2);
-  for (int index = 0; index < 100; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
-  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  log_on_to_first_gateway(40);
   get_gateway(0).server->start_drain();
-  EXPECT_EQ(get_gateway(0).server->get_pending_move_count(), 64);
+  run_for(250ms);
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 40);
+}
+
+TEST_F(PacingTest, LargeDrainMovesEvenlyForThreeSeconds) {
+  start_cluster(2);
+  log_on_to_first_gateway(900);
+  get_gateway(0).server->start_drain();
+  for (const int expected_count : {300, 600, 900}) {
+    run_for(1s);
+    EXPECT_NEAR(get_gateway(1).server->get_connection_count(), expected_count, 15);
+  }
+}
+
+TEST_F(PacingTest, DrainWaitsForDelayedClientsAndDoesNotCatchUp) {
+  start_cluster(2);
+  log_on_to_first_gateway(900);
+  for (TestTerminal& terminal : terminals_) terminal.is_cut_off = true;
+  get_gateway(0).server->start_drain();
+  run_for(500ms);
+  EXPECT_LT(get_gateway(0).server->get_pending_move_count(), 100);
+  for (TestTerminal& terminal : terminals_) terminal.is_cut_off = false;
+  run_for(1500ms);
+  EXPECT_LT(get_gateway(1).server->get_connection_count(), 560);
+}
+
+TEST_F(PacingTest, DrainStartsItsLastMoveWithinSixSecondsDespiteSilentClients) {
+  start_cluster(2);
+  log_on_to_first_gateway(900);
+  int index = 0;
+  for (TestTerminal& terminal : terminals_) terminal.is_cut_off = index++ % 2 == 0;
+  get_gateway(0).server->start_drain();
+  run_for(6100ms);
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 450);
 }
 
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
   server_endpoint_config_.prepare_timeout = 10ms;
   start_cluster(2);
   run_for(1s);
-  for (int index = 0; index < 600; ++index) start_logon({choose_account(0), kDefaultLogonParameters});
-  run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
+  log_on_to_first_gateway(600);
   for (const TestTerminal& terminal : terminals_)
     ASSERT_EQ(terminal.endpoint->get_info(terminal.handle)->epoch, Epoch{2});
 }
