@@ -3,14 +3,9 @@ import shutil
 
 from isolated_cluster import IsolatedClusterTestCase, run_init
 
-# Release 0.1.0 wrote it, and it is never regenerated: `hst init`, `hst up`, `hst ctl move alice gateway-1`,
-# one line from alice, and `hst ctl drain gateway-2`. The certificates were then deleted, because they expire.
-ARCHIVE = pathlib.Path(__file__).with_name("released_cluster.tar.gz")
-# Commit e07677a wrote it, with three copies of each log, and it is never regenerated. Its certificates expire
-# in 2037. alice moved after 50 of her 100 lines, and `hst log` then saved the cursor. bob resumed after 50 of
-# his, because gateway-2 was killed. That node was restarted and drained, and mallory was revoked. The other
-# two gateways were killed at the end.
-REPLICATED_ARCHIVE = pathlib.Path(__file__).with_name("replicated_cluster.tar.gz")
+FIXTURE_DIRECTORY = pathlib.Path(__file__).parents[2] / "fixtures"
+ARCHIVE = FIXTURE_DIRECTORY / "9cff477_stopped.tar.gz"
+REPLICATED_ARCHIVE = FIXTURE_DIRECTORY / "e07677a_crashed.tar.gz"
 
 
 def format_lines(account: str) -> str:

@@ -1,5 +1,6 @@
 """A cluster of `hst node` processes. Each case has a network namespace of its own, so addresses are fixed."""
 
+import contextlib
 import http.client
 import json
 import shutil
@@ -41,6 +42,14 @@ def fetch_page(host: str, port: int, path: str) -> bytes | None:
         return None
     finally:
         connection.close()
+
+
+def post_to_etcd(path: str, request: dict[str, str]) -> Any:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", 2379, timeout=20)) as connection:
+        connection.request("POST", path, json.dumps(request))
+        response = connection.getresponse()
+        require_value(response.status == 200, f"etcd answered {path} with status {response.status}")
+        return json.load(response)
 
 
 class Cluster:
@@ -87,6 +96,9 @@ class Cluster:
 
     def get_log_directory(self, name: str) -> Path:
         return self.directory / "logs" / name
+
+    def use_archive_directories(self) -> None:
+        self.node_command = ["sh", "-c", 'exec hst node "$@" --log-archive-directory "archive/$4"', "sh"]
 
     def erase_disk(self, name: str) -> None:
         shutil.rmtree(self.get_log_directory(name))

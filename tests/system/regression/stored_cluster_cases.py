@@ -1,19 +1,17 @@
-"""An upgrade of the files of release 2aa85e4. tests/system/network has those of the earlier releases."""
+"""Upgrades of the stored clusters that tests/fixtures/README.md describes."""
 
+import json
 import shutil
 import signal
+import tomllib
 from pathlib import Path
 
-from .cluster import Cluster
+from .cluster import Cluster, post_to_etcd
 from .process import wait_until
 from .registry import register_case
 
-# It is never regenerated, and its certificates expire in 2037. The application is `counter`. alice moved
-# after 10 of her 20 orders. `hst log --events` then wrote before_cursor.txt and saved the cursor. bob resumed
-# after 15 of his 30, because gateway-2 was killed. That node was drained, and mallory was revoked. carol
-# placed 40. `hst log --events` wrote after_cursor.txt with a copy of the cursor, and all nodes were killed in
-# her session.
-ARCHIVE = Path(__file__).with_name("cluster_2aa85e4.tar.gz")
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+DRAINED_NODES = ["gateway-2", "gateway-3"]
 
 
 def sort_by_connection(lines: list[str]) -> list[str]:
@@ -21,31 +19,129 @@ def sort_by_connection(lines: list[str]) -> list[str]:
     return sorted(lines, key=lambda line: line.split()[1])
 
 
-@register_case
-def test_upgrade_keeps_stored_accounts_session_events_and_cursor(cluster: Cluster) -> None:
-    shutil.unpack_archive(ARCHIVE, cluster.directory)
+def unpack_fixture(cluster: Cluster, file_name: str) -> None:
+    shutil.unpack_archive(FIXTURE_DIRECTORY / file_name, cluster.directory)
+    cluster.names = [node["name"] for node in tomllib.loads(cluster.file.read_text())["nodes"]]
+
+
+def start_upgraded_cluster(cluster: Cluster) -> None:
+    cluster.check_command("hst", "init", "--directory", cluster.directory)
+    for name in set(cluster.names) & set(DRAINED_NODES):
+        cluster.start_node(name)
+    cluster.start_nodes(name for name in cluster.names if name not in DRAINED_NODES)
+    cluster.wait_for_replication()
+
+
+def check_stored_feed(cluster: Cluster, *options: str, has_open_session: bool = False) -> None:
     earlier_lines = (cluster.directory / "before_cursor.txt").read_text().splitlines()
     unread_lines = (cluster.directory / "after_cursor.txt").read_text().splitlines()
-    cluster.names = ["admission-0", "gateway-0", "gateway-1", "gateway-2"]
-    drained_node = cluster.start_node("gateway-2")
-    cluster.start_nodes(cluster.names[:3])
-    cluster.wait_for_replication()
     lines: list[str] = []
 
     def read_new_lines() -> int:
-        lines.extend(cluster.check_hst("log", "--events", "--cursor-file", "cursor").decode().splitlines())
+        lines.extend(cluster.check_hst("log", *options, "--cursor-file", "cursor").decode().splitlines())
         return len(lines)
 
-    assert wait_until(lambda: read_new_lines() > len(unread_lines)), "carol's session has no end"
-    *stored_lines, end_line = lines
-    assert 'event=session_end account="carol" final_offset=467 ' in end_line, end_line
-    assert sort_by_connection(stored_lines) == sort_by_connection(unread_lines)
-    all_lines = cluster.check_hst("log", "--events").decode().splitlines()
-    assert sort_by_connection(all_lines) == sort_by_connection([*earlier_lines, *unread_lines, end_line])
+    assert wait_until(lambda: read_new_lines() >= len(unread_lines) + has_open_session), lines
+    if has_open_session:
+        assert 'event=session_end account="carol" final_offset=467 ' in lines[-1], lines[-1]
+        unread_lines.append(lines[-1])
+    assert sort_by_connection(lines) == sort_by_connection(unread_lines)
+    all_lines = cluster.check_hst("log", *options).decode().splitlines()
+    assert sort_by_connection(all_lines) == sort_by_connection(earlier_lines + unread_lines)
 
-    assert cluster.check_hst("connect", "--token-file", "alice.token", data=b"order\n") == b"21\n"
-    assert cluster.check_hst("connect", "--account", "bob", data=b"order\n") == b"31\n"
-    assert cluster.check_hst("connect", "--account", "carol", data=b"order\n") == b"41\n"
+
+def check_stored_accounts(cluster: Cluster, **order_counts: int) -> None:
+    for account, count in {"alice": 20, "bob": 30, "carol": 40, **order_counts}.items():
+        assert cluster.check_hst("connect", "--account", account, data=b"order\n") == b"%d\n" % (count + 1)
+
+
+def check_stored_directory(cluster: Cluster) -> None:
+    def list_drained_nodes() -> list[str]:
+        return [node["name"] for node in cluster.query_json("status")["nodes"] if node["state"] == "drained"]
+
+    assert wait_until(lambda: list_drained_nodes() == DRAINED_NODES), cluster.query_json("status")
+    assert cluster.query_json("locate", "alice")["override"] == "gateway-1"
+    assert not cluster.query_json("locate", "bob")["override"]
     assert "revoked" in cluster.run_hst("connect", "--account", "mallory").errors
-    assert "drain started" in drained_node.errors
+    cluster.check_hst("connect", "--account", "trent")
+
+    options = "-x509 -config /dev/null -CA credentials/authority.pem -CAkey credentials/authority.key"
+    options += " -key leaked.key -subj /CN=operator -addext extendedKeyUsage=clientAuth"
+    certificate = cluster.check_command("openssl", "req", *options.split())
+    (cluster.credentials_directory / "operator.pem").write_bytes(
+        certificate + (cluster.directory / "leaked.key").read_bytes()
+    )
+    status = cluster.run_hst("ctl", "status")
+    assert status.popen.returncode == 1 and "revoked" in status.errors + status.output.decode(), status.errors
+
+
+@register_case
+def test_upgrade_keeps_stored_accounts_session_events_and_cursor(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2aa85e4_crashed.tar.gz")
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--events", has_open_session=True)
+    assert cluster.check_hst("connect", "--token-file", "alice.token", data=b"order\n") == b"21\n"
+    check_stored_accounts(cluster, alice=21)
+    assert "revoked" in cluster.run_hst("connect", "--account", "mallory").errors
+    assert "drain started" in cluster.nodes["gateway-2"].errors
     assert cluster.stop_nodes(cluster.names, signal.SIGINT) == [0] * len(cluster.names)
+
+
+@register_case
+def test_upgrade_opens_stopped_cluster(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_stopped.tar.xz")
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--events", "--hex")
+    check_stored_accounts(cluster)
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_opens_crashed_cluster(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_crashed.tar.xz")
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--events", "--hex", has_open_session=True)
+    check_stored_accounts(cluster)
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_opens_cluster_with_one_copy(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_one_copy.tar.xz")
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--hex")
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_opens_crashed_cluster_with_one_copy(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_one_copy_crashed.tar.xz")
+    start_upgraded_cluster(cluster)
+    # A copy of an open log cannot show that the original had no later records.
+    feed = cluster.run_hst("log", "--hex", "--cursor-file", "cursor", "--timeout", "3s")
+    assert feed.popen.returncode == 1 and "the feed is incomplete" in feed.errors, feed.errors
+    expected_lines = (cluster.directory / "after_cursor.txt").read_text().splitlines()
+    assert sort_by_connection(feed.output.decode().splitlines()) == sort_by_connection(expected_lines)
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_opens_cluster_with_etcd(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_etcd.tar.xz")
+    cluster.start_etcd()
+    for entry in json.loads((cluster.directory / "etcd_keys.json").read_text()):
+        post_to_etcd("/v3/kv/put", entry)
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--events", "--hex")
+    check_stored_accounts(cluster)
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_opens_cluster_with_archive(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_archive.tar.xz")
+    cluster.use_archive_directories()
+    start_upgraded_cluster(cluster)
+    check_stored_feed(cluster, "--events", "--hex")
+    check_stored_accounts(cluster, dave=6000)
+    check_stored_directory(cluster)
