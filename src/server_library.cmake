@@ -17,6 +17,7 @@ target_compile_definitions(hst_support PRIVATE HST_VERSION="${PROJECT_VERSION}")
 hst_add_layer(server hst_support absl::btree absl::flat_hash_map absl::inlined_vector)
 hst_add_layer(metadata hst_support)
 target_link_libraries(hst_metadata PRIVATE OpenSSL::SSL PkgConfig::httplib SQLite::SQLite3)
+hst_add_layer(migration hst_metadata hst_server)
 hst_add_layer(cluster hst_server)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)

@@ -3,8 +3,8 @@
 
 #include <csignal>
 
+#include "tests/support/etcd_members.h"
 #include "tests/unit/metadata/commits.h"
-#include "tests/unit/metadata/etcd_members.h"
 
 namespace hst {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "tests/unit/metadata/etcd_members.h"
+#include "tests/support/etcd_members.h"
 
 namespace hst {
 namespace {

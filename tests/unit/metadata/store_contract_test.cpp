@@ -5,8 +5,8 @@
 #include "metadata/simulated_store.h"
 #include "metadata/sqlite_database.h"
 #include "metadata/threaded_store.h"
+#include "tests/support/etcd_members.h"
 #include "tests/unit/metadata/commits.h"
-#include "tests/unit/metadata/etcd_members.h"
 
 namespace hst {
 namespace {
