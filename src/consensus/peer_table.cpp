@@ -103,25 +103,38 @@ void PeerTable::handle_link_failure(PeerLinkId link_id) {
   const auto link = links_.find(link_id);
   if (link == links_.end()) return;
   detach_link(link->second);
+  auto& link_ids = link->second.peer.link_ids_;
+  link_ids.erase(std::ranges::find(link_ids, link_id));
+  queuing_links_.erase(link_id);
   links_.erase(link);
 }
 
 bool PeerTable::can_flush_links() const {
-  return may_have_queue_ &&
-         std::ranges::any_of(links_, [](const auto& link) { return link.second.messages.can_flush(); });
+  return std::ranges::any_of(queuing_links_,
+                             [&](PeerLinkId id) { return links_.at(id).messages.can_flush(); });
 }
 
 void PeerTable::flush_links() {
-  if (!std::exchange(may_have_queue_, false)) return;
-  for (auto& [id, link] : links_) {
-    link.messages.flush_queue();
-    may_have_queue_ |= link.messages.has_queue();
+  for (auto id = queuing_links_.begin(); id != queuing_links_.end();) {
+    MessageLink& link = links_.at(*id).messages;
+    link.flush_queue();
+    id = link.has_queue() ? std::next(id) : queuing_links_.erase(id);
   }
+}
+
+std::vector<Peer*> PeerTable::list_connected_peers() const {
+  std::vector<Peer*> peers;
+  for (const auto& [id, link] : links_) {
+    if (link.peer.is_connected_ && link.peer.link_ == &link.messages) peers.push_back(&link.peer);
+  }
+  return peers;
 }
 
 void PeerTable::close_unused_links() {
   // Longer than any interval of heartbeats or repair rounds.
   constexpr Duration kIdleTimeout = 1min;
+  if (schedule_.get_time() < idle_check_time_) return;
+  idle_check_time_ = schedule_.get_time() + kHeartbeatInterval;
   for (auto& [id, link] : links_) {
     // The answers to this node's messages may use another link.
     const TimePoint use_time = std::max(
@@ -132,8 +145,9 @@ void PeerTable::close_unused_links() {
 
 PeerTable::Link& PeerTable::get_link(PeerLinkId link_id, const std::string& peer_name) {
   if (const auto link = links_.find(link_id); link != links_.end()) return link->second;
-  return links_
-      .emplace(link_id, Link{MessageLink(*network_, link_id), get_peer(peer_name), schedule_.get_time()})
+  Peer& peer = get_peer(peer_name);
+  peer.link_ids_.push_back(link_id);
+  return links_.emplace(link_id, Link{MessageLink(*network_, link_id), peer, schedule_.get_time()})
       .first->second;
 }
 
@@ -191,8 +205,9 @@ Duration PeerTable::get_silence(const Peer& peer) const {
   const Duration request_age = schedule_.get_time() - std::clamp(peer.receive_time_, peer.ping_time_,
                                                                  peer.ping_time_ + kHeartbeatInterval);
   Duration silence = request_age;
-  for (const auto& [id, link] : links_) {
-    if (&link.peer == &peer && !link.is_closed && link.incarnation == peer.incarnation_)
+  for (const PeerLinkId id : peer.link_ids_) {
+    const Link& link = links_.at(id);
+    if (!link.is_closed && link.incarnation == peer.incarnation_)
       silence = std::min(silence, network_->get_silence(id, request_age));
   }
   return silence;

@@ -1,9 +1,13 @@
 // The links to other nodes, and what this node knows about their processes.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <unordered_map>
 
 #include "consensus/encoding.h"
 #include "consensus/message_link.h"
@@ -37,8 +41,9 @@ class Peer {
   std::uint32_t store_version_ = 0;
   std::size_t replica_count_ = 0;
   NodeHealth health_;
-  MessageLink* link_ = nullptr;  // For sending.
-  bool is_connected_ = false;    // `link_` is known to lead to `incarnation_`.
+  MessageLink* link_ = nullptr;                  // For sending.
+  absl::InlinedVector<PeerLinkId, 2> link_ids_;  // Of all its links in the table.
+  bool is_connected_ = false;                    // `link_` is known to lead to `incarnation_`.
   TimePoint next_open_time_ = TimePoint::min();
   TimePoint receive_time_ = TimePoint::min();
   TimePoint ping_time_ = TimePoint::min();
@@ -80,7 +85,7 @@ class PeerTable {
   void close_unused_links();
 
   Peer& get_peer(const std::string& name) { return peers_.try_emplace(name, name).first->second; }
-  const std::map<std::string, Peer>& get_peers() const { return peers_; }
+  std::vector<Peer*> list_connected_peers() const;
   const Peer& get_local_peer() const { return local_peer_; }
 
   // Opens a link if there is none. If the message is lost, a reconnection precedes the next one that arrives.
@@ -146,7 +151,7 @@ class PeerTable {
     buffer_.clear();
     core::append_tagged_message(buffer_, message);
     link.send_message(buffer_);
-    may_have_queue_ |= link.has_queue();
+    if (link.has_queue()) queuing_links_.insert(link.get_id());
   }
   Link& get_link(PeerLinkId link_id, const std::string& peer_name);
   void open_link(Peer& peer);
@@ -162,10 +167,11 @@ class PeerTable {
   Schedule& schedule_;
   PeerListener& listener_;
   PeerNetwork* network_ = nullptr;
-  std::map<std::string, Peer> peers_;
+  std::unordered_map<std::string, Peer> peers_;
   Peer& local_peer_;
   std::map<PeerLinkId, Link> links_;
-  bool may_have_queue_ = false;  // Otherwise no wake-up needs to visit `links_`.
+  std::set<PeerLinkId> queuing_links_;  // Includes each link that has a queued message.
+  TimePoint idle_check_time_ = TimePoint::min();
   Bytes buffer_;
 };
 

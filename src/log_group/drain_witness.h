@@ -14,9 +14,7 @@ class DrainReporter {
     if (!is_draining) return is_finished_.reset();
     const bool is_finished = is_finished_ == true || is_drained();
     if (std::exchange(is_finished_, is_finished) == is_finished) return;
-    for (const auto& [name, peer] : peers.get_peers()) {
-      if (peers.is_connected(peer)) handle_reconnection(peers, peers.get_peer(name));
-    }
+    for (Peer* peer : peers.list_connected_peers()) handle_reconnection(peers, *peer);
   }
 
   void handle_reconnection(PeerTable& peers, Peer& peer) const {
