@@ -21,7 +21,13 @@ class RangeRepairer {
   void advance_time(TimePoint now);
   TimePoint get_next_deadline() const;
   // Call it when RepairHost::get_membership() has a new result, or messages to a node may have been lost.
+  // Frequent rounds follow for some seconds.
   void handle_cluster_change(TimePoint now);
+  // It suffices for the drain or the reconnection of a node that is no member of this node's groups, unless
+  // is_holder(). No copy depends on such a node.
+  void handle_partner_change(TimePoint now) { history_exchange_.handle_cluster_change(now); }
+  // Whether the rounds ask that node, as a holder or as a candidate for a copy.
+  bool is_holder(const std::string& node_name) const { return peers_.contains(node_name); }
   // Call it periodically. Starts a round if RepairHost::get_process() has a new result for a holder.
   void check_holder_processes(TimePoint now);
 

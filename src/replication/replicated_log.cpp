@@ -64,7 +64,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
  public:
   Implementation(LogFileSystem& file_system, ReplicatedLogConfig config)
       : context(file_system, validate_config(std::move(config)), *this, *this) {
-    handle_node_change();
+    index_nodes();
     initial_group.members.push_back({context.config.node_name, selector.get_local_node().public_address});
     registry.recover_logs();
   }
@@ -79,7 +79,21 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
              repairer->are_copies_replaced()));
   }
 
-  void handle_node_change() {
+  void set_nodes(std::vector<LogNode> nodes) {
+    const auto is_equivalent = [this](LogNode previous, const LogNode& next) {
+      if (next.is_draining && !previous.is_draining && !shares_logs(next.name)) {
+        previous.is_draining = true;
+        previous.keeps_logs = next.keeps_logs;
+      }
+      return previous == next;
+    };
+    const bool are_copies_affected = !std::ranges::equal(context.config.nodes, nodes, is_equivalent);
+    context.config.nodes = std::move(nodes);
+    index_nodes();
+    notify_repairer(are_copies_affected);
+  }
+
+  void index_nodes() {
     context.nodes = {context.config.nodes, context.config.node_name};
     context.domains = {context.config.nodes, context.config.replica_count};
     context.peers.set_nodes(context.config.nodes);
@@ -87,7 +101,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     selector.handle_node_change();
     accounts.handle_node_change();
     context.schedule.request_tick();
-    if (repairer) repairer->handle_cluster_change(context.schedule.get_time());
   }
 
   // No peer can become a member before it restarts, and a rolling restart would wait for this node first.
@@ -159,6 +172,21 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   std::optional<TimePoint> close_time;
 
  private:
+  // Whether that node and this one are members or holders of one log.
+  bool shares_logs(const std::string& name) const {
+    return name == context.config.node_name || (repairer && repairer->is_holder(name)) ||
+           std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
+             return entry.second.get_generation().find_slot(name).has_value();
+           });
+  }
+
+  // Otherwise each drain would make all nodes repeat their repair rounds, and so would each new link.
+  void notify_repairer(bool are_copies_affected) {
+    if (!repairer) return;
+    const TimePoint now = context.schedule.get_time();
+    are_copies_affected ? repairer->handle_cluster_change(now) : repairer->handle_partner_change(now);
+  }
+
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
@@ -223,7 +251,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     drain_reporter.handle_reconnection(context.peers, peer);
     registry.handle_reconnection(peer);
     locator.handle_reconnection(peer);
-    repairer->handle_cluster_change(context.schedule.get_time());
+    notify_repairer(shares_logs(peer.get_name()));
   }
 
   storage::MemberStatus get_member_status(Incarnation id) const override {
@@ -291,9 +319,7 @@ ReplicatedLog::ReplicatedLog(LogFileSystem& file_system, ReplicatedLogConfig con
 ReplicatedLog::~ReplicatedLog() = default;
 
 void ReplicatedLog::set_nodes(std::vector<LogNode> nodes) {
-  if (nodes == implementation_->context.config.nodes) return;
-  implementation_->context.config.nodes = std::move(nodes);
-  implementation_->handle_node_change();
+  if (nodes != implementation_->context.config.nodes) implementation_->set_nodes(std::move(nodes));
 }
 
 void ReplicatedLog::set_node_state(LogNodeState state) {

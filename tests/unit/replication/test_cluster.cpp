@@ -1,5 +1,6 @@
 #include "test_cluster.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -14,6 +15,12 @@ namespace {
 
 constexpr Duration kLivenessTimeout = 30s;
 constexpr Duration kOneWayDelay = 150us;
+
+auto count_blocks_in_scope(Process& process) {
+  return absl::Cleanup([&process, start_count = executed_block_count] {
+    process.block_count += executed_block_count - start_count;
+  });
+}
 
 }  // namespace
 
@@ -211,6 +218,7 @@ std::string TestCluster::describe_statuses() {
 }
 
 void TestCluster::poll_process(Process& process) {
+  const auto counter = count_blocks_in_scope(process);
   process.log->advance_time(now_);
   try {
     const std::uint64_t position = process.log->poll_committed_position();
@@ -262,8 +270,11 @@ void TestCluster::deliver_messages(PeerLinkId id, Link& link) {
       end.output.pop_front();
       end.backlog_size -= message.size();
       Process& receiver = *link.ends[1 - side].process;
-      receiver.log->advance_time(now_);
-      receiver.log->handle_message(id, get_node_name(link.node_indexes[side]), message);
+      {
+        const auto counter = count_blocks_in_scope(receiver);
+        receiver.log->advance_time(now_);
+        receiver.log->handle_message(id, get_node_name(link.node_indexes[side]), message);
+      }
       poll_process(receiver);
     }
     if (!link.has_failed || !end.process || (end.process->log && end.process->is_paused)) continue;

@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 
 class TestCluster;
 
+// Only the program in tests/unit/scaling advances it, for each basic block of the code under test.
+inline std::uint64_t executed_block_count = 0;
+
 struct Process final : PeerNetwork {
   Process(TestCluster& test_cluster, std::size_t index, std::shared_ptr<sim::MemoryDisk> memory_disk)
       : cluster(test_cluster), node_index(index), disk(std::move(memory_disk)) {}
@@ -40,6 +43,7 @@ struct Process final : PeerNetwork {
   std::size_t opened_link_count = 0;
   std::size_t sent_message_count = 0;
   std::size_t sent_size = 0;
+  std::uint64_t block_count = 0;  // Of its polls and of the messages that it has handled.
 };
 
 struct ClusterOptions {
