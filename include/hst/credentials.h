@@ -72,7 +72,8 @@ struct CertifiedKey {
   std::string private_key_pem;
 };
 
-// Both generate a new key. A name has 1 to 64 bytes of UTF-8. They throw Error.
+// Both generate a new key. A name has 1 to 64 bytes of UTF-8, and an alternative name is a DNS name or an IP
+// address. They throw Error.
 CertifiedKey create_authority(const std::string& name, std::chrono::seconds validity);
 CertifiedKey issue_certificate(const CertifiedKey& authority, const PeerIdentity& identity,
                                std::chrono::seconds validity);

@@ -62,7 +62,7 @@ OpenSslPointer<X509> create_unsigned_certificate(const std::string& name, EVP_PK
 }
 
 void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key,
-                      std::initializer_list<Extension> extensions) {
+                      const std::vector<Extension>& extensions) {
   require_success(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)),
                   "cannot set the issuer");
   X509V3_CTX context{};
@@ -73,6 +73,19 @@ void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key,
                     fmt::format("cannot add the certificate extension {}", OBJ_nid2sn(nid)));
   }
   require_success(X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0, "cannot sign the certificate");
+}
+
+// In the syntax of OpenSSL's configuration files.
+std::string format_alternative_names(const std::vector<std::string>& names) {
+  std::vector<std::string> entries;
+  for (const std::string& name : names) {
+    if (name.find(',') != std::string::npos)
+      throw Error(ErrorKind::kInvalidArgument, fmt::format("the alternative name {:?} has a comma", name));
+    ASN1_OCTET_STRING* address = a2i_IPADDRESS(name.c_str());
+    entries.push_back((address != nullptr ? "IP:" : "DNS:") + name);
+    ASN1_OCTET_STRING_free(address);
+  }
+  return fmt::format("{}", fmt::join(entries, ","));
 }
 
 CertifiedKey encode_pem(const X509& certificate, const EVP_PKEY& key) {
@@ -271,8 +284,10 @@ CertifiedKey issue_certificate(const CertifiedKey& authority, const PeerIdentity
   // A server is the TLS client of the peer links that it opens. The key identifier distinguishes authorities
   // that have the same name during a rotation.
   const char* usage = identity.role == PeerRole::kServer ? "serverAuth,clientAuth" : "clientAuth";
-  sign_certificate(*certificate, issuer, *issuer_key,
-                   {{NID_ext_key_usage, usage}, {NID_authority_key_identifier, "keyid"}});
+  std::vector<Extension> extensions{{NID_ext_key_usage, usage}, {NID_authority_key_identifier, "keyid"}};
+  const std::string alternative_names = format_alternative_names(identity.alternative_names);
+  if (!alternative_names.empty()) extensions.push_back({NID_subject_alt_name, alternative_names.c_str()});
+  sign_certificate(*certificate, issuer, *issuer_key, extensions);
   return encode_pem(*certificate, *key);
 }
 

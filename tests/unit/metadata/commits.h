@@ -1,8 +1,10 @@
 #pragma once
 
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 
-#include "metadata/metadata_types.h"
+#include "metadata/metadata_database.h"
+#include "tests/support/assertions.h"
 
 namespace hst {
 
@@ -20,6 +22,13 @@ inline MetadataChanges make_numbered_changes(std::size_t count, const std::optio
   MetadataChanges changes;
   for (std::size_t index = 0; index < count; ++index) changes[fmt::format("items/{:06}", index)] = value;
   return changes;
+}
+
+inline StoreResult commit_until_known(MetadataDatabase& database, const MetadataCommit& commit) {
+  StoreResult result;
+  EXPECT_TRUE(wait_until([&] { return (result = database.commit_changes(commit)).error.empty(); }))
+      << result.error;
+  return result;
 }
 
 }  // namespace hst

@@ -9,13 +9,6 @@
 namespace hst {
 namespace {
 
-StoreResult commit_until_known(MetadataDatabase& database, const MetadataCommit& commit) {
-  StoreResult result;
-  EXPECT_TRUE(wait_until([&] { return (result = database.commit_changes(commit)).error.empty(); }))
-      << result.error;
-  return result;
-}
-
 // `faulty_database` reaches etcd through a proxy, which fails the requests that `should_fail` selects.
 struct EtcdProxyTest : testing::Test {
   static constexpr int kHttpUnavailable = 503;
