@@ -69,7 +69,7 @@ std::string_view to_string(LogMemberState state);
 struct LogMemberStatus {
   std::string name;
   LogMemberState state = LogMemberState::kCurrent;
-  std::uint64_t lag_size = 0;  // Bytes of the open generation that the member has not synced.
+  std::uint64_t lag_size = 0;  // Bytes of the log that the member has not synced.
   Incarnation incarnation;     // The member's process that the reporting node has heard last; zero if none.
 };
 

@@ -33,7 +33,7 @@ Suitability MemberSelector::get_suitability(const LogNode& node, const Peer& pee
   if (context_.peers.is_silent(peer) || health.is_disk_failed) return is_member ? kUnusableMember : kUnusable;
   // A stopping node waits only for the groups that it is in already.
   if (health.state == LogNodeState::kStopping) return is_member ? kStoppingMember : kUnusable;
-  if (node.is_draining || health.state == LogNodeState::kDraining)
+  if (node.is_draining || health.state == LogNodeState::kDraining || slow_members_.is_slow(node.name))
     return is_member ? kDrainingMember : kDraining;
   return kServing;
 }

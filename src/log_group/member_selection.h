@@ -6,6 +6,7 @@
 #include "consensus/context.h"
 #include "log_group/candidate_ring.h"
 #include "log_group/group_planner.h"
+#include "log_group/slow_member_detector.h"
 
 namespace hst::replication {
 
@@ -15,7 +16,8 @@ std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes,
 
 class MemberSelector {
  public:
-  explicit MemberSelector(Context& context) : context_(context) {}
+  MemberSelector(Context& context, const SlowMemberDetector& slow_members)
+      : context_(context), slow_members_(slow_members) {}
 
   // Call it after each change of the configured nodes.
   void handle_node_change();
@@ -40,6 +42,7 @@ class MemberSelector {
   void exclude_stopped_voter(const std::vector<Member>& current_members, std::vector<Member>& members) const;
 
   Context& context_;
+  const SlowMemberDetector& slow_members_;
   LogNode local_node_;
   CandidateRing ring_;
   std::vector<LogNode> candidates_;

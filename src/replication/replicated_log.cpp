@@ -159,7 +159,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   LogRegistry registry{context};
   LogLocator locator{context, registry};
   HistoryScanner history{context};
-  MemberSelector selector{context};
+  SlowMemberDetector slow_members{context.config.member_timeout};
+  MemberSelector selector{context, slow_members};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
   AccountService accounts{context, registry, owner, selector.get_ring()};
@@ -201,9 +202,11 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void check_copies() {
     const TimePoint now = context.schedule.get_time();
     repairer->check_holder_processes(now);
+    const HeldLog* log = owner.find_log();
+    if (!log) return;
+    slow_members.observe_members(*log, now);
     // A lagging member can miss whole generations.
-    if (const HeldLog* log = owner.find_log(); log && lag_monitor.observe_members(*log, now))
-      repairer->handle_cluster_change(now);
+    if (lag_monitor.observe_members(*log, now)) repairer->handle_cluster_change(now);
   }
 
   void serve_rewrite_requests() {
@@ -400,6 +403,8 @@ ReplicationStatus ReplicatedLog::get_status() const {
   status.log = self.context.incarnation;
   status.generation = self.owner.find_log() ? self.owner.find_log()->get_generation().number : 0;
   status.members = self.owner.list_members();
+  for (LogMemberStatus& member : status.members)
+    member.lag_size += self.slow_members.get_earlier_lag_size(member.name);
   status.can_commit = can_commit();
   status.disk_failure = self.context.storage.get_failure();
   status.account_blockers = self.accounts.describe_blockers();

@@ -41,10 +41,11 @@ void Process::send_message(PeerLinkId link, ByteView message) {
       std::holds_alternative<replication::Redirect>(replication::decode_message(message).value()))
     return;
   TestCluster::LinkEnd& end = cluster.links_.at(link).get_end(*this);
+  end.byte_duration = cluster.get_remote_node(link, node_index).byte_duration;
   Duration delay = kOneWayDelay;
   if (cluster.generate_random(10) == 0)
     delay += cluster.options_.max_extra_delay * cluster.generate_random(101) / 100;
-  delay += cluster.options_.byte_duration * (cluster.get_untransferred_size(end) + message.size());
+  delay += end.byte_duration * (cluster.get_untransferred_size(end) + message.size());
   end.output.emplace_back(cluster.now_ + delay, Bytes(message.begin(), message.end()));
   end.backlog_size += message.size();
   ++sent_message_count;
@@ -59,26 +60,31 @@ std::size_t Process::get_backlog_size(PeerLinkId link) const {
 
 // A link that is transferring bytes carries packets in both directions.
 Duration Process::get_silence(PeerLinkId link, Duration request_age) const {
-  const auto is_transferring = [&](const TestCluster::LinkEnd& end) { return !end.output.empty(); };
-  return cluster.options_.byte_duration > 0s &&
-                 std::ranges::any_of(cluster.links_.at(link).ends, is_transferring)
-             ? 0s
-             : request_age;
+  const auto is_transferring = [&](const TestCluster::LinkEnd& end) {
+    return end.byte_duration > 0s && !end.output.empty();
+  };
+  return std::ranges::any_of(cluster.links_.at(link).ends, is_transferring) ? 0s : request_age;
 }
 
 std::uint32_t Process::get_store_version(PeerLinkId link) const {
-  const auto& node_indexes = cluster.links_.at(link).node_indexes;
-  return cluster.nodes_[node_indexes[node_indexes[0] == node_index ? 1 : 0]].store_version;
+  return cluster.get_remote_node(link, node_index).store_version;
+}
+
+const TestCluster::Node& TestCluster::get_remote_node(PeerLinkId link, std::size_t local_index) const {
+  const auto& node_indexes = links_.at(link).node_indexes;
+  return nodes_[node_indexes[node_indexes[0] == local_index ? 1 : 0]];
 }
 
 std::size_t TestCluster::get_untransferred_size(const LinkEnd& sender) const {
-  if (options_.byte_duration == 0s || sender.output.empty()) return sender.backlog_size;
+  if (sender.byte_duration == 0s || sender.output.empty()) return sender.backlog_size;
   const Duration remaining_time = std::max<Duration>(sender.output.back().first - now_, 0s);
-  return std::min<std::size_t>(sender.backlog_size, remaining_time / options_.byte_duration);
+  return std::min<std::size_t>(sender.backlog_size, remaining_time / sender.byte_duration);
 }
 
 TestCluster::TestCluster(const ClusterOptions& options)
-    : options_(options), random_(options.seed), nodes_(options.node_count) {
+    : options_(options),
+      random_(options.seed),
+      nodes_(options.node_count, Node{.byte_duration = options.byte_duration}) {
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const SocketAddress address{.port = static_cast<std::uint16_t>(index + 1)};
     directory_.push_back({get_node_name(index), address, address, get_node_name(index)});

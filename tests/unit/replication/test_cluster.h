@@ -92,6 +92,10 @@ class TestCluster {
   // The messages in flight to and from the node are lost.
   void fail_links(std::size_t node_index);
   void set_sync_delay(std::size_t node_index, Duration delay) { nodes_[node_index].sync_delay = delay; }
+  // As ClusterOptions::byte_duration, for the messages to that node.
+  void set_ingress_byte_duration(std::size_t node_index, Duration duration) {
+    nodes_[node_index].byte_duration = duration;
+  }
   // What the other nodes see from their next connection on.
   void set_store_version(std::size_t node_index, std::uint32_t version) {
     nodes_[node_index].store_version = version;
@@ -121,12 +125,14 @@ class TestCluster {
   struct Node {
     Process* process = nullptr;
     Duration sync_delay = 200us;
+    Duration byte_duration{};
     std::uint32_t store_version = PeerNetwork::kStoreVersion;
   };
   struct LinkEnd {
     Process* process = nullptr;  // Null at the target until the handshake, and after the failure is reported.
     std::deque<std::pair<TimePoint, Bytes>> output;  // With the arrival times.
     std::size_t backlog_size = 0;
+    Duration byte_duration{};  // Of the last message.
   };
   struct Link {
     std::array<LinkEnd, 2> ends;
@@ -140,6 +146,7 @@ class TestCluster {
   void start_process(std::size_t node_index, std::shared_ptr<sim::MemoryDisk> disk);
   std::shared_ptr<sim::MemoryDisk> create_disk(std::size_t node_index);
   void publish_directory();
+  const Node& get_remote_node(PeerLinkId link, std::size_t local_index) const;
   bool is_reachable(const Link& link) const { return !cuts_.contains(link.node_indexes); }
   std::size_t get_untransferred_size(const LinkEnd& sender) const;
   bool can_deliver(const Link& link, std::size_t sender_side) const;
