@@ -10,7 +10,7 @@
 
 namespace hst::node_results {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffResult, account, is_admission, outcome, is_overlapped, is_confirmed,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffResult, account, cause, outcome, is_overlapped, is_confirmed,
                                    is_cancelled, scheduled_unix_ns, duration_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AccountStateCounts, current, stale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeCounters, datagrams_sent, datagrams_received, bytes_sent,

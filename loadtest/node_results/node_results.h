@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "hst/move.h"
 #include "hst/types.h"
 
 namespace hst::node_results {
@@ -18,7 +19,7 @@ std::string_view to_string(RequestOutcome outcome);
 // One handoff request, which is one hop with all its attempts.
 struct HandoffResult {
   std::string account;
-  bool is_admission = false;
+  MoveCause cause = MoveCause::kRequest;
   RequestOutcome outcome = RequestOutcome::kUnresolved;  // Of the last attempt.
   bool is_overlapped = false;                            // It began before the previous handoff had settled.
   // False if the request did not commit, or if the target or the client never confirmed the commit.

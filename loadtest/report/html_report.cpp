@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "loadtest/report/chart.h"
+#include "loadtest/report/host_usage.h"
 #include "support/units.h"
 
 namespace hst::report {
@@ -47,21 +48,18 @@ section { margin-top: 22px; overflow-x: auto }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { min-width: 64px; padding: 3px 0 3px 22px; border-bottom: 1px solid var(--line); text-align: right;
          white-space: pre }
+.text tr > :last-child { min-width: 280px; text-align: left; white-space: normal }
 tr:hover td { background: var(--line) }
 tr > :first-child { width: 260px; padding-left: 0; text-align: left }
 )";
 
 // Simultaneous events share a marker.
 std::vector<Marker> make_markers(const scenario::Scenario& scenario) {
-  const auto get_duration = [](const auto& action) -> std::optional<Duration> {
-    if constexpr (requires { action.duration; }) return action.duration;
-    return std::nullopt;
-  };
   std::vector<Marker> markers;
   for (const scenario::Event& event : scenario.events) {
     const bool is_new_time = markers.empty() || markers.back().x != to_seconds(event.at);
     Marker& marker = is_new_time ? markers.emplace_back(Marker{to_seconds(event.at)}) : markers.back();
-    const Duration duration = std::visit(get_duration, event.action).value_or(Duration{});
+    const Duration duration = scenario::get_duration(event.action);
     marker.end_x = std::max(marker.end_x, to_seconds(event.at + duration));
     marker.label += (is_new_time ? fmt::format("{:g} s: ", marker.x) : "; ") + event.label;
     if (const auto* action = std::get_if<scenario::SetLink>(&event.action);
@@ -100,6 +98,25 @@ Chart make_latency_chart(const RunResults& run) {
       const std::optional<Duration> latency = interval.excess_latency.get_percentile(percentile.second);
       return latency ? std::optional{to_milliseconds(*latency)} : std::nullopt;
     }));
+  }
+  return chart;
+}
+
+Chart make_control_chart(const RunResults& run) {
+  Chart chart = make_time_chart(run, "Controls: plain UDP round trip and 4 KiB sync (ms)");
+  chart.y_scale = Scale::kLogarithmic;
+  chart.series = {{"round trip p50"}, {"round trip p99"}, {"sync p50"}, {"sync p99"}};
+  for (std::size_t index = 0; index < kIntervalCount; ++index) {
+    const TimeWindow window = get_interval_window(run.scenario, index);
+    const Controls controls = measure_controls(run, window);
+    auto series = chart.series.begin();
+    for (const LatencyHistogram* histogram : {&controls.round_trip_time, &controls.sync_duration}) {
+      for (const double fraction : {0.5, 0.99}) {
+        if (const std::optional<Duration> value = histogram->get_percentile(fraction))
+          series->points.push_back({(window.begin_s + window.end_s) / 2, to_milliseconds(*value)});
+        ++series;
+      }
+    }
   }
   return chart;
 }
@@ -153,13 +170,14 @@ Chart make_handoff_chart(const RunResults& run) {
 
 std::string format_html_table(const Table& table) {
   std::string html;
-  for (const Row& row : table) {
+  for (const Row& row : table.rows) {
     html += "<tr>";
     for (const std::string& cell : row)
-      html += fmt::format("<{0}>{1}</{0}>", &row == &table.front() ? "th" : "td", escape_html(cell));
+      html += fmt::format("<{0}>{1}</{0}>", &row == &table.rows.front() ? "th" : "td", escape_html(cell));
     html += "</tr>\n";
   }
-  return "<section><table>\n" + html + "</table></section>\n";
+  return fmt::format("<section><table{}>\n{}</table></section>\n",
+                     table.ends_with_text ? " class=\"text\"" : "", html);
 }
 
 }  // namespace
@@ -184,7 +202,7 @@ std::string format_html_report(const RunResults& run, const Summary& summary) {
     html += fmt::format("<div><dt>{}</dt><dd>{}</dd></div>\n", escape_html(label), escape_html(value));
   html += "</dl>\n<div class=\"charts\">\n";
   for (const auto make_chart :
-       {make_latency_chart, make_rate_chart, make_connection_chart, make_handoff_chart}) {
+       {make_latency_chart, make_control_chart, make_rate_chart, make_connection_chart, make_handoff_chart}) {
     html += format_chart(make_chart(run)) + '\n';
   }
   html += "</div>\n<ol>\n";

@@ -23,6 +23,7 @@ void MachineResult::merge(const MachineResult& other) {
   crashed_nodes.insert(crashed_nodes.end(), other.crashed_nodes.begin(), other.crashed_nodes.end());
   for (const auto& [class_name, totals] : other.handoffs) handoffs[class_name].merge(totals);
   drains.insert(drains.end(), other.drains.begin(), other.drains.end());
+  gateway_moves.insert(gateway_moves.end(), other.gateway_moves.begin(), other.gateway_moves.end());
   connection_counts.insert(other.connection_counts.begin(), other.connection_counts.end());
   for (const auto& [field, count] : other.trace_counts) trace_counts[field] += count;
   setup_duration_s = std::max(setup_duration_s, other.setup_duration_s);
@@ -52,12 +53,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoffTotals, committed, aborted, refused, u
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassHandoffs, admission, gateway)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainResult, connection_count, duration_s, is_complete,
                                    log_copy_duration_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineResult, scenario_name, seed, machine_index, machine_count,
-                                   is_log_enabled, node_names, errors, crashed_nodes, handoffs, drains,
-                                   trace_counts, connection_counts, setup_duration_s, server_cpu_s,
-                                   peak_rss_bytes, stale_packets_rejected, frames_forwarded,
-                                   under_replicated_count, wire_datagrams, wire_dropped, wire_bytes,
-                                   wire_overload_drops, account_update_count, stale_account_update_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayMoves, event_index, gateway, handoffs, end_s, is_complete)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostActivity, name, start_unix_ns, terminal_shards, logon_begin_s,
+                                   logon_end_s, samples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineResult, scenario_name, seed, machine_index,
+                                                machine_count, is_log_enabled, node_names, errors,
+                                                crashed_nodes, handoffs, drains, trace_counts,
+                                                connection_counts, setup_duration_s, server_cpu_s,
+                                                peak_rss_bytes, stale_packets_rejected, frames_forwarded,
+                                                under_replicated_count, wire_datagrams, wire_dropped,
+                                                wire_bytes, wire_overload_drops, account_update_count,
+                                                stale_account_update_count, gateway_moves, host)
 
 void write_machine_result(const std::filesystem::path& output_directory,
                           const std::filesystem::path& scenario_path, MachineResult result) {

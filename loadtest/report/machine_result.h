@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "loadtest/report/host_sample.h"
 #include "support/latency_histogram.h"
 
 namespace hst::report {
@@ -19,6 +21,7 @@ struct HandoffTotals {
   std::uint64_t overlapped = 0;
   LatencyHistogram duration;
 
+  std::uint64_t get_request_count() const { return committed + aborted + refused + unresolved; }
   void merge(const HandoffTotals& other);
 };
 
@@ -40,6 +43,25 @@ struct DrainResult {
 struct ConnectionCountSample {
   double time_s = 0;  // Since the start time. The count holds until the next sample.
   std::uint64_t connection_count = 0;
+};
+
+// One gateway's part of one move, drain or undrain event. The report merges entries with the same two keys.
+struct GatewayMoves {
+  std::size_t event_index = 0;
+  std::string gateway;
+  HandoffTotals handoffs;
+  double end_s = 0;         // Of the last handoff, since the start time.
+  bool is_complete = true;  // False if a drain left connections on the gateway.
+};
+
+// The part of a machine's result that is not merged with others. Times in seconds count from the start time.
+struct HostActivity {
+  std::string name;
+  std::int64_t start_unix_ns = 0;
+  std::vector<std::size_t> terminal_shards;
+  double logon_begin_s = 0;
+  double logon_end_s = std::numeric_limits<double>::infinity();
+  std::vector<HostSample> samples;
 };
 
 struct MachineResult {
@@ -70,6 +92,8 @@ struct MachineResult {
   std::uint64_t wire_dropped = 0;
   std::uint64_t wire_bytes = 0;
   std::uint64_t wire_overload_drops = 0;  // Datagrams that a proxy was too slow to relay.
+  std::vector<GatewayMoves> gateway_moves;
+  HostActivity host;
 
   void merge(const MachineResult& other);
 };

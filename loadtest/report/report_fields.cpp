@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "loadtest/history/handoff_trace.h"
+#include "loadtest/report/machine_fields.h"
+#include "loadtest/report/phase_fields.h"
 #include "loadtest/report/report.h"
 #include "support/units.h"
 
@@ -42,26 +44,6 @@ Totals compute_totals(const RunResults& run, std::optional<scenario::ClassIndex>
   if (!run.scenario.program.empty())
     totals.handoffs.gateway.committed = totals.terminals.committed_handoff_count;
   return totals;
-}
-
-ReportFields describe_distribution(const LatencyHistogram& histogram) {
-  ReportFields fields{{"count", histogram.get_count()}};
-  for (const auto& [name, fraction] : {std::pair{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1.0}}) {
-    const std::optional<Duration> value = histogram.get_percentile(fraction);
-    fields[name] = value ? ReportFields(to_milliseconds(*value)) : ReportFields();
-  }
-  return fields;
-}
-
-ReportFields describe_handoffs(const HandoffTotals& handoffs, const LatencyHistogram& delay) {
-  return {{"requested", handoffs.committed + handoffs.aborted + handoffs.refused + handoffs.unresolved},
-          {"committed", handoffs.committed},
-          {"aborted", handoffs.aborted},
-          {"refused", handoffs.refused},
-          {"unresolved", handoffs.unresolved},
-          {"overlapped", handoffs.overlapped},
-          {"duration_ms", describe_distribution(handoffs.duration)},
-          {"delay_ms", describe_distribution(delay)}};
 }
 
 ReportFields describe_totals(const Totals& totals, Duration duration) {
@@ -132,6 +114,7 @@ ReportFields describe_measurements(const RunResults& run) {
   ReportFields fields = describe_totals(totals, run.scenario.duration);
   fields["connections"]["setup_duration_s"] = run.machines.setup_duration_s;
   fields["generator_lag_ms"] = describe_distribution(run.terminals.generator_lag);
+  fields["controls"] = describe_controls(measure_controls(run, {0, to_seconds(run.scenario.duration)}));
   fields["drains"] = describe_drains(run.machines.drains);
   fields["servers"] = {
       {"cpu_s", run.machines.server_cpu_s},
@@ -160,13 +143,36 @@ ReportFields describe_timeline(const RunResults& run) {
   const double interval_s = to_seconds(run.scenario.duration) / kIntervalCount;
   ReportFields timeline = ReportFields::array();
   for (const Interval& interval : run.terminals.intervals) {
-    timeline.push_back({{"time_s", interval_s * static_cast<double>(timeline.size())},
+    const TimeWindow window = get_interval_window(run.scenario, timeline.size());
+    timeline.push_back({{"time_s", window.begin_s},
                         {"sent_rate", static_cast<double>(interval.sent) / interval_s},
                         {"answered_rate", static_cast<double>(interval.answered) / interval_s},
                         {"excess_latency_ms", describe_distribution(interval.excess_latency)},
-                        {"handoff_delay_ms", describe_distribution(interval.handoff_delay)}});
+                        {"handoff_delay_ms", describe_distribution(interval.handoff_delay)},
+                        {"controls", describe_controls(measure_controls(run, window))}});
   }
   return timeline;
+}
+
+// The failures with one owner and reason in consecutive seconds are one group.
+ReportFields describe_unexplained_failures(const RunResults& run) {
+  std::vector<ReportFields> groups;
+  for (const auto& [key, count] : run.terminals.unexplained_failures) {
+    if (std::ranges::count(run.machines.crashed_nodes, key.owner) > 0) continue;
+    if (groups.empty() || groups.back()["owner"] != key.owner || groups.back()["reason"] != key.reason ||
+        groups.back()["end_s"] != key.time_s)
+      groups.push_back({{"owner", key.owner},
+                        {"begin_s", key.time_s},
+                        {"end_s", 0},
+                        {"count", 0},
+                        {"reason", key.reason}});
+    groups.back()["end_s"] = key.time_s + 1;
+    groups.back()["count"] = groups.back()["count"].get<std::uint64_t>() + count;
+  }
+  std::ranges::sort(groups, {}, [](const ReportFields& group) {
+    return std::tie(group["begin_s"], group["owner"], group["reason"]);
+  });
+  return groups;
 }
 
 Duration get_generator_lag(const RunResults& run) {
@@ -236,6 +242,9 @@ ReportFields compute_report_fields(const RunResults& run) {
   fields["passed"] = passed;
   fields["expectations"] = expectations;
   fields["errors"] = errors;
+  fields["unexplained_failures"] = describe_unexplained_failures(run);
+  fields["phases"] = describe_phases(run);
+  fields["machines"] = describe_machines(run);
   fields["timeline"] = describe_timeline(run);
   return fields;
 }

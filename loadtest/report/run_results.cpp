@@ -1,8 +1,11 @@
 #include "loadtest/report/run_results.h"
 
+#include <algorithm>
+
 #include "loadtest/history/history_file.h"
 #include "support/errors.h"
 #include "support/files.h"
+#include "support/units.h"
 
 namespace hst::report {
 namespace {
@@ -43,6 +46,16 @@ std::uint64_t read_shard_count(const PathsByName& paths) {
   return 1;
 }
 
+void add_shard_to_host(const TerminalResult& shard, RunResults& run) {
+  for (HostResult& host : run.hosts) {
+    if (std::ranges::count(host.activity.terminal_shards, shard.shard_index) == 0) continue;
+    host.terminal_count +=
+        (run.scenario.get_terminal_count() + shard.shard_count - 1 - shard.shard_index) / shard.shard_count;
+    host.steady_latency.merge(
+        sum_slices(run.scenario, shard, get_steady_window(run.scenario)).background_latency);
+  }
+}
+
 history::CheckResult check_run(const RunResults& run, const history::History& history) {
   const history::CheckOptions options{
       .get_account_name =
@@ -55,6 +68,25 @@ history::CheckResult check_run(const RunResults& run, const history::History& hi
 }
 
 }  // namespace
+
+TimeWindow get_steady_window(const scenario::Scenario& scenario) {
+  return {0, to_seconds(scenario.events.empty() ? scenario.duration : scenario.events.front().at)};
+}
+
+TimeWindow get_interval_window(const scenario::Scenario& scenario, std::size_t index) {
+  const double interval_s = to_seconds(scenario.duration) / kIntervalCount;
+  return {interval_s * static_cast<double>(index), interval_s * static_cast<double>(index + 1)};
+}
+
+Slice sum_slices(const scenario::Scenario& scenario, const TerminalResult& terminals, TimeWindow window) {
+  const std::vector<Duration> times = list_slice_times(scenario);
+  Slice sum;
+  for (std::size_t index = 0; index < std::min(terminals.slices.size(), times.size() - 1); ++index) {
+    if (to_seconds(times[index]) < window.end_s && to_seconds(times[index + 1]) > window.begin_s)
+      sum.merge(terminals.slices[index]);
+  }
+  return sum;
+}
 
 RunResults load_run_results(const std::vector<fs::path>& result_directories,
                             const HostIndexes& failed_hosts) {
@@ -89,14 +121,16 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
   const std::string scenario_text = read_file(get_scenario_path(first_path));
   for (std::uint64_t index = 0; index < run.machines.machine_count; ++index) {
     const std::string name = fmt::format("machine-{}.result", index);
+    run.hosts.push_back({index});
     if (failed_hosts.contains(index) && !paths.contains(name)) continue;
     if (run.machines.is_log_enabled) merge_history(fmt::format("logs-{}.history", index));
     const fs::path* path = find_path(name);
     if (path == nullptr) continue;
-    const MachineResult machine = read_machine_result(*path);
+    MachineResult machine = read_machine_result(*path);
     require_same_run(
         *path, machine.seed == run.machines.seed && read_file(get_scenario_path(*path)) == scenario_text);
     if (*path != first_path) run.machines.merge(machine);
+    run.hosts.back() = {index, true, machine.node_names, std::move(machine.host)};
     if (failed_hosts.contains(index)) continue;
     for (const std::string& node_name : machine.node_names) failed_nodes.erase(node_name);
   }
@@ -110,6 +144,7 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
     require_same_run(*path,
                      shard.seed == run.machines.seed && shard.classes.size() == run.scenario.classes.size());
     run.terminals.merge(shard);
+    add_shard_to_host(shard, run);
   }
   run.check = check_run(run, history);
   return run;

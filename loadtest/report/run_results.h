@@ -9,13 +9,36 @@
 
 namespace hst::report {
 
+struct HostResult {
+  std::uint64_t index = 0;
+  bool has_results = false;
+  std::vector<std::string> node_names;
+  HostActivity activity;
+  std::uint64_t terminal_count = 0;
+  LatencyHistogram steady_latency;  // Of its terminals' orders before the first event.
+};
+
 // The results of all machines of one run, merged and checked.
 struct RunResults {
   scenario::Scenario scenario;
   MachineResult machines;  // Its errors also name the result files that are missing.
   TerminalResult terminals;
   history::CheckResult check;
+  std::vector<HostResult> hosts;  // By index.
 };
+
+// Seconds since the start time.
+struct TimeWindow {
+  double begin_s = 0;
+  double end_s = 0;
+};
+
+// From the start time to the first event.
+TimeWindow get_steady_window(const scenario::Scenario& scenario);
+// One of the kIntervalCount intervals of the time series.
+TimeWindow get_interval_window(const scenario::Scenario& scenario, std::size_t index);
+// The sum of the slices that overlap `window`.
+Slice sum_slices(const scenario::Scenario& scenario, const TerminalResult& terminals, TimeWindow window);
 
 using HostIndexes = std::set<std::uint64_t>;
 

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "loadtest/report/time_tables.h"
 #include "support/units.h"
 
 namespace hst::report {
@@ -12,16 +13,6 @@ namespace {
 
 // A group of fields, such as "orders", under a row heading.
 using Groups = std::vector<std::pair<std::string, const ReportFields*>>;
-
-std::string format_value(const ReportFields& value) {
-  if (value.is_null()) return "-";
-  if (!value.is_number()) return value.dump();
-  const double number = value;
-  if (number >= 1000 || value.is_number_integer()) {
-    return fmt::format("{}", fmt::group_digits(static_cast<std::uint64_t>(std::round(number))));
-  }
-  return fmt::format("{:.2f}", number);
-}
 
 // The total, followed by each class if there are several.
 Groups list_groups(const ReportFields& fields, const std::string& heading, const char* path) {
@@ -36,19 +27,18 @@ Groups list_groups(const ReportFields& fields, const std::string& heading, const
 
 // One column for each number in the groups.
 Table make_table(const std::string& title, const Groups& groups) {
-  Table table{{title}};
+  std::vector<Row> rows{{title}};
   for (const auto& [key, value] : groups.front().second->items()) {
-    if (!value.is_object()) table.front().push_back(absl::StrReplaceAll(key, {{"_", " "}}));
+    if (!value.is_object()) rows.front().push_back(absl::StrReplaceAll(key, {{"_", " "}}));
   }
   for (const auto& [heading, group] : groups) {
-    Row& row = table.emplace_back(Row{heading});
-    const bool has_samples = group->contains("count") && (*group)["count"] > 0;
-    for (const ReportFields& value : *group) {
+    Row& row = rows.emplace_back(Row{heading});
+    for (const auto& [key, value] : group->items()) {
       if (!value.is_object())
-        row.push_back(value.is_null() && has_samples ? "infinite" : format_value(value));
+        row.push_back(group->contains("count") ? format_percentile(*group, key) : format_value(value));
     }
   }
-  return table;
+  return {rows};
 }
 
 Table make_latency_table(const ReportFields& fields) {
@@ -62,35 +52,31 @@ Table make_latency_table(const ReportFields& fields) {
   groups.emplace_back("logon", &fields["connections"]["logon_ms"]);
   groups.emplace_back("admission handoff duration", &fields["admission_handoffs"]["duration_ms"]);
   groups.emplace_back("generator lag", &fields["generator_lag_ms"]);
+  groups.emplace_back("control: UDP round trip", &fields["controls"]["round_trip_ms"]);
+  groups.emplace_back("control: 4 KiB sync", &fields["controls"]["sync_ms"]);
   return make_table("Latency (ms)", groups);
 }
 
-Table make_expectation_table(const ReportFields& expectations) {
-  Table table{{"Expectation", "min", "max", "actual", "result"}};
-  for (const ReportFields& expectation : expectations) {
-    const auto format_bound = [&](const char* key) {
-      return expectation.contains(key) ? fmt::to_string(expectation[key].get<double>()) : "";
-    };
-    table.push_back({expectation["field"].get<std::string>(), format_bound("min"), format_bound("max"),
-                     format_value(expectation["value"]), expectation["passed"] ? "ok" : "FAILED"});
+Table make_failure_table(const ReportFields& groups) {
+  Table table{.rows = {{"Unexplained failures, by owner", "from s", "to s", "count", "reason"}},
+              .ends_with_text = true};
+  for (const ReportFields& group : groups) {
+    table.rows.push_back({group["owner"].get<std::string>(), group["begin_s"].dump(), group["end_s"].dump(),
+                          format_value(group["count"]), group["reason"].get<std::string>()});
   }
   return table;
 }
 
-std::string format_table(const Table& table) {
-  std::vector<std::size_t> widths(table.front().size());
-  for (const Row& row : table) {
-    for (std::size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
+Table make_expectation_table(const ReportFields& expectations) {
+  std::vector<Row> rows{{"Expectation", "min", "max", "actual", "result"}};
+  for (const ReportFields& expectation : expectations) {
+    const auto format_bound = [&](const char* key) {
+      return expectation.contains(key) ? fmt::to_string(expectation[key].get<double>()) : "";
+    };
+    rows.push_back({expectation["field"].get<std::string>(), format_bound("min"), format_bound("max"),
+                    format_value(expectation["value"]), expectation["passed"] ? "ok" : "FAILED"});
   }
-  std::string text;
-  for (const Row& row : table) {
-    text += fmt::format("{:<{}}", row.front(), widths.front());
-    for (std::size_t column = 1; column < row.size(); ++column)
-      text += fmt::format("  {:>{}}", row[column], widths[column]);
-    text += '\n';
-  }
-  return text;
+  return {rows};
 }
 
 }  // namespace
@@ -126,6 +112,10 @@ Summary make_summary(const scenario::Scenario& scenario, const ReportFields& fie
                     make_table("Servers", list_groups(fields, "total", "/servers")),
                     make_table("Wire", list_groups(fields, "total", "/wire")),
                     make_table("History", list_groups(fields, "total", "/history"))};
+  const std::vector<Table> time_tables = make_time_tables(fields);
+  summary.tables.insert(summary.tables.begin(), time_tables.begin(), time_tables.end());
+  if (!fields["unexplained_failures"].empty())
+    summary.tables.push_back(make_failure_table(fields["unexplained_failures"]));
   if (!fields["expectations"].empty())
     summary.tables.push_back(make_expectation_table(fields["expectations"]));
   for (const ReportFields& expectation : fields["expectations"]) {
@@ -139,7 +129,9 @@ Summary make_summary(const scenario::Scenario& scenario, const ReportFields& fie
 
 std::string format_text_report(const Summary& summary) {
   std::string text;
-  for (const Table& table : summary.tables) text += format_table(table) + '\n';
+  for (const Table& table : summary.tables) {
+    if (table.is_in_text_report) text += format_table(table) + '\n';
+  }
   for (const std::string& error : summary.errors) text += fmt::format("error: {}\n", error);
   return text + fmt::format("{} {} ({})\n", summary.verdict, summary.scenario_name, summary.description);
 }

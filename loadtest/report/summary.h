@@ -5,11 +5,9 @@
 #include <vector>
 
 #include "loadtest/report/report_fields.h"
+#include "loadtest/report/table.h"
 
 namespace hst::report {
-
-using Row = std::vector<std::string>;
-using Table = std::vector<Row>;  // The first row and the first column hold headings.
 
 struct Summary {
   std::string verdict;  // "PASSED", "FAILED" or "INVALID".

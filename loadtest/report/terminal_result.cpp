@@ -1,6 +1,7 @@
 #include "loadtest/report/terminal_result.h"
 
 #include <bit>
+#include <set>
 
 #include "loadtest/history/result_file.h"
 
@@ -13,10 +14,10 @@ void merge_elements(std::vector<Element>& totals, const std::vector<Element>& el
   for (std::size_t index = 0; index < elements.size(); ++index) totals[index].merge(elements[index]);
 }
 
-void record_rounded(LatencyHistogram& histogram, Duration latency) {
+void record_rounded(LatencyHistogram& histogram, Duration latency, int bit_count = 3) {
   if (latency == Duration::max()) return histogram.record_infinite();
-  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration{8}).count());
-  histogram.record(Duration{nanoseconds | (std::bit_floor(nanoseconds) / 4 - 1)});
+  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration{1 << bit_count}).count());
+  histogram.record(Duration{nanoseconds | ((std::bit_floor(nanoseconds) >> (bit_count - 1)) - 1)});
 }
 
 }  // namespace
@@ -71,6 +72,22 @@ void Interval::merge(const Interval& other) {
   handoff_delay.merge(other.handoff_delay);
 }
 
+void Slice::record_background_latency(Duration latency) { record_rounded(background_latency, latency, 5); }
+
+void Slice::merge(const Slice& other) {
+  background_latency.merge(other.background_latency);
+  handoff_delay.merge(other.handoff_delay);
+}
+
+std::vector<Duration> list_slice_times(const scenario::Scenario& scenario) {
+  constexpr int kMaxStepCount = 150;
+  const Duration step = std::max<Duration>(std::chrono::milliseconds{250}, scenario.duration / kMaxStepCount);
+  std::set<Duration> times{scenario.duration};
+  for (Duration time{}; time < scenario.duration; time += step) times.insert(time);
+  for (const scenario::Event& event : scenario.events) times.insert(std::min(event.at, scenario.duration));
+  return {times.begin(), times.end()};
+}
+
 void TerminalResult::merge(const TerminalResult& other) {
   is_interrupted |= other.is_interrupted;
   is_restarted |= other.is_restarted;
@@ -82,6 +99,9 @@ void TerminalResult::merge(const TerminalResult& other) {
   stale_packets_rejected += other.stale_packets_rejected;
   for (const auto& [node, count] : other.unexplained_failure_counts)
     unexplained_failure_counts[node] += count;
+  for (const auto& [key, count] : other.unexplained_failures) unexplained_failures[key] += count;
+  merge_elements(slices, other.slices);
+  outages.insert(outages.end(), other.outages.begin(), other.outages.end());
 }
 
 ClassResult TerminalResult::get_total() const {
@@ -99,9 +119,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassResult, connections, orders, answered_du
                                    payload_bytes, committed_handoff_count, outstanding_sizes, logon_time,
                                    failover_delay, handoff_delay, admission_handoff_delay, background_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, sent, answered, excess_latency, handoff_delay)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminalResult, shard_index, shard_count, seed, is_interrupted,
-                                   is_restarted, classes, intervals, generator_lag, datagrams_sent,
-                                   bytes_sent, stale_packets_rejected, unexplained_failure_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Slice, background_latency, handoff_delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, owner, begin_s, end_s, delay_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureKey, owner, reason, time_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TerminalResult, shard_index, shard_count, seed,
+                                                is_interrupted, is_restarted, classes, intervals,
+                                                generator_lag, datagrams_sent, bytes_sent,
+                                                stale_packets_rejected, unexplained_failure_counts,
+                                                unexplained_failures, slices, outages)
 
 void write_terminal_result(const std::filesystem::path& path, const TerminalResult& result) {
   history::write_result_file(path, result);

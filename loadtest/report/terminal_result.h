@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "loadtest/scenario/scenario.h"
 #include "support/latency_histogram.h"
 
 namespace hst::report {
@@ -77,6 +78,34 @@ struct Interval {
   void merge(const Interval& other);
 };
 
+// A part of the scenario's duration: see list_slice_times().
+struct Slice {
+  LatencyHistogram background_latency;  // By scheduled time.
+  LatencyHistogram handoff_delay;       // Of the handoffs between gateways that began in the slice.
+
+  // Rounds up to five significant bits. Duration::max() is infinite.
+  void record_background_latency(Duration latency);
+  void merge(const Slice& other);
+};
+
+// The failure of a terminal's owner. Times count from the start time, and are infinite if they never came.
+struct Outage {
+  std::string owner;
+  double begin_s =
+      0;  // When the oldest unanswered order's reply was due, or else when the failure was reported.
+  double end_s = 0;     // When the terminal traded again.
+  double delay_s = -1;  // Its sample of the failover delay. Negative if it has none.
+};
+
+// The failed connections with the same owner and reason in one second.
+struct FailureKey {
+  std::string owner;
+  std::string reason;
+  std::int64_t time_s = 0;  // Rounded down. Setup logons have -1 until the start time is known.
+
+  auto operator<=>(const FailureKey&) const = default;
+};
+
 struct TerminalResult {
   std::uint64_t shard_index = 0;
   std::uint64_t shard_count = 1;
@@ -91,6 +120,9 @@ struct TerminalResult {
   std::uint64_t stale_packets_rejected = 0;
   // The failed connections that no event of the scenario explains, by the name of their owner.
   std::map<std::string, std::uint64_t> unexplained_failure_counts;
+  std::map<FailureKey, std::uint64_t> unexplained_failures;  // The same connections.
+  std::vector<Slice> slices;
+  std::vector<Outage> outages;
 
   void merge(const TerminalResult& other);
   ClassResult get_total() const;
@@ -98,6 +130,9 @@ struct TerminalResult {
 
 // The time series divides the scenario's duration into this many intervals.
 inline constexpr std::size_t kIntervalCount = 60;
+
+// The begin of each Slice, and then the scenario's duration. Each event begins a slice.
+std::vector<Duration> list_slice_times(const scenario::Scenario& scenario);
 
 void write_terminal_result(const std::filesystem::path& path, const TerminalResult& result);
 TerminalResult read_terminal_result(const std::filesystem::path& path);

@@ -135,6 +135,10 @@ fs::path DataDirectory::get_trace_file(const std::string& node_name) const {
   return path_ / kNodeResults / (node_name + ".trace");
 }
 
+fs::path DataDirectory::get_host_samples_file() const { return path_ / kNodeResults / "host.samples"; }
+
+fs::path DataDirectory::get_sync_probe_file() const { return path_ / kNodeResults / "host.probe"; }
+
 fs::path DataDirectory::get_retention_directory(const fs::path& log_directory) const {
   return path_ / kLogArchives / log_directory.filename() / "retention";
 }

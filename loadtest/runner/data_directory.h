@@ -20,6 +20,8 @@ class DataDirectory {
   std::filesystem::path get_process_log(const std::string& process_name) const;
   std::filesystem::path get_node_results_file(const std::string& node_name) const;
   std::filesystem::path get_trace_file(const std::string& node_name) const;
+  std::filesystem::path get_host_samples_file() const;
+  std::filesystem::path get_sync_probe_file() const;
   // Whether a log has copies on other nodes, so that the loss of a disk must lose no record.
   bool is_replicated() const { return cluster_.settings.replica_count > 1; }
   // The same cluster with the addresses and log directories of the clones. Requires a clone event.
@@ -33,7 +35,7 @@ class DataDirectory {
   // The earlier state of a delivery log, for the restart event with this index.
   std::filesystem::path get_log_snapshot(const std::string& node_name, std::size_t event_index) const;
 
-  // Makes the nodes' handoff statistics so far survive a power loss.
+  // Makes the nodes' handoff statistics and the host's samples so far survive a power loss.
   void sync_node_results() const;
 
  private:

@@ -19,6 +19,9 @@ constexpr double kMaxTerminalsPerProcess = 16'000;
 // starve it even at the lowest priority.
 constexpr std::size_t kMaxUnpinnedNodesPerCore = 16;
 
+// With several, one slow peer does not change a host's median round trip time.
+constexpr std::size_t kMaxProbedHostCount = 8;
+
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
 
 std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::* role) {
@@ -45,6 +48,19 @@ void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
     plan.cluster_nodes.push_back(std::move(node));
     if (host == plan.host_index) plan.local_nodes.push_back(index);
   }
+}
+
+void assign_probes(const std::vector<Host>& hosts, const AddressAllocator& allocate_address, HostPlan& plan) {
+  std::vector<SocketAddress> addresses;
+  for (const std::size_t host : select_hosts(hosts, &Host::has_servers)) {
+    (host == plan.host_index ? plan.echo_address.emplace() : addresses.emplace_back()) =
+        allocate_address(host);
+  }
+  if (addresses.empty()) addresses.push_back(plan.echo_address.value());
+  const std::size_t count = std::min(kMaxProbedHostCount, addresses.size());
+  for (std::size_t index = 0; index < count; ++index)
+    plan.probed_addresses.push_back(
+        addresses[(plan.host_index + index * addresses.size() / count) % addresses.size()]);
 }
 
 // The proxies and terminals represent the network and other machines, which busy nodes would not slow. Many
@@ -131,8 +147,9 @@ AddressAllocator make_consecutive_allocator(std::vector<Host> hosts) {
 
 HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std::size_t host_index,
                    const AddressAllocator& allocate_address) {
-  HostPlan plan{.host_index = host_index, .host_count = hosts.size()};
+  HostPlan plan{.host_index = host_index, .host_count = hosts.size(), .host_name = hosts[host_index].name};
   assign_nodes(scenario, hosts, allocate_address, plan);
+  assign_probes(hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
   assign_proxies(scenario, hosts[host_index], plan);

@@ -22,14 +22,17 @@ struct CorePartition {
 struct HostPlan {
   std::size_t host_index = 0;
   std::size_t host_count = 1;
+  std::string host_name;
   std::vector<ClusterNode> cluster_nodes;  // Of all hosts, indexed by NodeIndex.
   NodeSet local_nodes;
   int node_nice_increment = 0;
   std::optional<CorePartition> core_partition;
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.
   std::vector<std::size_t> terminal_shards;
-  std::size_t terminal_shard_count = 0;  // Of all hosts.
-  bool has_core_per_shard = false;       // For each proxy and terminal process.
+  std::size_t terminal_shard_count = 0;         // Of all hosts.
+  bool has_core_per_shard = false;              // For each proxy and terminal process.
+  std::optional<SocketAddress> echo_address;    // Where a server host answers round trip probes.
+  std::vector<SocketAddress> probed_addresses;  // Of a few other server hosts, or of the only one.
 };
 
 // Returns an unused address of a host.

@@ -36,7 +36,12 @@ class HostRun {
  public:
   HostRun(const RunConfig& config, const DataDirectory& data)
       : config_(config),
-        context_{loop_, config, data, [this](const std::string& message) { print_progress(message); },
+        sampler_(config.plan, data),
+        context_{loop_,
+                 config,
+                 data,
+                 sampler_,
+                 [this](const std::string& message) { print_progress(message); },
                  [this](const std::string& message) { report_error(message); }} {}
 
   report::MachineResult run_scenario() {
@@ -55,6 +60,11 @@ class HostRun {
     wait_for_terminals();
     is_stopping_ = true;
     stop_servers();
+    if (logon_begin_time_) {
+      result_.host.logon_begin_s = to_seconds(*logon_begin_time_ - *start_time_);
+      if (const auto end_time = terminals_.get_ready_time())
+        result_.host.logon_end_s = to_seconds(*end_time - *start_time_);
+    }
     return std::move(result_);
   }
 
@@ -70,17 +80,13 @@ class HostRun {
     }
     constexpr Duration kNotificationTime = std::chrono::milliseconds{100};
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
-    proxies_.set_start_time(start_time);
-    terminals_.set_start_time(start_time);
-    start_time_ = to_loop_time(start_time);
+    set_start_time(start_time);
     events_.schedule_events(*start_time_, Duration::zero());
   }
 
   void start_with_other_hosts(const Coordination& coordination) {
-    start_time_ = to_loop_time(coordination.start_time);
+    set_start_time(coordination.start_time);
     const Duration elapsed_time = read_clock() - *start_time_;
-    proxies_.set_start_time(coordination.start_time);
-    terminals_.set_start_time(coordination.start_time);
     start_servers(replay_past_events(config_.scenario, elapsed_time));
     events_.schedule_events(*start_time_, elapsed_time);
     if (elapsed_time > config_.scenario.duration) return;
@@ -90,6 +96,13 @@ class HostRun {
           "the setup logons did not finish before --start-time; choose a later time and a longer "
           "--setup-duration");
     }
+  }
+
+  void set_start_time(WallTime start_time) {
+    start_time_ = to_loop_time(start_time);
+    result_.host.start_unix_ns = start_time.time_since_epoch().count();
+    proxies_.set_start_time(start_time);
+    terminals_.set_start_time(start_time);
   }
 
   void start_servers(const PastEvents& past_events) {
@@ -127,7 +140,7 @@ class HostRun {
   bool log_on_terminals(TimePoint deadline) {
     const HostPlan& plan = config_.plan;
     if (plan.terminal_shards.empty()) return true;
-    const TimePoint begin_time = read_clock();
+    const TimePoint begin_time = logon_begin_time_.emplace(read_clock());
     print_progress(fmt::format("logging on, terminal processes: {}", plan.terminal_shards.size()));
     for (const std::size_t shard : plan.terminal_shards) {
       terminals_.start_shard(
@@ -166,6 +179,7 @@ class HostRun {
     proxies_.stop_shards();
     require_within(kExitTimeout, "the exit of the proxies", [&] { return proxies_.have_all_exited(); });
     result_.drains = events_.get_drain_results();
+    result_.gateway_moves = events_.list_incomplete_drains();
     if (config_.scenario.is_traced) result_.trace_counts = events_.count_traces();
     result_.wire_dropped = proxies_.sum_counter(kWireDropped);
     result_.wire_overload_drops = proxies_.sum_counter(kWireOverloadDrops);
@@ -249,12 +263,14 @@ class HostRun {
   EventLoop loop_;
   SignalWatcher signal_watcher_{
       loop_, {SIGINT, SIGTERM}, [](int) { throw Error(ErrorKind::kSystem, "interrupted"); }};
+  HostSampler sampler_;
   RunContext context_;
   ShardGroup proxies_{context_, "proxy"};
   NodeGroup nodes_{context_};
   ShardGroup terminals_{context_, "terminals"};
   NodeEvents events_{context_, nodes_};
   std::optional<TimePoint> start_time_;
+  std::optional<TimePoint> logon_begin_time_;
   bool is_measuring_ = false;
   bool is_stopping_ = false;
   report::MachineResult result_;

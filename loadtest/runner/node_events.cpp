@@ -156,9 +156,19 @@ history::TraceCounts NodeEvents::count_traces() const {
   return counts;
 }
 
+std::vector<report::GatewayMoves> NodeEvents::list_incomplete_drains() const {
+  std::vector<report::GatewayMoves> moves;
+  for (const auto& [event_index, node] : incomplete_drains_)
+    moves.push_back(
+        {.event_index = event_index, .gateway = scenario_.get_node_name(node), .is_complete = false});
+  return moves;
+}
+
 void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& drain) {
   for (const NodeIndex node : drain.nodes) {
     restart_event_by_node_.erase(node);
+    if (nodes_.is_local(node) && nodes_.is_running(node) && scenario_.is_gateway(node))
+      incomplete_drains_.emplace(event_index, node);
     if (!drain.restart_after) continue;
     restart_event_by_node_[node] = event_index;
     if (!nodes_.is_local(node)) poll_remote_restart(event_index, node, drain.duration + *drain.restart_after);
@@ -171,6 +181,11 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
                               .is_complete = result.failures.empty() && progress.unmoved_count == 0,
                               .log_copy_duration_s = to_seconds(result.duration - result.move_duration)});
     for (const NodeIndex node : select_local_nodes(drain.nodes)) {
+      const auto reply = result.replies.find(scenario_.get_node_name(node));
+      const auto* node_progress =
+          reply != result.replies.end() ? std::get_if<MoveProgress>(&reply->second) : nullptr;
+      if (node_progress != nullptr && node_progress->unmoved_count == 0)
+        incomplete_drains_.erase({event_index, node});
       if (is_restart_pending(event_index, node))
         restart_drained_node(event_index, node, *drain.restart_after);
     }

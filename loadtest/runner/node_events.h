@@ -30,6 +30,8 @@ class NodeEvents {
   void cancel_restarts() { restart_event_by_node_.clear(); }
   bool has_pending_operations() const { return pending_operation_count_ > 0; }
   const std::vector<report::DrainResult>& get_drain_results() const { return drain_results_; }
+  // One entry, without handoffs, for each local gateway whose drain did not complete.
+  std::vector<report::GatewayMoves> list_incomplete_drains() const;
   // Call it after the nodes have exited.
   history::TraceCounts count_traces() const;
 
@@ -59,6 +61,7 @@ class NodeEvents {
   // The drain event whose restart_after governs a node. A later drain, kill or restart event supersedes it.
   std::map<NodeIndex, std::size_t> restart_event_by_node_;
   std::vector<report::DrainResult> drain_results_;
+  std::set<std::pair<std::size_t, NodeIndex>> incomplete_drains_;  // Event index and node.
   std::map<NodeIndex, std::vector<history::NamedEventTime>> named_events_by_node_;
   std::size_t pending_operation_count_ = 0;
 };

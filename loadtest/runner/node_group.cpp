@@ -55,6 +55,7 @@ void NodeGroup::start_node(NodeIndex index, Callback ready_callback) {
     options.arguments.insert(options.arguments.end(),
                              {"--trace-file", context_.data.get_trace_file(node.name)});
   node.process = std::make_unique<SupervisedProcess>(context_.loop, std::move(options));
+  context_.sampler.watch_process(node.name, node.process->get_pid());
   if (const auto& partition = context_.config.plan.core_partition)
     node.process->pin_to_cores(partition->shard_core_count, partition->node_core_count);
 }

@@ -2,10 +2,12 @@
 
 #include "loadtest/node_results/node_results.h"
 #include "loadtest/report/machine_result.h"
+#include "loadtest/scenario/scenario.h"
 
 namespace hst::runner {
 
-// Adds one node's handoffs and counters to its machine's result.
-void add_node_results(const node_results::NodeResults& node, bool is_gateway, report::MachineResult& result);
+// Requires result.host.start_unix_ns.
+void add_node_results(const scenario::Scenario& scenario, scenario::NodeIndex node_index,
+                      const node_results::NodeResults& node, report::MachineResult& result);
 
 }  // namespace hst::runner

@@ -7,6 +7,7 @@
 #include "loadtest/history/log_reader.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/host_run.h"
+#include "loadtest/runner/host_sampler.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/node_totals.h"
 #include "loadtest/scenario/overrides.h"
@@ -42,7 +43,7 @@ WallTime parse_start_time(const std::string& text) {
 }
 
 HostPlan plan_single_host(const scenario::Scenario& scenario, PortReservation& ports) {
-  const Host host{.core_count = std::max(1U, std::thread::hardware_concurrency())};
+  const Host host{.name = "localhost", .core_count = std::max(1U, std::thread::hardware_concurrency())};
   return plan_host(scenario, {host}, 0, [&](std::size_t) { return ports.reserve_address(); });
 }
 
@@ -88,15 +89,17 @@ void write_host_results(const RunConfig& config, const DataDirectory& data, repo
   result.seed = config.scenario.seed;
   result.machine_index = config.plan.host_index;
   result.machine_count = config.plan.host_count;
+  result.host.name = config.plan.host_name;
+  result.host.terminal_shards = config.plan.terminal_shards;
+  result.host.samples = read_host_samples(data);
   result.is_log_enabled = data.get_cluster().settings.is_log_enabled;
   const std::set<NodeIndex> dead_nodes =
       replay_past_events(config.scenario, config.scenario.duration).killed_nodes;
   std::vector<history::LogDisk> disks;
   for (const NodeIndex index : config.plan.local_nodes) {
     const ClusterNode& node = data.get_cluster().nodes[index];
-    const bool is_gateway = node.role == NodeRole::kGateway;
-    add_node_results(node_results::read_node_results(data.get_node_results_file(node.name)), is_gateway,
-                     result);
+    add_node_results(config.scenario, index,
+                     node_results::read_node_results(data.get_node_results_file(node.name)), result);
     result.node_names.push_back(node.name);
     if (data.is_resumed()) result.crashed_nodes.push_back(node.name);
     // With replication, the surviving nodes must hold every record.

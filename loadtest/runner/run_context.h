@@ -4,6 +4,7 @@
 
 #include "hst/event_loop.h"
 #include "loadtest/runner/data_directory.h"
+#include "loadtest/runner/host_sampler.h"
 
 namespace hst::runner {
 
@@ -13,6 +14,7 @@ struct RunContext {
   EventLoop& loop;
   const RunConfig& config;
   const DataDirectory& data;
+  HostSampler& sampler;
   std::function<void(const std::string& message)> print_progress;
   // Records an error that fails the run.
   std::function<void(const std::string& message)> report_error;

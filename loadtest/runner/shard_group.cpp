@@ -26,6 +26,7 @@ void ShardGroup::start_shard(std::size_t shard_index, const std::vector<std::str
   const std::string name = command_ + '-' + std::to_string(shard_index);
   Shard& shard = shards_.emplace_back();
   const auto handle_line = [&shard](const std::string& line) {
+    if (line == "ready") shard.ready_time = read_clock();
     if (auto counters = parse_counters(line); !counters.empty()) shard.counters = std::move(counters);
   };
   const auto handle_exit = [this, &shard](int exit_status) {
@@ -34,6 +35,7 @@ void ShardGroup::start_shard(std::size_t shard_index, const std::vector<std::str
   shard.process.emplace(context_.loop,
                         SupervisedProcess::Options{name, arguments, context_.data.get_process_log(name),
                                                    handle_line, handle_exit});
+  context_.sampler.watch_process(name, shard.process->get_pid());
   if (const auto& partition = context_.config.plan.core_partition)
     shard.process->pin_to_cores(shard_index % partition->shard_core_count, 1);
   if (!start_line_.empty()) shard.process->send_line(start_line_);
@@ -54,6 +56,12 @@ void ShardGroup::stop_shards() {
 
 bool ShardGroup::are_all_ready() const {
   return std::ranges::all_of(shards_, [](const Shard& shard) { return shard.process->is_ready(); });
+}
+
+std::optional<TimePoint> ShardGroup::get_ready_time() const {
+  const auto last = std::ranges::max_element(shards_, {}, &Shard::ready_time);
+  if (last == shards_.end() || last->ready_time == kNever) return std::nullopt;
+  return last->ready_time;
 }
 
 bool ShardGroup::have_all_exited() const {

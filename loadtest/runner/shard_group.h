@@ -23,6 +23,8 @@ class ShardGroup {
   void stop_shards();
 
   bool are_all_ready() const;
+  // When the last shard became ready. Empty if one never did.
+  std::optional<TimePoint> get_ready_time() const;
   bool have_all_exited() const;
   // The sum of one column of each shard's latest line.
   std::uint64_t sum_counter(std::size_t column) const;
@@ -31,6 +33,7 @@ class ShardGroup {
   struct Shard {
     std::optional<SupervisedProcess> process;
     std::vector<std::uint64_t> counters;
+    TimePoint ready_time = kNever;
   };
 
   const RunContext& context_;

@@ -149,6 +149,9 @@ using Action =
 // Whether `action` is a command of the load test's own server, which another program does not have.
 bool needs_scenario_node(const Action& action);
 
+// The value of the key `duration`, or 0.
+Duration get_duration(const Action& action);
+
 struct Event {
   Duration at{};  // Since the start time.
   Action action;

@@ -50,6 +50,14 @@ bool needs_scenario_node(const Action& action) {
   return std::holds_alternative<RefuseHandoffs>(action) || std::holds_alternative<SlowDisk>(action);
 }
 
+Duration get_duration(const Action& action) {
+  const auto find_duration = [](const auto& alternative) -> std::optional<Duration> {
+    if constexpr (requires { alternative.duration; }) return alternative.duration;
+    return std::nullopt;
+  };
+  return std::visit(find_duration, action).value_or(Duration{});
+}
+
 SocketAddress get_clone_address(const SocketAddress& listen_address) {
   // A loopback address below the range of the proxy's aliases.
   static const SocketAddress kCloneHost = parse_address("127.63.0.1:0");

@@ -51,7 +51,7 @@ void ResultRecorder::add_move(const MoveReport& report) {
   const auto entry = scheduled_times_.extract(report.connection);
   const TimePoint scheduled_time = entry ? entry.mapped() : report.request_time;
   writer_.add_handoff({.account = std::string{report.account},
-                       .is_admission = report.cause == MoveCause::kAdmission,
+                       .cause = report.cause,
                        .outcome = to_request_outcome(report.outcome),
                        // In the iteration of the activation, the previous source has no confirmation yet.
                        .is_overlapped = report.cause == MoveCause::kRequest &&

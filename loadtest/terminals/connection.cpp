@@ -1,6 +1,7 @@
 #include "loadtest/terminals/connection.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "support/logging.h"
 
@@ -13,14 +14,15 @@ bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
   ++context.result.classes[class_index].connections.failed;
   const scenario::Range<Duration> lifetime{context.get_scenario_time(begin_time),
                                            context.get_scenario_time(read_clock())};
-  std::string owner_name;
   for (const SocketAddress& address : possible_owners) {
     const auto node = context.node_indices.find(address);
-    const bool is_known = node != context.node_indices.end();
-    if (is_known && context.faults.explains_failure(class_index, node->second, lifetime)) return true;
-    if (owner_name.empty())
-      owner_name = is_known ? context.scenario.get_node_name(node->second) : to_string(address);
+    if (node != context.node_indices.end() &&
+        context.faults.explains_failure(class_index, node->second, lifetime))
+      return true;
   }
+  const std::string owner_name = context.get_node_name(possible_owners.front());
+  const auto time_s = static_cast<std::int64_t>(std::floor(context.get_scenario_seconds(read_clock())));
+  ++context.result.unexplained_failures[{owner_name, std::string{reason}, time_s}];
   ++context.result.unexplained_failure_counts[owner_name];
   log_warning("connection failed", {{"account", context.scenario.get_account_name(terminal.index)},
                                     {"owner", owner_name},
@@ -39,11 +41,18 @@ Connection::Connection(ShardContext& context, const TerminalIdentity& terminal,
       stream_(terminal.index, connector_->get_info().value().id,
               venue::hash_account(context.scenario.get_account_name(terminal.index)),
               terminal.has_valid_token, connector_->get_info().value().written_offset),
-      latencies_(result_, read_clock(),
-                 [this](TimePoint begin_time, Duration delay) {
-                   if (report::Interval* interval = context_.find_interval(begin_time))
-                     interval->record_handoff_delay(delay);
-                 }),
+      latencies_(
+          result_, read_clock(),
+          [this](TimePoint begin_time, Duration delay) {
+            if (report::Interval* interval = context_.find_interval(begin_time))
+              interval->record_handoff_delay(delay);
+            if (report::Slice* slice = context_.find_slice(begin_time))
+              record_latency(slice->handoff_delay, delay);
+          },
+          [this](TimePoint scheduled_time, Duration latency) {
+            if (report::Slice* slice = context_.find_slice(scheduled_time))
+              slice->record_background_latency(latency);
+          }),
       logon_begin_time_(logon_begin_time),
       owner_(connector_->get_info().value().peer_address) {}
 
@@ -189,9 +198,10 @@ void Connection::record_close(const Closed& closed) {
                                       fmt::format("{}: {}", to_string(closed.cause), closed.reason));
     if (!is_logged_on()) return;
     is_interrupted_ = context_.scenario.classes[terminal_.profile.class_index].failover_timeout.has_value();
-    if (!stream_.has_unanswered_orders()) return failover_meter_.handle_failure(std::nullopt);
+    if (!stream_.has_unanswered_orders())
+      return failover_meter_.handle_failure(owner_, read_clock(), std::nullopt);
     const TimePoint scheduled_time = stream_.get_oldest_scheduled_time();
-    failover_meter_.handle_failure(scheduled_time + get_base_rtt(scheduled_time));
+    failover_meter_.handle_failure(owner_, read_clock(), scheduled_time + get_base_rtt(scheduled_time));
   }
 }
 

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "loadtest/terminals/latency_classifier.h"
+
 namespace hst::terminals {
 
-void FailoverMeter::handle_failure(std::optional<TimePoint> reply_due_time) {
+void FailoverMeter::handle_failure(const SocketAddress& owner, TimePoint now,
+                                   std::optional<TimePoint> reply_due_time) {
   flush();
-  outage_ = Outage{reply_due_time};
+  outage_ = Outage{owner, now, reply_due_time};
 }
 
 void FailoverMeter::handle_recovery(TimePoint now) {
@@ -23,11 +26,10 @@ void FailoverMeter::add_answer(TimePoint scheduled_time, Duration excess_latency
 
 void FailoverMeter::flush(bool has_waiting_orders) {
   if (!outage_) return;
-  if (outage_->recovery_time == kNever && (outage_->reply_due_time || has_waiting_orders)) {
-    delays_.record_infinite();
-  } else if (outage_->max_latency) {
-    delays_.record(*outage_->max_latency);
-  }
+  if (outage_->recovery_time == kNever && (outage_->reply_due_time || has_waiting_orders))
+    outage_->max_latency = kInfiniteLatency;
+  if (outage_->max_latency) record_latency(delays_, *outage_->max_latency);
+  callback_(*outage_);
   outage_.reset();
 }
 

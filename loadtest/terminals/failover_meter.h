@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
+#include "hst/address.h"
 #include "hst/types.h"
 #include "support/latency_histogram.h"
 
@@ -12,11 +14,22 @@ namespace hst::terminals {
 // sample.
 class FailoverMeter {
  public:
-  explicit FailoverMeter(LatencyHistogram& delays) : delays_(delays) {}
+  struct Outage {
+    SocketAddress owner;
+    TimePoint failure_time;
+    std::optional<TimePoint> reply_due_time;
+    TimePoint recovery_time = kNever;
+    std::optional<Duration> max_latency;
+  };
+  // Receives each outage that has ended. Its max_latency is the sample, which may be kInfiniteLatency.
+  using Callback = std::function<void(const Outage&)>;
+
+  FailoverMeter(LatencyHistogram& delays, Callback callback)
+      : delays_(delays), callback_(std::move(callback)) {}
 
   // `reply_due_time` is that of the oldest unanswered order. If its reply is lost, it counts until the
   // recovery.
-  void handle_failure(std::optional<TimePoint> reply_due_time);
+  void handle_failure(const SocketAddress& owner, TimePoint now, std::optional<TimePoint> reply_due_time);
   // A resume or a new logon has succeeded.
   void handle_recovery(TimePoint now);
   void add_answer(TimePoint scheduled_time, Duration excess_latency);
@@ -24,13 +37,8 @@ class FailoverMeter {
   void flush(bool has_waiting_orders = false);
 
  private:
-  struct Outage {
-    std::optional<TimePoint> reply_due_time;
-    TimePoint recovery_time = kNever;
-    std::optional<Duration> max_latency;
-  };
-
   LatencyHistogram& delays_;
+  Callback callback_;
   std::optional<Outage> outage_;
 };
 

@@ -1,7 +1,6 @@
 #include "loadtest/terminals/latency_classifier.h"
 
 namespace hst::terminals {
-namespace {
 
 void record_latency(LatencyHistogram& histogram, Duration latency) {
   if (latency == kInfiniteLatency) {
@@ -10,8 +9,6 @@ void record_latency(LatencyHistogram& histogram, Duration latency) {
     histogram.record(latency);
   }
 }
-
-}  // namespace
 
 void LatencyClassifier::begin_handoff(Epoch epoch, bool is_admission, TimePoint now, Duration base_rtt) {
   record_samples_before(now - base_rtt);
@@ -39,16 +36,21 @@ void LatencyClassifier::finish_handoff(Epoch epoch, bool is_committed, TimePoint
 
 void LatencyClassifier::add_order(TimePoint scheduled_time, Duration excess_latency, TimePoint now,
                                   Duration base_rtt) {
-  if (scheduled_time < connect_time_) return record_latency(result_.background_latency, excess_latency);
+  if (scheduled_time < connect_time_) return record_background(scheduled_time, excess_latency);
   record_windows_before(scheduled_time);
   for (Window& window : windows_) window.add_latency(excess_latency);
   record_samples_before(now - base_rtt);
-  recent_samples_.push_back({now, excess_latency, windows_.empty()});
+  recent_samples_.push_back({scheduled_time, now, excess_latency, windows_.empty()});
 }
 
 void LatencyClassifier::flush() {
   record_windows_before(kNever);
   record_samples_before(kNever);
+}
+
+void LatencyClassifier::record_background(TimePoint scheduled_time, Duration excess_latency) {
+  record_latency(result_.background_latency, excess_latency);
+  background_callback_(scheduled_time, excess_latency);
 }
 
 void LatencyClassifier::record_windows_before(TimePoint time) {
@@ -65,7 +67,7 @@ void LatencyClassifier::record_samples_before(TimePoint time) {
   for (; !recent_samples_.empty() && recent_samples_.front().answer_time < time;
        recent_samples_.pop_front()) {
     const Sample& sample = recent_samples_.front();
-    if (sample.is_background) record_latency(result_.background_latency, sample.excess_latency);
+    if (sample.is_background) record_background(sample.scheduled_time, sample.excess_latency);
   }
 }
 

@@ -43,6 +43,7 @@ ShardContext make_context(EventLoop& loop, const ClusterConfig& cluster, const s
   if (context.admission_nodes.empty()) throw_invalid_input("{} has no admission node", cluster.path.string());
   context.result.classes.resize(scenario.classes.size());
   context.result.intervals.resize(report::kIntervalCount);
+  context.result.slices.resize(context.slice_times.size() - 1);
   for (scenario::NodeIndex index = 0; index < scenario.get_node_count(); ++index) {
     const auto node = std::ranges::find(cluster.nodes, scenario.get_node_name(index), &ClusterNode::name);
     if (node != cluster.nodes.end()) context.node_indices[node->public_address] = index;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "hst/cluster_file.h"
@@ -10,6 +11,7 @@
 #include "loadtest/terminals/arrival_process.h"
 #include "loadtest/terminals/handshake_pacer.h"
 #include "loadtest/terminals/injected_faults.h"
+#include "support/units.h"
 
 namespace hst::terminals {
 
@@ -28,6 +30,8 @@ struct ShardContext {
   HandshakePacer handshake_pacer{loop};
   Bytes message_buffer;  // Reused for each message that is written.
 
+  std::vector<Duration> slice_times = report::list_slice_times(scenario);
+
   report::TerminalResult result;
   history::History history;
 
@@ -41,6 +45,24 @@ struct ShardContext {
     const Duration elapsed = get_scenario_time(time);
     if (elapsed < Duration::zero() || elapsed >= scenario.duration) return nullptr;
     return &result.intervals[elapsed * report::kIntervalCount / scenario.duration];
+  }
+
+  // Null outside the scenario's duration.
+  report::Slice* find_slice(TimePoint time) {
+    const auto next = std::ranges::upper_bound(slice_times, get_scenario_time(time));
+    if (next == slice_times.begin() || next == slice_times.end()) return nullptr;
+    return &result.slices[next - slice_times.begin() - 1];
+  }
+
+  // Infinite for kNever, and -1 until the start time is known.
+  double get_scenario_seconds(TimePoint time) const {
+    if (time == kNever) return std::numeric_limits<double>::infinity();
+    return start_time ? to_seconds(time - *start_time) : -1;
+  }
+
+  std::string get_node_name(const SocketAddress& address) const {
+    const auto node = node_indices.find(address);
+    return node != node_indices.end() ? scenario.get_node_name(node->second) : to_string(address);
   }
 };
 

@@ -253,15 +253,31 @@ void Terminal::reconnect() {
 void Terminal::end_trading() {
   state_ = Ended{};
   is_trading_ = false;
-  const std::size_t order_count = identity_.has_valid_token ? queue_.size() : 0;
-  queue_.clear();
+  const OrderQueue orders = std::exchange(queue_, {});
+  const std::size_t order_count = identity_.has_valid_token ? orders.size() : 0;
   if (order_count > 0) failover_meter_.flush(/*has_waiting_orders=*/true);
   if (is_outage_injected_) {
     result_.orders.undelivered += order_count;
   } else {
     result_.orders.lost += order_count;
     result_.background_latency.record_infinite(order_count);
+    for (std::size_t index = 0; index < order_count; ++index) {
+      if (report::Slice* slice = context_.find_slice(orders[index].scheduled_time))
+        slice->background_latency.record_infinite();
+    }
   }
+}
+
+void Terminal::record_outage(const FailoverMeter::Outage& outage) {
+  const std::optional<Duration> delay = outage.max_latency;
+  context_.result.outages.push_back({.owner = context_.get_node_name(outage.owner),
+                                     .begin_s = context_.get_scenario_seconds(std::min(
+                                         outage.failure_time, outage.reply_due_time.value_or(kNever))),
+                                     .end_s = context_.get_scenario_seconds(outage.recovery_time),
+                                     .delay_s = delay == kInfiniteLatency
+                                                    ? std::numeric_limits<double>::infinity()
+                                                : delay ? to_seconds(std::max(*delay, Duration::zero()))
+                                                        : -1});
 }
 
 }  // namespace hst::terminals

@@ -63,6 +63,7 @@ class Terminal {
   void schedule_reconnect(bool was_logged_on, Duration retry_delay);
   void reconnect();
   void end_trading();
+  void record_outage(const FailoverMeter::Outage& outage);
 
   void queue_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time);
   void read_messages();
@@ -78,7 +79,8 @@ class Terminal {
   std::uint64_t next_sequence_ = 0;
   // Waiting for their final offset, by logon index.
   std::map<std::uint32_t, std::unique_ptr<Connection>> closed_connections_;
-  FailoverMeter failover_meter_{result_.failover_delay};
+  FailoverMeter failover_meter_{result_.failover_delay,
+                                [this](const FailoverMeter::Outage& outage) { record_outage(outage); }};
   std::uint32_t logon_index_ = 0;  // Of the latest Connector.
   std::size_t admission_index_;
   unsigned failed_logon_count_ = 0;  // Consecutive connections that ended before their logon was accepted.

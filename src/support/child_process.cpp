@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "support/cpu_affinity.h"
 #include "support/errors.h"
 #include "support/files.h"
 
@@ -84,13 +85,8 @@ void ChildProcess::send_signal(int signal) {
 }
 
 void ChildProcess::pin_to_cores(std::size_t first_index, std::size_t core_count) const {
+  const std::vector<int> core_numbers = list_allowed_cores();
   cpu_set_t cores{};
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_from_errno("cannot read the CPU affinity");
-  std::vector<int> core_numbers;
-  for (int number = 0; number < CPU_SETSIZE; ++number) {
-    if (CPU_ISSET(number, &cores)) core_numbers.push_back(number);
-  }
-  CPU_ZERO(&cores);
   for (std::size_t index = first_index; index < first_index + core_count; ++index)
     CPU_SET(core_numbers[index % core_numbers.size()], &cores);
   if (sched_setaffinity(pid_, sizeof cores, &cores) != 0 && errno != ESRCH)
