@@ -2,8 +2,6 @@
 
 #include <absl/time/time.h>
 
-#include <thread>
-
 #include "loadtest/history/log_reader.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/host_run.h"
@@ -11,6 +9,7 @@
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/node_totals.h"
 #include "loadtest/scenario/overrides.h"
+#include "support/cpu_affinity.h"
 #include "support/errors.h"
 #include "support/port_reservation.h"
 
@@ -43,7 +42,7 @@ WallTime parse_start_time(const std::string& text) {
 }
 
 HostPlan plan_single_host(const scenario::Scenario& scenario, PortReservation& ports) {
-  const Host host{.name = "localhost", .core_count = std::max(1U, std::thread::hardware_concurrency())};
+  const Host host{.name = "localhost", .core_count = list_allowed_cores().size()};
   return plan_host(scenario, {host}, 0, [&](std::size_t) { return ports.reserve_address(); });
 }
 

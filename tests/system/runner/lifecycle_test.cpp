@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "loadtest/report/machine_result.h"
 #include "support/errors.h"
 #include "support/port_reservation.h"
 #include "tests/system/runner/run_fixture.h"
@@ -172,8 +173,18 @@ orders.in_doubt = 0
     const ProgramResult result = host->wait_for_result();
     EXPECT_EQ(result.exit_status, 0) << result.errors;
   }
-  const ProgramResult report = run_program({"report", get_path("results")});
-  EXPECT_EQ(report.exit_status, 0) << report.errors << report.output;
+  const ProgramResult report = run_program({"report", get_path("results"), "--json"});
+  ASSERT_EQ(report.exit_status, 0) << report.errors << report.output;
+  const nlohmann::json machines = nlohmann::json::parse(report.output)["machines"];
+  ASSERT_EQ(machines.size(), hosts.size());
+  for (const nlohmann::json& machine : machines) {
+    EXPECT_GT(machine["controls"]["round_trip_ms"]["count"], 0) << machine;
+    EXPECT_GT(machine["controls"]["sync_ms"]["count"], 0) << machine;
+    EXPECT_GT(machine["cores"][machine["role"] == "servers" ? "nodes" : "terminals"], 0) << machine;
+  }
+  // The first process of host 1 took the samples before the start time.
+  const auto host = report::read_machine_result(get_path("results/1/machine-1.result")).host;
+  EXPECT_LT(host.samples.at(0).end_unix_ms, start_time * 1000);
 }
 
 }  // namespace
