@@ -177,6 +177,10 @@ class Endpoint {
   // With a replicated store, records that a session of `account` starts, and later that it has ended,
   // wherever that happens. Call it at most once for a connection. It needs EndpointConfig::account_reader.
   Status start_session(ConnectionHandle handle, std::string_view account);
+  // Records the session's end in the open batch, while the connection continues to send. The caller consumes
+  // nothing more. As after write(), a resume needs a later checkpoint, in which account_reader must find no
+  // account. Each later owner calls it too, which records no second end.
+  Status record_session_end(ConnectionHandle handle, CloseCause cause, ReasonCode reason_code);
   // After close(): records the end in the open batch, instead of when the written bytes are saved, so that no
   // resume follows that batch. Returns kClosed if the connection has ended with another cause.
   Status end_session(ConnectionHandle handle);

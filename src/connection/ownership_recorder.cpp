@@ -75,7 +75,7 @@ void OwnershipRecorder::record_change(std::uint32_t version, ByteView change) {
 void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
   EndRecord::Retention retention = get_retention(cause);
   // The previous owner's log group may ask whether the session has arrived here.
-  if (has_open_session() && ownership_.epoch > Epoch{1})
+  if ((has_open_session() || is_only_sending_) && ownership_.epoch > Epoch{1})
     retention = std::max(retention, EndRecord::Retention::kEndOffset);
   // The members keep the output until a record tells them that the client has saved it.
   if (cause == CloseCause::kCompleted && is_state_current_) {
@@ -83,6 +83,9 @@ void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
     record_unchanged_state();
   }
   append_record(EndRecord{retention});
+  // It starts the resume_timeout of the remaining output.
+  if (is_only_sending_ && is_resumable_ && cause == CloseCause::kTimedOut)
+    append_session_record({.cause = cause});
   if (!has_open_session()) return;
   if (cause == CloseCause::kHandedOff) return append_session_record({});
   // The log group decides the other cases, once it knows that no ownership follows.
@@ -104,6 +107,17 @@ void OwnershipRecorder::record_session(SessionRecord::Kind kind, std::string acc
   account_ = std::move(account);
   has_ended_session_ = account_.empty();
   append_session_record({.kind = kind, .account = account_, .cause = CloseCause::kOwnerLost});
+}
+
+void OwnershipRecorder::record_session_end(CloseCause cause, ReasonCode reason_code) {
+  is_only_sending_ = true;
+  if (!has_open_session()) return;
+  // It makes the state outdated, because a resume from an earlier one would deliver further input.
+  record_output({});
+  append_session_record(
+      {.kind = SessionRecord::Kind::kEnd, .account = account_, .cause = cause, .reason_code = reason_code});
+  account_.clear();
+  handoff_target_.reset();
 }
 
 void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept,

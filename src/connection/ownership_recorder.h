@@ -27,7 +27,10 @@ class OwnershipRecorder {
   // `kind` is kStart or kUpdate. An empty `account` means that the session has ended before this ownership.
   void record_session(SessionRecord::Kind kind, std::string account);
   bool has_open_session() const { return !account_.empty(); }
+  // The session has ended before this ownership, but its state still names the account.
   bool has_ended_session() const { return has_ended_session_; }
+  // As in Endpoint::record_session_end(). The ownership continues, to deliver its output.
+  void record_session_end(CloseCause cause, ReasonCode reason_code);
   // The target can become the owner from now on.
   void record_handoff_target(Epoch epoch, const AcceptMessage& accept, bool target_records_sessions);
   // The client has closed during a handoff, which ends the session unless the target is activated.
@@ -58,6 +61,7 @@ class OwnershipRecorder {
   bool is_state_current_ = false;
   bool has_large_output_ = false;  // The members hold at least kMinLargeOutputSize.
   bool has_ended_session_ = false;
+  bool is_only_sending_ = false;           // After record_session_end().
   bool has_client_closed_ = false;         // During a handoff.
   std::unique_ptr<Bytes> handoff_target_;  // As in SessionRecord. Null outside a handoff.
   std::uint32_t checkpoint_version_ = 0;

@@ -137,9 +137,8 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
       std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
   if (channel_->get_epoch() == Epoch{1}) return;
   if (const auto& read_account = context_.config.account_reader) {
-    const std::string account = has_session_ended ? "" : read_account(state.application_state);
-    if (has_session_ended || !account.empty())
-      ownership_recorder_->record_session(SessionRecord::Kind::kUpdate, account);
+    if (const std::string account = read_account(state.application_state); !account.empty())
+      ownership_recorder_->record_session(SessionRecord::Kind::kUpdate, has_session_ended ? "" : account);
   }
   if (!is_resumable()) {
     if (ownership_recorder_->has_open_session())
@@ -402,6 +401,12 @@ Status ServerConnection::start_session(std::string_view account) {
   if (account.empty() || !context_.config.account_reader) return Status::kInvalidArgument;
   if (ownership_recorder_->has_open_session()) return Status::kInvalidState;
   ownership_recorder_->record_session(SessionRecord::Kind::kStart, std::string(account));
+  return Status::kOk;
+}
+
+Status ServerConnection::record_session_end(CloseCause cause, ReasonCode reason_code) {
+  if (const Status status = check_owner(); status != Status::kOk || !ownership_recorder_) return status;
+  ownership_recorder_->record_session_end(cause, reason_code);
   return Status::kOk;
 }
 

@@ -50,6 +50,7 @@ class ServerConnection final : public Connection {
   void handle_log_fence(const DeliveryAnswer& answer);
   // See Endpoint.
   Status start_session(std::string_view account);
+  Status record_session_end(CloseCause cause, ReasonCode reason_code);
   Status end_session();
   Status record_checkpoint(ByteView application_state);
   Status record_change(ByteView change);

@@ -167,6 +167,10 @@ Status Endpoint::start_session(ConnectionHandle handle, std::string_view account
   return implementation_->call_server(handle, &ServerConnection::start_session, account);
 }
 
+Status Endpoint::record_session_end(ConnectionHandle handle, CloseCause cause, ReasonCode reason_code) {
+  return implementation_->call_server(handle, &ServerConnection::record_session_end, cause, reason_code);
+}
+
 Status Endpoint::end_session(ConnectionHandle handle) {
   return implementation_->call_server(handle, &ServerConnection::end_session);
 }

@@ -80,10 +80,25 @@ void SessionCloser::handle_record(const OwnershipRecord& record) {
   const auto* session = std::get_if<SessionRecord>(&record.details);
   if (session && session->kind == SessionRecord::Kind::kEnd && session->cause == CloseCause::kClosedByPeer)
     handle_client_close({record.connection, record.epoch, context_.incarnation}, session->reason_code);
+  if (session && session->account.empty() && session->cause == CloseCause::kTimedOut)
+    resume_deadlines_.emplace_back(context_.schedule.get_time() + context_.config.resume_timeout,
+                                   OwnershipKey{record.connection, record.epoch});
+}
+
+// A fence that precedes such a record voids it.
+void SessionCloser::expire_resumes() {
+  for (; !resume_deadlines_.empty() && resume_deadlines_.front().first <= context_.schedule.get_time();
+       resume_deadlines_.pop_front()) {
+    const OwnershipKey& key = resume_deadlines_.front().second;
+    const HeldLog* log = owner_.find_log();
+    if (log && log->get_table().find_row(key) && !log->get_table().is_fenced(key))
+      owner_.append_own_record({key.connection, key.epoch, EndRecord{EndRecord::Retention::kEndOffset}}, 0);
+  }
 }
 
 void SessionCloser::run_tick() {
   std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
+  expire_resumes();
   add_tasks();
   query_count_ = 0;
   for (auto task = tasks_.begin(); task != tasks_.end();)

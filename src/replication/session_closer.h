@@ -2,6 +2,7 @@
 // committed").
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "log_group/log_owner.h"
@@ -45,6 +46,7 @@ class SessionCloser {
     std::optional<Epoch> request_epoch;
   };
 
+  void expire_resumes();
   void add_tasks();
   // Null unless the row has an open session.
   const OwnershipRow* find_open_row(const OwnershipId& ownership) const;
@@ -65,6 +67,8 @@ class SessionCloser {
   std::map<OwnershipId, Task> tasks_;
   // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.
   std::map<OwnershipId, ReasonCode> client_closes_;
+  // Of this node's ownerships that have timed out after their session's end, in ascending order.
+  std::deque<std::pair<TimePoint, OwnershipKey>> resume_deadlines_;
   std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this tick.
   std::vector<SuccessorReply> local_replies_;
   std::size_t query_count_ = 0;  // In this tick.

@@ -126,6 +126,7 @@ void Admission::reject_logon(SessionHost& host, Reason reason) {
   Bytes reply;
   append_logon_reply(reply, {reason.text});
   if (context_.endpoint.write(host.handle, reply).size == reply.size()) {
+    context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, reason.code);
     context_.endpoint.close(host.handle, reason);
   } else {
     context_.endpoint.abort(host.handle, reason);

@@ -188,6 +188,7 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   host.state.output.return_memory(spare_output_);
   if (host.state.is_finished && !host.state.close_reason && host.state.output.is_empty())
     context_.endpoint.finish(host.handle);
+  record_end(host);
   record_state(host);
   running_host_ = nullptr;
   release_timer_.set_timeout(kBufferLifetime);
@@ -265,6 +266,19 @@ void SessionRunner::flush_output(SessionHost& host) {
   if (host.changes) host.changes->add_output_removal(size);
 }
 
+// The end commits with the turn that decides it, and does not wait for a client that may be dead.
+void SessionRunner::record_end(SessionHost& host) {
+  SessionState& state = host.state;
+  const bool is_completed =
+      state.is_finished && host.flags.is_input_ended && context_.endpoint.peek(host.handle).empty();
+  if (!state.close_reason && !is_completed && !state.has_ended) return;
+  const Status status = context_.endpoint.record_session_end(
+      host.handle, state.close_reason ? CloseCause::kClosedLocally : CloseCause::kCompleted,
+      state.close_reason ? state.close_reason->code : ReasonCode::kUnspecified);
+  if (status == Status::kOk && !std::exchange(state.has_ended, true))
+    host.flags.needs_checkpoint = host.flags.has_unrecorded_changes = true;
+}
+
 // A plain Session's state is an item of a change, so that queued output and timers are not logged again.
 void SessionRunner::record_state(SessionHost& host) try {
   if (!std::exchange(host.flags.has_unrecorded_changes, false) || !host.changes) return;
@@ -286,6 +300,7 @@ void SessionRunner::record_state(SessionHost& host) try {
   // Otherwise the client would rely on a resume that cannot succeed.
   log_session_problem(context_, host, "cannot save the session", describe_current_exception());
   request_close(host, kHandlerFailureText);
+  record_end(host);
   host.flags.needs_checkpoint = true;
 }
 

@@ -66,6 +66,7 @@ class SessionRunner {
   void activate_session(SessionHost& host);
   void count_orders(SessionHost& host, std::uint64_t order_count);
   void flush_output(SessionHost& host);
+  void record_end(SessionHost& host);
   void record_state(SessionHost& host);
   void call_final_handler(SessionHost& host, const std::function<void()>& handler);
   void start_close(SessionHost& host, const Reason& reason, bool has_pending_replies);

@@ -22,6 +22,7 @@ enum class Item : std::uint8_t {
   kTimerRemoval,
   kApplicationState,
   kApplicationChange,
+  kEnd,  // Only as the first item of a state.
 };
 
 // An empty kOutputRemoval sets the request and an empty kOutput clears it. Earlier releases write neither and
@@ -53,6 +54,9 @@ void read_item(StateReader& reader, TimePoint now, DecodedState& decoded) {
       return;
     case Item::kFinish:
       state.is_finished = true;
+      return;
+    case Item::kEnd:
+      state.has_ended = true;
       return;
     case Item::kClose: {
       Reason& reason = *(state.close_reason = std::make_unique<Reason>());
@@ -88,7 +92,9 @@ Bytes encode_session_state(const SessionState& state, ByteView application_state
   Bytes output;
   output.reserve(sizeof(state) + state.output.get_size() + application_state.size());
   StateWriter writer(output);
-  writer.write_fields(kFormatVersion, state.account, Item::kApplicationState, application_state);
+  writer.write_fields(kFormatVersion, state.account);
+  if (state.has_ended) writer.write_fields(Item::kEnd);
+  writer.write_fields(Item::kApplicationState, application_state);
   if (state.logon) writer.write_fields(Item::kLogon, state.logon->parameters, state.logon->attributes);
   if (state.is_pinned) writer.write_fields(Item::kPin);
   if (state.is_finished) writer.write_fields(Item::kFinish);
@@ -124,7 +130,9 @@ DecodedState decode_session_state(const HandoffActivated& activated, TimePoint n
 std::string decode_session_account(ByteView state) {
   if (state.empty()) return {};
   StateReader reader(state.subspan(sizeof(kFormatVersion)));
-  return reader.read_field<std::string>();
+  auto account = reader.read_field<std::string>();
+  if (!reader.is_at_end() && reader.read_field<Item>() == Item::kEnd) account.clear();
+  return account;
 }
 
 void ChangeEncoder::add_timer(std::uint64_t key, Duration delay) {

@@ -26,6 +26,7 @@ struct SessionState {
   // `close_reason` also waits for what handle_writable() has yet to write. A new owner infers it from the
   // reason.
   bool has_pending_replies = false;
+  bool has_ended = false;                     // The log has the session's end, so only output follows.
   std::uint32_t send_capacity_at_freeze = 0;  // Not encoded.
 };
 
@@ -43,7 +44,7 @@ Bytes encode_close_change(const Reason& reason);
 // Applies the Server's own changes to the checkpoint. Throws Error if either is malformed.
 DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now);
 
-// Requires a state that decode_session_state() accepts, or an empty one.
+// Requires a state that decode_session_state() accepts, or an empty one. Empty if the session has ended.
 std::string decode_session_account(ByteView state);
 
 // Collects how a resumable session differs from what its log holds.

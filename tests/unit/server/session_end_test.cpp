@@ -77,5 +77,160 @@ TEST_F(SessionEndTest, RestartOfTheOwnerDoesNotRestartTheResumeTimeout) {
   EXPECT_THAT(list_end_causes(), ElementsAre(CloseCause::kTimedOut));
 }
 
+TEST_F(SessionEndTest, EndByTheServerDoesNotWaitForADeadTerminal) {
+  struct TestCase {
+    const char* name;
+    std::function<void(TestTerminal&, Session&)> end_session;
+    CloseCause expected_cause = CloseCause::kClosedLocally;
+  };
+  const auto send_last_input = [this](TestTerminal& terminal, std::string_view text, bool has_fin) {
+    terminal.write_text(text);
+    if (has_fin) terminal.endpoint->finish(terminal.handle);
+    terminal.is_cut_off = false;
+    run_for(1ms);
+    terminal.is_cut_off = true;
+  };
+  const TestCase test_cases[] = {
+      {"close", [](TestTerminal&, Session& session) { session.close("no heartbeat"); }},
+      {"finish and close",
+       [](TestTerminal&, Session& session) {
+         session.finish();
+         session.close("no heartbeat");
+       }},
+      {"close with queued output",
+       [this](TestTerminal&, Session& session) {
+         session.write(std::string(server_endpoint_config_.send_buffer_size + 1000, 'x'));
+         session.close("no heartbeat");
+       }},
+      {"close while a handoff waits for the terminal",
+       [this](TestTerminal&, Session& session) {
+         get_gateway(0).server->move_sessions({session.get_id()}, {});
+         run_for(100ms);
+         session.close("no heartbeat");
+       }},
+      {"output limit",
+       [this](TestTerminal&, Session& session) {
+         session.write(
+             std::string(server_endpoint_config_.send_buffer_size + settings_.max_queued_output_size, 'x'));
+       }},
+      {"disconnect",
+       [this](TestTerminal&, Session& session) {
+         send_request(get_gateway(0), DisconnectRequest{session.get_account()});
+       }},
+      {"exception", [&](TestTerminal& terminal, Session&) { send_last_input(terminal, "throw\n", false); }},
+      {"finish after the terminal's",
+       [&](TestTerminal& terminal, Session&) { send_last_input(terminal, "get\n", true); },
+       CloseCause::kCompleted},
+  };
+  std::vector<CloseCause> expected_causes;
+  for (const ConnectOptions& options : {ConnectOptions{connect_options_}, ConnectOptions{}}) {
+    connect_options_ = options;
+    for (const TestCase& test_case : test_cases) {
+      SCOPED_TRACE(test_case.name);
+      const std::string account = choose_account(0);
+      TestTerminal& terminal = log_on(account);
+      run_for(100ms);
+      terminal.is_cut_off = true;
+      Session& session = get_gateway(0).get_session(account);
+      session.write("logout\n");
+      test_case.end_session(terminal, session);
+      run_for(200ms);
+      terminal.endpoint->abort(terminal.handle);
+      expected_causes.push_back(test_case.expected_cause);
+      ASSERT_EQ(list_end_causes(), expected_causes);
+    }
+  }
+  run_for(95s);
+  EXPECT_EQ(list_end_causes(), expected_causes);
+  EXPECT_EQ(get_gateway(0).probe.ends.size(), expected_causes.size());
+}
+
+TEST_F(SessionEndTest, RejectionOfAStartedSessionDoesNotWaitForTheTerminal) {
+  settings_.max_account_connections = 1;
+  start_node(get_gateway(0));
+  run_for(5s);
+  log_on("alice");
+  TestTerminal& terminal = start_logon({"alice", kDefaultLogonParameters});
+  run_until([&] { return get_admission().probe.move_outcomes.size() == 2; });
+  terminal.is_cut_off = true;
+  run_for(1s);
+  ASSERT_FALSE(terminal.closed);
+  EXPECT_THAT(list_end_causes(), ElementsAre(CloseCause::kClosedLocally));
+}
+
+// The parameter is what happens between the session's end and the terminal's first read.
+enum class Interruption : std::uint8_t {
+  kNone,
+  kMove,
+  kCrash,
+  kMoveAndCrash,
+  kCrashAndMove,
+  kLivenessTimeout
+};
+
+class OutputAfterEndTest : public SessionEndTest,
+                           public testing::WithParamInterface<std::tuple<Interruption, bool>> {
+ protected:
+  TestNode& find_owner() {
+    return *std::ranges::find_if(
+        nodes_, [](const TestNode& node) { return node.server->get_connection_count() > 0; });
+  }
+  void move_session() { EXPECT_EQ(run_move(find_owner()).moved_count, 1); }
+  void resume_terminal(TestTerminal& terminal) {
+    run_until([&] { return terminal.resume_state != nullptr; });
+    terminal.handle = terminal.endpoint->resume(*std::exchange(terminal.resume_state, nullptr));
+    terminal.closed.reset();
+    run_for(5s);
+  }
+  void crash_owner(TestTerminal& terminal) {
+    start_node(find_owner());
+    resume_terminal(terminal);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, OutputAfterEndTest,
+                         testing::Combine(testing::Values(Interruption::kNone, Interruption::kMove,
+                                                          Interruption::kCrash, Interruption::kMoveAndCrash,
+                                                          Interruption::kCrashAndMove,
+                                                          Interruption::kLivenessTimeout),
+                                          testing::Bool()));
+
+TEST_P(OutputAfterEndTest, LiveTerminalGetsAllOutputAndTheSessionEndsOnce) {
+  using enum Interruption;
+  const auto [interruption, is_closed] = GetParam();
+  constexpr std::size_t kOutputSize = 60'000;
+  server_endpoint_config_.send_buffer_size = 4096;
+  for (TestNode& node : nodes_) {
+    start_node(node);
+    run_for(5s);
+  }
+  TestTerminal& terminal = log_on("alice");
+  terminal.is_reading = false;
+  // Without a close, queued output would stop the session before it reads the end of its input.
+  const std::size_t output_size = is_closed ? kOutputSize : 1000;
+  terminal.write_text("fill " + std::to_string(output_size) + '\n');
+  run_for(100ms);
+  is_closed ? get_gateway(0).get_session("alice").close("goodbye")
+            : void(terminal.endpoint->finish(terminal.handle));
+  run_for(100ms);
+  const CloseCause expected_cause = is_closed ? CloseCause::kClosedLocally : CloseCause::kCompleted;
+  ASSERT_THAT(list_end_causes(), ElementsAre(expected_cause));
+
+  if (interruption == kMove || interruption == kMoveAndCrash) move_session();
+  if (interruption == kCrash || interruption == kMoveAndCrash || interruption == kCrashAndMove)
+    crash_owner(terminal);
+  if (interruption == kCrashAndMove) move_session();
+  if (interruption == kLivenessTimeout) {
+    terminal.is_cut_off = true;
+    run_for(35s);
+    terminal.is_cut_off = false;
+    resume_terminal(terminal);
+  }
+  terminal.is_reading = true;
+  run_for(100s);
+  EXPECT_EQ(terminal.output.size(), output_size);
+  EXPECT_EQ(terminal.closed.value().cause, is_closed ? CloseCause::kClosedByPeer : CloseCause::kCompleted);
+  EXPECT_THAT(list_end_causes(), ElementsAre(expected_cause));
+}
+
 }  // namespace
 }  // namespace hst::server
