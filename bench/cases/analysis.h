@@ -24,4 +24,6 @@ Duration find_max_latency(std::span<const OrderTimes> orders, TimePoint begin, T
 // order scheduled after it. Empty if there is no such order.
 std::optional<Duration> find_outage_latency(std::span<const OrderTimes> orders, TimePoint failure_time);
 
+using RateDistribution = decltype(&compute_equal_rates);
+
 }  // namespace hst::bench

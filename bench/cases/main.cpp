@@ -123,7 +123,8 @@ int run_program(int argument_count, char** argument_values) {
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
   parser
-      .add_option("--order-rate", arguments.busy_order_rate, "Orders/s of a moved connection in those cases")
+      .add_option("--order-rate", arguments.busy_order_rate,
+                  "Orders/s of a moved connection in those cases, and of all in order_latency")
       ->check(CLI::Range(0.1, 100'000.0))
       ->capture_default_str();
   parser.add_option("--implementation", arguments.implementations, "Measure only these implementations")

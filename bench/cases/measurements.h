@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "bench/cases/analysis.h"
 #include "bench/harness/testbed.h"
 #include "bench/stores/external_store.h"
 #include "support/units.h"
@@ -46,7 +47,14 @@ inline double get_microseconds_each(Duration total, std::uint64_t count) {
 
 using MeasureFunction = Measurement(Implementation, const RunOptions&);
 
+// order_profile_cases.cpp
+Measurement measure_order_profile(const RunOptions& options);
+Measurement measure_order_latency(const RunOptions& options);
+Measurement measure_order_capacity(const RunOptions& options);
+
 // order_cases.cpp
+Measurement search_order_rate(const ServerLayout& layout, const RunOptions& options,
+                              RateDistribution compute_rates);
 MeasureFunction measure_order_rate;
 Measurement measure_xdp_order_rate(const RunOptions& options);
 MeasureFunction measure_order_rate_skewed;

@@ -10,8 +10,21 @@ using namespace std::chrono_literals;
 
 constexpr std::uint32_t kBulkReplySize = 64 << 10;
 
+// AF_XDP needs an Ethernet interface, and all implementations get the same network.
+Measurement search_unlogged_order_rate(ServerLayout layout, const RunOptions& options,
+                                       RateDistribution compute_rates) {
+  const std::unique_ptr<VethPair> veth_pair = is_xdp_permitted() ? VethPair::try_create() : nullptr;
+  if (!veth_pair && layout.socket_type == SocketType::kXdp) return {};
+  layout.veth_pair = veth_pair.get();
+  layout.max_generator_thread_count =
+      20;  // A terminal takes several times the CPU of the server for an order.
+  return search_order_rate(layout, options, compute_rates);
+}
+
+}  // namespace
+
 Measurement search_order_rate(const ServerLayout& layout, const RunOptions& options,
-                              RateSearch::RateDistribution compute_rates) {
+                              RateDistribution compute_rates) {
   Testbed testbed(layout, options);
   testbed.connect_terminals(options.connection_count);
   // The kernel threads of the disk need idle CPUs.
@@ -28,19 +41,6 @@ Measurement search_order_rate(const ServerLayout& layout, const RunOptions& opti
            {"cpu_per_order", trial.cpu_us_per_order, "us"}},
           trial.is_generator_on_time && search.get_last_failed_trial().is_generator_on_time};
 }
-
-// AF_XDP needs an Ethernet interface, and all implementations get the same network.
-Measurement search_unlogged_order_rate(ServerLayout layout, const RunOptions& options,
-                                       RateSearch::RateDistribution compute_rates) {
-  const std::unique_ptr<VethPair> veth_pair = is_xdp_permitted() ? VethPair::try_create() : nullptr;
-  if (!veth_pair && layout.socket_type == SocketType::kXdp) return {};
-  layout.veth_pair = veth_pair.get();
-  layout.max_generator_thread_count =
-      20;  // A terminal takes several times the CPU of the server for an order.
-  return search_order_rate(layout, options, compute_rates);
-}
-
-}  // namespace
 
 Measurement measure_order_rate(Implementation implementation, const RunOptions& options) {
   return search_unlogged_order_rate({implementation}, options, compute_equal_rates);

@@ -17,8 +17,6 @@ Trial run_trial(Testbed& testbed, const Load& load);
 
 class RateSearch {
  public:
-  using RateDistribution = decltype(&compute_equal_rates);
-
   RateSearch(Testbed& testbed, std::uint32_t connection_count, RateDistribution compute_rates,
              Duration rtt = {})
       : testbed_(testbed), connection_count_(connection_count), compute_rates_(compute_rates), rtt_(rtt) {}

@@ -55,6 +55,7 @@ class Testbed {
   // Throws if a process or a terminal fails meanwhile.
   void run_until(TimePoint deadline);
   const ClusterConfig& get_cluster() const { return servers_.get_cluster(); }
+  const std::vector<int>& get_cpus() const { return cpus_.get_all_cpus(); }
   PacketRelay& get_packet_relay() { return servers_.get_packet_relay(); }
   int get_pid(const std::string& node_name) const { return servers_.get_pid(node_name); }
   Duration read_node_cpu_time(const std::string& node_name) const {
