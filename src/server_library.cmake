@@ -8,6 +8,7 @@ find_package(tomlplusplus REQUIRED GLOBAL)
 pkg_check_modules(cjose REQUIRED IMPORTED_TARGET GLOBAL cjose jansson)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
 pkg_check_modules(xdp REQUIRED IMPORTED_TARGET GLOBAL libxdp libbpf)
 
 set(layer_objects "")
@@ -24,7 +25,8 @@ target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL
 hst_add_layer(xdp hst_support)
 target_link_libraries(hst_xdp PRIVATE PkgConfig::xdp)
 hst_add_layer(runtime hst_cluster hst_xdp)
-target_link_libraries(hst_runtime PUBLIC PkgConfig::cjose PRIVATE OpenSSL::Crypto PkgConfig::prometheus)
+target_link_libraries(hst_runtime PUBLIC PkgConfig::cjose PRIVATE OpenSSL::Crypto PkgConfig::prometheus
+                                                                  PkgConfig::uring)
 add_library(hst::server ALIAS hst_runtime)
 
 # The installed hst::server is only a shared library, because Debian ships four of its dependencies only so.
@@ -33,7 +35,7 @@ set_target_properties(hst_server_shared PROPERTIES OUTPUT_NAME hst-server LINKER
                       SOVERSION 3 INSTALL_RPATH $ORIGIN)
 target_link_libraries(hst_server_shared PUBLIC hst_shared
                       PRIVATE absl::btree absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL PkgConfig::cjose
-                              PkgConfig::httplib PkgConfig::prometheus PkgConfig::xdp spdlog::spdlog
+                              PkgConfig::httplib PkgConfig::prometheus PkgConfig::uring PkgConfig::xdp spdlog::spdlog
                               SQLite::SQLite3 Threads::Threads tomlplusplus::tomlplusplus)
 target_link_options(hst_server_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)

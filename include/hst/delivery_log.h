@@ -10,6 +10,7 @@
 
 namespace hst {
 
+class CommitWorker;
 class LogFileSystem;
 // The committed records that a node holds, as a server's feed service reads them.
 class LogSource;
@@ -31,6 +32,9 @@ struct DeliveryLogConfig {
   // A segment is compacted once finished segments of this size follow it. That removes the padding of its
   // commits, and the replies and session state that no resume can need any more.
   std::uint64_t uncompacted_size = std::uint64_t{32} << 20;
+  // Creates the worker that commits, from its LogWorker::Step. If it is empty or returns null, that is a
+  // worker of the file system.
+  std::function<std::unique_ptr<CommitWorker>(std::function<Duration()>)> commit_worker_factory;
 };
 
 struct LogStatistics {

@@ -121,6 +121,9 @@ class Endpoint {
   std::optional<Transmit> poll_transmit(MutableByteView buffer);
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
+  // No order would be committed before this time, so until then a driver may leave the datagrams of clients
+  // unread. It must read them before it applies a deadline.
+  TimePoint get_input_pause_end_time() const;
   // `callback` runs inside any call that gives an endpoint without waiting events or datagrams some, so a
   // driver of many endpoints need not poll them all. It must not call the Endpoint.
   void set_wakeup_callback(std::function<void()> callback);

@@ -47,6 +47,8 @@ class EventLoop {
   // Makes the current or next run() return, after the current iteration has sent its datagrams.
   void stop();
   void post(std::function<void()> callback, const char* work_class = __builtin_FUNCTION());
+  // Runs `callback` once, after the current or next iteration has sent its datagrams.
+  void post_after_sending(std::function<void()> callback, const char* work_class = __builtin_FUNCTION());
 
   // To nest this loop in another one: wait until the descriptor is readable or the deadline has passed, then
   // call run_once(read_clock()). Any call on the loop or on one of its endpoints can change the deadline.
@@ -87,6 +89,9 @@ struct SocketConfig {
   std::function<void(std::string_view)> warning_callback;  // Must not call the driver or the Endpoint.
   // A second socket, which carries the other address family. If it cannot be bound, that is only a warning.
   std::optional<SocketAddress> alternate_bind_address;
+  // Peer links get their own socket on `bind_address`. While the next commit is not due, only they wake the
+  // loop, and the datagrams of clients wait.
+  bool has_link_socket = false;
 };
 
 // Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint or destroy the driver.

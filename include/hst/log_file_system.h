@@ -42,6 +42,9 @@ class LogFile {
   // A hint for an empty file: this object will read nothing and write only whole blocks, the first one
   // included.
   virtual void bypass_cache() {}
+  // A descriptor with O_DIRECT, to which a CommitWorker may write in place of write_at() and sync_data(). If
+  // there is one, lock_suffix() and LogFileSystem::find_inode() must not wait for a device.
+  virtual std::optional<int> find_direct_descriptor() const { return std::nullopt; }
 
   // Tells readers that the bytes from `offset` on are not committed, until this object is destroyed. `offset`
   // never decreases.
@@ -64,6 +67,22 @@ class LogWorker {
   virtual void wait_until_idle() = 0;
   // Waits for a running step. No step starts afterwards, and wake() has no effect.
   virtual void stop_steps() = 0;
+};
+
+// A worker whose steps run on an event loop unless they ask for a thread, so that a commit wakes none. Only
+// its steps call these functions.
+class CommitWorker : public LogWorker {
+ public:
+  // The loop copies and checksums this much in about 0.1 ms.
+  static constexpr std::size_t kMaxWriteSize = std::size_t{256} << 10;
+
+  // Returns whether the running step may block. If not, it must return zero, and the next one may.
+  [[nodiscard]] virtual bool request_blocking_step() = 0;
+  // Starts a durable write of whole blocks, at most kMaxWriteSize. The step must then return zero, and the
+  // next one starts when the write has ended.
+  virtual void start_write(int descriptor, std::uint64_t offset, ByteView bytes) = 0;
+  // Of that write: the number of durable bytes, or a negated errno value.
+  virtual int get_write_result() const = 0;
 };
 
 // One directory of files. Its workers call it concurrently.
@@ -117,8 +136,10 @@ std::unique_ptr<LogFileSystem> make_posix_file_system(const std::string& path,
                                                       const std::string& archive_path = {});
 
 // Decorates `file_system`: each sync of a file or of the directory first calls `before_sync`, on the thread
-// that syncs. It may count the sync, delay it, or fail it by throwing Error.
+// that syncs. It may count the sync, delay it, or fail it by throwing Error. While `is_active` is set and
+// returns false, commits may use a CommitWorker's durable writes, which are not intercepted.
 std::unique_ptr<LogFileSystem> intercept_syncs(std::unique_ptr<LogFileSystem> file_system,
-                                               std::function<void()> before_sync);
+                                               std::function<void()> before_sync,
+                                               std::function<bool()> is_active = {});
 
 }  // namespace hst

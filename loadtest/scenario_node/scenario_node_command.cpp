@@ -19,7 +19,9 @@ class ScenarioApplication final : public venue::VenueApplication {
     context_.gate = gate.get();
     runtime.set_authenticator(std::move(gate));
     runtime.wrap_log_file_system([sync_delay = sync_delay_](std::unique_ptr<LogFileSystem> file_system) {
-      return intercept_syncs(std::move(file_system), [sync_delay] { sync_delay->delay_sync(); });
+      return intercept_syncs(
+          std::move(file_system), [sync_delay] { sync_delay->delay_sync(); },
+          [sync_delay] { return sync_delay->is_active(); });
     });
   }
 

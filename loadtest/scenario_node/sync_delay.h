@@ -15,8 +15,9 @@ class SyncDelay {
     end_time_ = end_time;
   }
 
+  bool is_active() const { return read_clock() < end_time_.load(); }
   void delay_sync() const {
-    if (read_clock() < end_time_.load()) std::this_thread::sleep_for(delay_.load());
+    if (is_active()) std::this_thread::sleep_for(delay_.load());
   }
 
  private:

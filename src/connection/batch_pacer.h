@@ -1,28 +1,28 @@
 #pragma once
 
 #include <optional>
-#include <utility>
 
 #include "base/timers.h"
+#include "hst/types.h"
 
 namespace hst::core {
 
 // Decides when the open batch of records is submitted (protocol.md, "Batching"). A replicated commit costs as
-// much CPU as many orders, so they share one when CPU time is scarce. Intervals count from the previous
-// submission: an order that follows a pause never waits.
+// much CPU as many orders, so a token bucket limits the rate of commits. An order that follows a pause never
+// waits.
 class BatchPacer {
  public:
-  // Without `fixed_interval`, the interval follows the load.
+  // `fixed_interval` replaces the token bucket, and the interval that follows the load.
   explicit BatchPacer(std::optional<Duration> fixed_interval) : fixed_interval_(fixed_interval) {}
 
+  void handle_input(ConnectionId connection);
   // A handoff or a resume waits for the open batch.
   void expedite_batch() { is_expedited_ = true; }
+  // Until this time only an expedited or a full batch is due, so orders can stay unread.
+  TimePoint get_pause_end_time() const;
   // When a batch of `size` bytes is due, while `uncommitted_count` earlier ones are in progress.
   TimePoint get_submit_time(std::size_t size, std::size_t uncommitted_count) const;
-  void handle_submission(TimePoint now) {
-    last_submit_time_ = now;
-    if (std::exchange(is_expedited_, false)) last_expedited_time_ = now;
-  }
+  void handle_submission(TimePoint now, std::size_t size);
   // The open batch has ended without a record, so it has cost no commit.
   void discard_batch() { is_expedited_ = false; }
 
@@ -30,6 +30,9 @@ class BatchPacer {
   const std::optional<Duration> fixed_interval_;
   TimePoint last_submit_time_ = kImmediately;
   TimePoint last_expedited_time_ = kImmediately;
+  TimePoint next_token_time_ = kImmediately;
+  ConnectionId last_connection_;
+  bool has_connection_changed_ = false;  // In the open batch.
   bool is_expedited_ = false;
 };
 

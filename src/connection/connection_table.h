@@ -15,12 +15,13 @@ class ConnectionTable {
   explicit ConnectionTable(EndpointContext& context);
 
   // Reserves a route. Throws Error if none is left.
-  ConnectionHandle allocate_handle();
-  // `arguments` follow the context and the handle in the connection's constructor.
+  ConnectionHandle allocate_handle(bool is_peer_link = false);
+  // `arguments` follow the context, the handle and `group` in the connection's constructor.
   template <typename... Arguments>
-  ConnectionHandle add_client(Arguments&&... arguments) {
-    const ConnectionHandle handle = allocate_handle();
-    insert(std::make_unique<ClientConnection>(context_, handle, std::forward<Arguments>(arguments)...));
+  ConnectionHandle add_client(ConnectionGroup& group, Arguments&&... arguments) {
+    const ConnectionHandle handle = allocate_handle(group.profile.is_peer_link);
+    insert(
+        std::make_unique<ClientConnection>(context_, handle, group, std::forward<Arguments>(arguments)...));
     return handle;
   }
   ConnectionHandle add_resumed_client(const ResumeState& state);
@@ -54,7 +55,8 @@ class ConnectionTable {
 
   EndpointContext& context_;
   std::vector<std::unique_ptr<Connection>> connections_;  // By route.
-  std::deque<Route> free_routes_;  // Reused oldest first, after late packets have ceased.
+  // By is_link_route(). Reused oldest first, after late packets have ceased.
+  std::array<std::deque<Route>, 2> free_routes_;
   std::uint64_t handle_count_;
   absl::flat_hash_map<ConnectionEpoch, ServerConnection*> ownerships_;
   EarlyHandshakes early_handshakes_{context_, *this};

@@ -20,6 +20,7 @@ Recorder::Recorder(const EndpointConfig& config)
 
 void Recorder::append_record(const DeliveryRecord& record) {
   store_->append_record(record);
+  pacer_.handle_input(record.connection);
   open_size_ += kRecordOverhead + record.payload.size();
 }
 
@@ -47,7 +48,7 @@ void Recorder::submit_batch(TimePoint now) {
   if (open_size_ > 0) {
     submitted_position_ = store_->submit_batch();
     ++uncommitted_count_;
-    pacer_.handle_submission(now);
+    pacer_.handle_submission(now, open_size_);
   } else {
     pacer_.discard_batch();
   }

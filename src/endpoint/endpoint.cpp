@@ -59,6 +59,10 @@ std::optional<Transmit> Endpoint::poll_transmit(MutableByteView buffer) {
   return implementation_->poll_transmit(buffer);
 }
 
+TimePoint Endpoint::get_input_pause_end_time() const {
+  return implementation_->get_context().recorder.get_pause_end_time();
+}
+
 TimePoint Endpoint::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
 void Endpoint::set_wakeup_callback(std::function<void()> callback) {

@@ -103,7 +103,7 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
   }
 
   if (!packet.is_peer_link) retry_schedule_.count_handshake();
-  const ConnectionHandle handle = table_.allocate_handle();
+  const ConnectionHandle handle = table_.allocate_handle(packet.is_peer_link);
   const HandshakePacket identity{
       .id = packet.id, .is_peer_link = packet.is_peer_link, .server_route = get_index(handle)};
   handshakes_.push_back({std::make_shared<Exchange>(context_, identity, source), handle, context_.now, host});

@@ -1,5 +1,6 @@
 #include "hst/event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -24,14 +25,22 @@ TimePoint read_clock() {
 EventLoop::Implementation::Implementation()
     : interrupt_event_(io::check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")) {
   poller.watch_descriptor(
-      interrupt_event_.get(), {.is_readable = true}, [this](Readiness) { schedule_posted_callbacks(); },
+      interrupt_event_.get(), {.is_readable = true},
+      [this](Readiness) {
+        eventfd_t interrupt_count = 0;
+        eventfd_read(interrupt_event_.get(), &interrupt_count);
+        schedule_posted_callbacks();
+      },
       "schedule_posted_callbacks");
 }
 
 void EventLoop::Implementation::run_iteration(TimePoint deadline) {
+  iterating_thread_ = std::this_thread::get_id();
+  const absl::Cleanup end_iteration = [this] { iterating_thread_ = std::thread::id{}; };
   const TimePoint now = read_clock();
   const TimePoint wait_end = std::min(deadline, get_next_deadline());
   poller.poll_descriptors(std::clamp(wait_end, now, now + kMaxWait) - now, wakeup_time, profiler);
+  if (has_unsignaled_post_) schedule_posted_callbacks();
   // A long iteration makes more timers due in the next, so they must not outnumber the descriptors.
   timers.run_due_timers(wakeup_time, poller.has_backlog() ? io::Poller::kMaxReadyCount : SIZE_MAX, profiler);
   tasks.dispatch_events();
@@ -41,13 +50,18 @@ void EventLoop::Implementation::run_iteration(TimePoint deadline) {
   profiler.finish_work("batch_callbacks");
   tasks.send_datagrams();
   profiler.finish_work("send_datagrams");
+  after_send_callbacks.run_due_timers(wakeup_time, SIZE_MAX, profiler);
   profiler.finish_iteration();
 }
 
 void EventLoop::Implementation::post_callback(std::function<void()> callback, const char* work_class) {
   const std::lock_guard lock(mutex_);
   posted_callbacks_.emplace_back(std::move(callback), work_class);
-  if (posted_callbacks_.size() == 1) eventfd_write(interrupt_event_.get(), 1);
+  if (iterating_thread_ == std::this_thread::get_id()) {
+    has_unsignaled_post_ = true;
+  } else if (posted_callbacks_.size() == 1) {
+    eventfd_write(interrupt_event_.get(), 1);
+  }
 }
 
 void EventLoop::Implementation::request_stop() {
@@ -62,8 +76,7 @@ bool EventLoop::Implementation::take_stop_request() {
 }
 
 void EventLoop::Implementation::schedule_posted_callbacks() {
-  eventfd_t interrupt_count = 0;
-  eventfd_read(interrupt_event_.get(), &interrupt_count);
+  has_unsignaled_post_ = false;
   const std::lock_guard lock(mutex_);
   // As due timers they run in order in this iteration, and an exception from one does not discard the others.
   for (auto& [callback, work_class] : posted_callbacks_)
@@ -84,6 +97,10 @@ void EventLoop::stop() { implementation_->request_stop(); }
 
 void EventLoop::post(std::function<void()> callback, const char* work_class) {
   implementation_->post_callback(std::move(callback), work_class);
+}
+
+void EventLoop::post_after_sending(std::function<void()> callback, const char* work_class) {
+  implementation_->after_send_callbacks.add_timer(get_time(), std::move(callback), work_class);
 }
 
 int EventLoop::get_descriptor() const { return implementation_->poller.get_descriptor(); }

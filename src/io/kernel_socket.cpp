@@ -16,14 +16,16 @@ KernelSocket::KernelSocket(ReceiveBatch& receive_batch, const SocketConfig& conf
               config.buffer_size),
       sender_(socket_.supports_segmentation_offload(), config.warning_callback) {}
 
-DatagramSocket::ReceiveResult KernelSocket::receive_datagrams() {
-  const auto datagrams = receive_batch_.receive_datagrams(get_descriptor(), &sender_.get_source_addresses());
+DatagramSocket::ReceiveResult KernelSocket::receive_from(const UdpSocket& socket,
+                                                         std::uint32_t& seen_drop_count) {
+  const auto datagrams =
+      receive_batch_.receive_datagrams(socket.get_descriptor(), &sender_.get_source_addresses());
   if (datagrams.empty()) return {};
   // The timestamp is wall-clock time. A step of that clock distorts one sample, which the endpoint ignores.
   const Duration wait = std::chrono::system_clock::now() - receive_batch_.get_first_receive_time();
   const std::uint32_t drop_count = receive_batch_.get_drop_count();
   return {datagrams, receive_batch_.is_full(), std::max(wait, Duration{}),
-          std::exchange(seen_drop_count_, drop_count) < drop_count};
+          std::exchange(seen_drop_count, drop_count) < drop_count};
 }
 
 bool KernelSocket::can_send(const Transmit& transmit) const {
@@ -36,13 +38,18 @@ void KernelSocket::send_datagrams(DatagramSequence datagrams) {
   if (is_blocked()) block_time_ = read_clock();
 }
 
+std::uint64_t KernelSocket::read_drop_count() const {
+  return replaced_socket_drops_ + socket_.read_drop_count() +
+         (link_socket_ ? link_socket_->read_drop_count() : 0);
+}
+
 SocketStatistics KernelSocket::get_statistics() const {
-  return {.receive_drops = replaced_socket_drops_ + socket_.read_drop_count(),
-          .send_errors = sender_.get_error_count()};
+  return {.receive_drops = read_drop_count(), .send_errors = sender_.get_error_count()};
 }
 
 void KernelSocket::replace_socket(UdpSocket socket) {
-  replaced_socket_drops_ += socket_.read_drop_count();
+  replaced_socket_drops_ = read_drop_count();
+  link_socket_.reset();
   socket_ = std::move(socket);
 }
 

@@ -58,7 +58,9 @@ void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time, Iteratio
   constexpr std::chrono::seconds kSecond{1};
   const timespec relative_timeout{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
   epoll_event events[kMaxReadyCount];
-  const int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
+  int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
+  // An io_uring completion interrupts the wait, and only then makes its ring readable.
+  if (ready_count < 0 && errno == EINTR) ready_count = epoll_wait(epoll_.get(), events, kMaxReadyCount, 0);
   if (ready_count < 0 && errno != EINTR) throw_system_error(errno, "call epoll_pwait2 (Linux 5.11 or later)");
   wakeup_time = read_clock();
   profiler.start_iteration(wakeup_time);

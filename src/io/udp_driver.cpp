@@ -39,6 +39,7 @@ class UdpDriver::Implementation final : public io::Task {
     }
     // A client, which binds no fixed port, rarely uses more than a few pages.
     if (config.bind_address.port != 0) loop_.receive_batch.prefault_buffer();
+    if (config.has_link_socket) open_link_socket();
     watch_socket(socket_.get_socket());
     if (config.alternate_bind_address) open_alternate_socket(config);
     endpoint_.set_wakeup_callback([this] { loop_.tasks.add_task(*this); });
@@ -55,7 +56,7 @@ class UdpDriver::Implementation final : public io::Task {
   ~Implementation() {
     endpoint_.set_wakeup_callback([] {});
     endpoint_.set_commit_callback({});
-    loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    unwatch_kernel_socket();
     for (const auto& socket : added_sockets_) loop_.poller.unwatch_descriptor(socket->get_descriptor());
     loop_.timers.remove_timer(timer_);
     loop_.tasks.remove_task(*this);
@@ -75,8 +76,9 @@ class UdpDriver::Implementation final : public io::Task {
 
   void replace_socket(const SocketAddress& bind_address) {
     io::UdpSocket socket(bind_address, buffer_size_);
+    is_input_paused_ = false;
     watch_socket(socket);
-    loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    unwatch_kernel_socket();
     socket_.replace_socket(std::move(socket));
   }
 
@@ -101,17 +103,24 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void send_datagrams() override {
-    is_socket_backlogged_ = false;
+    const bool is_socket_backlogged = std::exchange(is_socket_backlogged_, false);
     if (socket_.is_blocked()) socket_.send_backlog();
     for (IoQuantum quantum; !socket_.is_blocked();) {
       // The batch callback, a pause or the previous batch may have taken long enough to distort RTT samples.
       endpoint_.advance_time(read_clock());
       if (send_batch() < io::SendBatch::kMaxDatagramCount || !quantum.has_time()) break;
     }
-    if (should_watch_writable(socket_.get_socket()) != is_watching_writable_)
+    const TimePoint now = read_clock();
+    const TimePoint pause_end_time = socket_.get_link_socket() ? endpoint_.get_input_pause_end_time() : now;
+    const bool was_input_paused =
+        std::exchange(is_input_paused_, now < pause_end_time && !is_socket_backlogged);
+    if (should_watch_writable(socket_.get_socket()) != is_watching_writable_ ||
+        is_input_paused_ != was_input_paused)
       watch_socket(socket_.get_socket());
     // If events or datagrams remain, the deadline is due and the next iteration does not wait.
-    set_deadline(socket_.is_blocked() ? read_clock() + kBlockedPollInterval : endpoint_.get_next_deadline());
+    const TimePoint deadline =
+        socket_.is_blocked() ? now + kBlockedPollInterval : endpoint_.get_next_deadline();
+    set_deadline(is_input_paused_ ? std::min(deadline, pause_end_time) : deadline);
   }
 
  private:
@@ -143,7 +152,7 @@ class UdpDriver::Implementation final : public io::Task {
 
   void watch_socket(const io::UdpSocket& socket) {
     is_watching_writable_ = should_watch_writable(socket);
-    const Readiness interest{.is_readable = true, .is_writable = is_watching_writable_};
+    const Readiness interest{.is_readable = !is_input_paused_, .is_writable = is_watching_writable_};
     loop_.poller.watch_descriptor(
         socket.get_descriptor(), interest,
         [this](Readiness readiness) {
@@ -160,18 +169,46 @@ class UdpDriver::Implementation final : public io::Task {
     if (config.warning_callback) config.warning_callback(error.what());
   }
 
+  void open_link_socket() {
+    socket_.open_link_socket();
+    loop_.poller.watch_descriptor(
+        socket_.get_link_socket()->get_descriptor(), {.is_readable = true},
+        [this](Readiness) {
+          loop_.tasks.add_task(*this);
+          handle_queued_datagrams();
+        },
+        "receive_link_datagrams");
+  }
+
+  void unwatch_kernel_socket() {
+    loop_.poller.unwatch_descriptor(socket_.get_descriptor());
+    if (socket_.get_link_socket())
+      loop_.poller.unwatch_descriptor(socket_.get_link_socket()->get_descriptor());
+  }
+
   void receive_datagrams(DatagramSocket& socket) {
-    IoQuantum quantum;
-    do {
-      const DatagramSocket::ReceiveResult result = socket.receive_datagrams();
+    queue_datagrams([&] { return socket.receive_datagrams(); });
+    handle_queued_datagrams();
+  }
+
+  // The link socket is read last, because it may hold the answer of the owner that a query suspects.
+  void handle_queued_datagrams() {
+    if (socket_.get_link_socket()) queue_datagrams([this] { return socket_.receive_link_datagrams(); });
+    endpoint_.handle_queued_datagrams(is_socket_backlogged_);
+  }
+
+  void queue_datagrams(const auto& receive_batch) {
+    for (IoQuantum quantum;;) {
+      const DatagramSocket::ReceiveResult result = receive_batch();
       // After a pause, expired liveness deadlines must apply before queued datagrams can renew them.
       const TimePoint now = read_clock();
       endpoint_.advance_time(now);
       if (result.has_overflow) endpoint_.report_socket_overflow();
       endpoint_.queue_datagrams(result.datagrams, now - result.wait);
-      is_socket_backlogged_ = result.may_have_more;
-    } while (is_socket_backlogged_ && quantum.has_time());
-    endpoint_.handle_queued_datagrams(is_socket_backlogged_);
+      if (!result.may_have_more) return;
+      if (!quantum.has_time()) break;
+    }
+    is_socket_backlogged_ = true;
   }
 
   void set_deadline(TimePoint deadline) {
@@ -183,7 +220,7 @@ class UdpDriver::Implementation final : public io::Task {
         [this] {
           deadline_ = kNever;
           // An unread answer would cause a retransmission, and so lengthen the backlog.
-          if (loop_.poller.has_backlog()) receive_datagrams(socket_);
+          if (loop_.poller.has_backlog() || is_input_paused_) receive_datagrams(socket_);
           advance_endpoint();
         },
         "transport_and_log_timers");
@@ -204,6 +241,7 @@ class UdpDriver::Implementation final : public io::Task {
   io::KernelSocket socket_;
   std::vector<std::unique_ptr<DatagramSocket>> added_sockets_;
   bool is_watching_writable_ = false;
+  bool is_input_paused_ = false;       // The timer reads socket_, and its datagrams wake nothing.
   bool is_socket_backlogged_ = false;  // In this iteration.
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.

@@ -1,11 +1,12 @@
 #include "io/udp_socket.h"
 
-#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
 #include <climits>
+
+#include "io/link_filter.h"
 
 namespace hst::io {
 namespace {
@@ -73,16 +74,26 @@ UdpSocket::UdpSocket(SocketAddress bind_address, std::size_t buffer_size)
       buffer_size_(buffer_size) {}
 
 void UdpSocket::replace_send_buffer() {
-  Descriptor sender = create_socket(local_address_);
-  // The constructor binds without this option, so a second node still cannot bind the address.
-  for (const int descriptor : {descriptor_.get(), sender.get()})
+  static constexpr sock_filter kSelectFirstSocket[] = {BPF_STMT(BPF_RET | BPF_K, 0)};
+  send_descriptor_ = share_address(has_link_socket_ ? get_link_filter() : kSelectFirstSocket);
+}
+
+UdpSocket UdpSocket::open_link_socket() {
+  has_link_socket_ = true;
+  return {share_address(get_link_filter()), local_address_, buffer_size_};
+}
+
+Descriptor UdpSocket::share_address(std::span<const sock_filter> filter) {
+  Descriptor other = create_socket(local_address_);
+  // The public constructor binds without this option, so a second node still cannot bind the address.
+  for (const int descriptor : {descriptor_.get(), other.get()})
     check_result(set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1), "set SO_REUSEPORT");
-  configure_and_bind(sender.get(), local_address_, buffer_size_);
-  sock_filter select_first_socket = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{.len = 1, .filter = &select_first_socket};
-  check_result(setsockopt(sender.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+  configure_and_bind(other.get(), local_address_, buffer_size_);
+  const sock_fprog program{.len = static_cast<unsigned short>(filter.size()),
+                           .filter = const_cast<sock_filter*>(filter.data())};
+  check_result(setsockopt(other.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
                "set SO_ATTACH_REUSEPORT_CBPF");
-  send_descriptor_ = std::move(sender);
+  return other;
 }
 
 bool UdpSocket::supports_segmentation_offload() const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "hst/log_origin.h"
+#include "runtime/ring_worker.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -63,13 +64,24 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
   return expected_name;
 }
 
-std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, const std::string& name,
-                                                  const DirectoryState& directory,
+std::unique_ptr<CommitWorker> try_create_ring_worker(EventLoop& loop, LogFileSystem& file_system,
+                                                     LogWorker::Step step) try {
+  if (std::getenv("X_THREAD")) return nullptr;
+  return create_ring_worker(loop, file_system, std::move(step));
+} catch (const Error& error) {
+  log_info("commits use a thread", {{"reason", error.what()}});
+  return nullptr;
+}
+
+std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSettings& settings,
+                                                  const std::string& name, const DirectoryState& directory,
                                                   LogFileSystem& file_system) {
   using Log = std::variant<DeliveryLog, ReplicatedLog>;
   const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
                                   .retention_size = settings.log_retention_size,
-                                  .retention_age = settings.log_retention};
+                                  .retention_age = settings.log_retention,
+                                  .commit_worker_factory = std::bind_front(
+                                      try_create_ring_worker, std::ref(loop), std::ref(file_system))};
   if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
 
   ReplicatedLogConfig config{.node_name = name,
@@ -92,11 +104,12 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(const NodeSettings& settings, 
 
 }  // namespace
 
-NodeLog::NodeLog(const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
-                 const DirectoryState& directory, std::unique_ptr<LogFileSystem> file_system)
+NodeLog::NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNode& node,
+                 const Secret& status_secret, const DirectoryState& directory,
+                 std::unique_ptr<LogFileSystem> file_system)
     : file_system_(std::move(file_system)),
       owner_file_name_(verify_log_owner(*file_system_, node, status_secret)),
-      log_(open_log(settings, node.name, directory, *file_system_)) {
+      log_(open_log(loop, settings, node.name, directory, *file_system_)) {
   if (!file_system_->find_inode(owner_file_name_) || read_file(node.log_directory / owner_file_name_).empty())
     write_file_atomically(node.log_directory / owner_file_name_, node.name);
   for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))

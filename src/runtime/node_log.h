@@ -12,7 +12,7 @@ class NodeLog {
  public:
   // Recovers the log, which waits for the disk. Throws Error, also if a node with another `status_secret` has
   // written the directory.
-  NodeLog(const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
+  NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
           const DirectoryState& directory, std::unique_ptr<LogFileSystem> file_system);
 
   void configure_server(ServerConfig& config);

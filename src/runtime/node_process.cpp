@@ -68,7 +68,7 @@ NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& f
     auto file_system = make_posix_file_system(self_.log_directory, options.log_archive_directory);
     for (const FileSystemWrapper& wrapper : file_system_wrappers_)
       file_system = wrapper(std::move(file_system));
-    log_.emplace(cluster_.settings, self_, configuration_.status_secret,
+    log_.emplace(loop_, cluster_.settings, self_, configuration_.status_secret,
                  directory_.get_directory().get_state(), std::move(file_system));
   }
   server_.emplace(make_server_config(options), *application_);
@@ -176,7 +176,8 @@ void NodeProcess::bind_sockets() {
       .bind_address = self_.listen_address,
       .buffer_size = cluster_.settings.socket_buffer_size,
       .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
-      .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)};
+      .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
+      .has_link_socket = log_.has_value() && !std::getenv("X_NO_LINK")};
   driver_.emplace(loop_, server_->get_endpoint(), config, [this](Event& event) { handle_event(event); });
   revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
                              std::bind_front(&NodeProcess::handle_revocation_round, this));

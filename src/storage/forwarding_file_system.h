@@ -5,6 +5,7 @@
 
 namespace hst::storage {
 
+// It does not forward find_direct_descriptor(), so a decorator sees every write and sync.
 class ForwardingFile : public LogFile {
  public:
   explicit ForwardingFile(std::unique_ptr<LogFile> base) : base_(std::move(base)) {}
@@ -19,6 +20,9 @@ class ForwardingFile : public LogFile {
   void bypass_cache() override { base_->bypass_cache(); }
   void lock_suffix(std::uint64_t offset) override { base_->lock_suffix(offset); }
   std::optional<std::uint64_t> find_locked_suffix() const override { return base_->find_locked_suffix(); }
+
+ protected:
+  const LogFile& get_base() const { return *base_; }
 
  private:
   const std::unique_ptr<LogFile> base_;

@@ -11,6 +11,7 @@ namespace {
 
 // The lock on an abandoned directory's lock file starts here instead of at zero.
 constexpr std::uint64_t kAbandonedLockOffset = 1;
+constexpr Duration kPollInterval = std::chrono::milliseconds{5};
 
 struct WriterProgress {
   std::uint64_t batch_position = 0;  // Of the last synced batch.
@@ -56,8 +57,16 @@ bool is_directory_abandoned(LogFileSystem& file_system) {
   return file && file->find_locked_suffix() == kAbandonedLockOffset;
 }
 
+void wait_for_orphaned_write(LogFileSystem& file_system) {
+  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
+  for (const std::uint64_t number :
+       std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount))) {
+    const auto file = file_system.open_file(get_segment_name(number));
+    while (file && file->find_locked_suffix()) std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 bool wait_for_recorded_commits(LogFileSystem& file_system) {
-  constexpr Duration kPollInterval = std::chrono::milliseconds{5};
   constexpr Duration kTimeout = std::chrono::seconds{1};
   std::optional<WriterProgress> progress = read_writer_progress(file_system);
   const auto wait_until = [&](const auto& condition) {

@@ -44,6 +44,7 @@ std::uint64_t select_max_segment_size(const DeliveryLogConfig& config, std::uint
 // replication would discard those, and the accounts and tombstones with them.
 RecoveredLog recover_compatible_log(LogFileSystem& file_system, const DeliveryLogConfig& config,
                                     Catalog& catalog, bool is_replicated) {
+  wait_for_orphaned_write(file_system);
   RecoveredLog recovered = recover_log(file_system, config, catalog);
   if (is_replicated || recovered.generations.empty()) return recovered;
   throw Error(
@@ -77,23 +78,33 @@ PhysicalLog::PhysicalLog(LogFileSystem& file_system, const DeliveryLogConfig& co
       sync_durations_(kMaxSyncDurationCount),
       source_(file_system, incarnation_, catalog_, retention_, recovered_.processes, cache,
               [this] { report_progress(); }),
-      workers_{create_worker(&PhysicalLog::run_sync_step), create_worker(&PhysicalLog::run_maintenance_step),
-               create_worker(&PhysicalLog::run_compaction_step)} {
+      workers_{create_sync_worker(config),
+               file_system.create_worker(bind_step(&PhysicalLog::run_maintenance_step)),
+               file_system.create_worker(bind_step(&PhysicalLog::run_compaction_step))} {
   // Without replication, nothing could replace a damaged range.
   if (cache) scrubber_.emplace(file_system, catalog_, retention_, recovered_.last_unread_number);
   if (cache) first_scrub_time_ = file_system.get_time() + Scrubber::kPassInterval;
   start_incarnation();
 }
 
-std::unique_ptr<LogWorker> PhysicalLog::create_worker(Duration (PhysicalLog::*step)()) {
-  return file_system_.create_worker([this, step] {
+std::unique_ptr<LogWorker> PhysicalLog::create_sync_worker(const DeliveryLogConfig& config) {
+  const LogWorker::Step step = bind_step(&PhysicalLog::run_sync_step);
+  std::unique_ptr<CommitWorker> worker =
+      config.commit_worker_factory ? config.commit_worker_factory(step) : nullptr;
+  if (!worker) return file_system_.create_worker(step);
+  writer_.set_commit_worker(*worker);
+  return worker;
+}
+
+LogWorker::Step PhysicalLog::bind_step(Duration (PhysicalLog::*step)()) {
+  return [this, step] {
     try {
       if (!has_failed_) return (this->*step)();
     } catch (const Error& error) {
       record_failure(error.what());
     }
     return Duration::max();
-  });
+  };
 }
 
 void PhysicalLog::start_incarnation() {

@@ -78,7 +78,8 @@ class PhysicalLog {
     std::unique_ptr<LogWorker> compaction;
   };
 
-  std::unique_ptr<LogWorker> create_worker(Duration (PhysicalLog::*step)());
+  LogWorker::Step bind_step(Duration (PhysicalLog::*step)());
+  std::unique_ptr<LogWorker> create_sync_worker(const DeliveryLogConfig& config);
   void start_incarnation();
   void free_space_for_start();
   Duration run_sync_step();

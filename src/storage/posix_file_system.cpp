@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -82,9 +84,18 @@ class PosixFile final : public LogFile {
   void bypass_cache() override {
     if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
     is_direct_ = true;
+    struct statfs status{};
+    if (::fstatfs(descriptor_, &status) != 0) throw_storage_error("stat", path_);
+    is_local_ = status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC;
     if (write_prefix(0, Bytes(LogFileSystem::kDefaultBlockSize)) > 0) return;
     is_direct_ = false;
     if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
+  }
+
+  // The open file keeps every component of its path in the kernel's cache, so find_inode() reads no device.
+  // On a network file system, that call and each lock would be a request to the server.
+  std::optional<int> find_direct_descriptor() const override {
+    return is_direct_ && is_local_ ? std::optional(descriptor_) : std::nullopt;
   }
 
   // All locks are open file description locks, because unlike flock() a reader can test them without taking
@@ -138,6 +149,7 @@ class PosixFile final : public LogFile {
   Path path_;
   int descriptor_;
   bool is_direct_ = false;  // The descriptor has O_DIRECT.
+  bool is_local_ = false;
   bool has_suffix_lock_ = false;
   std::unique_ptr<PosixFile> dependent_file_;
 };

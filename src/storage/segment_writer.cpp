@@ -14,13 +14,28 @@ std::uint64_t SegmentWriter::get_required_size(const PendingBatch& batch) const 
   return round_up(batch.buffer.get_size(), block_size_) + 2 * block_size_;
 }
 
+bool SegmentWriter::fits_active_segment(const PendingBatch& batch) const {
+  return write_offset_ + get_required_size(batch) <= active_.header.size &&
+         get_time_to_rotation() > Duration::zero();
+}
+
 SegmentWriter::StepResult SegmentWriter::advance_commit(PendingBatch& batch) {
+  if (state_ == State::kIdle) {
+    has_data_ = !batch.buffer.is_empty() && !is_incarnation_start(batch.kind);
+    if (try_start_durable_write(batch)) return StepResult::kSyncNeeded;
+  }
+  if (commit_worker_ != nullptr && state_ != State::kDurableWriteStarted &&
+      !commit_worker_->request_blocking_step())
+    return StepResult::kSyncNeeded;
   switch (state_) {
+    case State::kDurableWriteStarted:
+      return finish_durable_write(batch);
+    case State::kDurableWriteIncomplete:
+      active_.file->write_at(write_offset_, written_blocks_);
+      state_ = State::kBatchWritten;
+      return StepResult::kSyncNeeded;
     case State::kIdle:
-      has_data_ = !batch.buffer.is_empty() && !is_incarnation_start(batch.kind);
-      if (write_offset_ + get_required_size(batch) <= active_.header.size &&
-          get_time_to_rotation() > Duration::zero())
-        return write_batch(batch, State::kBatchWritten);
+      if (fits_active_segment(batch)) return write_batch(batch, State::kBatchWritten);
       if (has_items(batch.kind)) add_checkpoint(batch);
       [[fallthrough]];
     case State::kAwaitingSpare:
@@ -30,11 +45,39 @@ SegmentWriter::StepResult SegmentWriter::advance_commit(PendingBatch& batch) {
       return start_segment(batch);
     case State::kBatchWritten:
       sync_batch();
-      publish_batch(batch);
       break;
   }
-  state_ = State::kIdle;
+  publish_batch(batch);
   return StepResult::kCommitted;
+}
+
+bool SegmentWriter::try_start_durable_write(PendingBatch& batch) {
+  if (commit_worker_ == nullptr || get_required_size(batch) > CommitWorker::kMaxWriteSize ||
+      !fits_active_segment(batch))
+    return false;
+  const std::optional<int> descriptor = active_.file->find_direct_descriptor();
+  if (!descriptor) return false;
+  encode_batch(batch);
+  commit_worker_->start_write(*descriptor, write_offset_, written_blocks_);
+  state_ = State::kDurableWriteStarted;
+  return true;
+}
+
+SegmentWriter::StepResult SegmentWriter::finish_durable_write(PendingBatch& batch) {
+  const int result = commit_worker_->get_write_result();
+  if (std::cmp_equal(result, written_blocks_.size())) {
+    verify_segment_name();
+    publish_batch(batch);
+    return StepResult::kCommitted;
+  }
+  // These results say nothing about the device, so a blocking write repeats the whole batch.
+  if (result >= 0 || result == -EAGAIN || result == -EINTR || result == -ECANCELED) {
+    state_ = State::kDurableWriteIncomplete;
+    return StepResult::kSyncNeeded;
+  }
+  throw Error(ErrorKind::kStorage,
+              fmt::format("delivery log: cannot write {}/{}: {}", file_system_.get_path(), active_.name,
+                          std::generic_category().message(-result)));
 }
 
 Duration SegmentWriter::get_time_to_rotation() const {
@@ -79,20 +122,28 @@ SegmentWriter::StepResult SegmentWriter::start_segment(PendingBatch& batch) {
   return write_batch(batch, State::kBatchWritten);
 }
 
-SegmentWriter::StepResult SegmentWriter::write_batch(PendingBatch& batch, State next_state) {
+void SegmentWriter::encode_batch(PendingBatch& batch) {
   written_header_ = {.position = position_,
                      .time = file_system_.get_time(),
                      .body_size = static_cast<std::uint32_t>(batch.buffer.get_body().size()),
                      .kind = batch.kind};
-  active_.file->write_at(write_offset_,
-                         batch.buffer.encode_batch(written_header_, active_.header, write_offset_));
+  written_blocks_ = batch.buffer.encode_batch(written_header_, active_.header, write_offset_);
+}
+
+SegmentWriter::StepResult SegmentWriter::write_batch(PendingBatch& batch, State next_state) {
+  encode_batch(batch);
+  active_.file->write_at(write_offset_, written_blocks_);
   state_ = next_state;
   return StepResult::kSyncNeeded;
 }
 
-// A write to a file that has lost its name succeeds, and no later process finds it.
 void SegmentWriter::sync_batch() {
   active_.file->sync_data();
+  verify_segment_name();
+}
+
+// A write to a file that has lost its name succeeds, and no later process finds it.
+void SegmentWriter::verify_segment_name() const {
   if (file_system_.find_inode(active_.name) != active_.header.identity.inode) {
     throw Error(ErrorKind::kStorage,
                 fmt::format("delivery log: {}/{} was removed, moved or replaced while in use",
@@ -103,6 +154,7 @@ void SegmentWriter::sync_batch() {
 void SegmentWriter::publish_batch(const PendingBatch& batch) {
   catalog_.apply_batch(active_.header, {written_header_, write_offset_,
                                         batch.buffer.get_body().first(written_header_.body_size)});
+  state_ = State::kIdle;
   ++position_;
   write_offset_ += get_batch_size(active_.header, written_header_);
   active_.file->lock_suffix(write_offset_);

@@ -25,6 +25,10 @@ constexpr std::uint64_t operator-(PacketNumber end, PacketNumber begin) {
 // The index of a connection in the table of the endpoint that receives the packet.
 using Route = std::uint32_t;
 inline constexpr Route kRouteCount = 1 << 22;
+// An endpoint gives its peer links the last of every so many routes, so that the kernel can tell their
+// packets from those of clients.
+inline constexpr Route kLinkRouteStride = 8;
+constexpr bool is_link_route(Route route) { return route % kLinkRouteStride == kLinkRouteStride - 1; }
 
 // The low bits of an epoch. They narrow down which of a client's keys protects a packet.
 constexpr std::uint8_t get_epoch_tag(Epoch epoch) { return epoch.get_value() & 3; }

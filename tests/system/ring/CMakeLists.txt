@@ -1,0 +1,1 @@
+hst_add_test(ring_test hst_runtime hst_test_support)
