@@ -106,6 +106,29 @@ std::vector<BenchmarkCase> list_command_cases() {
   };
 }
 
+std::vector<BenchmarkCase> list_cpu_cases() {
+  using namespace std::chrono_literals;
+  return {
+      {"order_profile",
+       "CPU per order of three copies and the kernel, at 5 orders/s per connection",
+       20s,
+       667,
+       {{"hst", measure_order_profile}}},
+      {"order_latency", "Median latency of one colocated terminal", 5s, 1, {{"hst", measure_order_latency}}},
+      {"order_capacity",
+       "Highest rate of three copies on one core, with resumable connections",
+       20s,
+       10'000,
+       {{"hst", measure_order_capacity}}},
+      {"idle_cpu",
+       "CPU of a node without terminals, among 1,000 nodes and among 64",
+       20s,
+       1000,
+       {{"hst", std::bind_front(measure_idle_cpu, std::nullopt)},
+        {"hst_64_nodes", std::bind_front(measure_idle_cpu, 64)}}},
+  };
+}
+
 }  // namespace
 
 std::vector<BenchmarkCase> list_cases() {
@@ -175,17 +198,6 @@ std::vector<BenchmarkCase> list_cases() {
        bind_implementations(measure_order_rate_skewed, transports)},
       {"order_rate_log", "The same with the delivery log", 10s, 10'000, order_rate_log},
       {"order_cpu", "CPU per order at 3,333 orders/s with the delivery log", 4s, 667, order_cpu},
-      {"order_profile",
-       "CPU per order of three copies and the kernel, at 5 orders/s per connection",
-       20s,
-       667,
-       {{"hst", measure_order_profile}}},
-      {"order_latency", "Median latency of one colocated terminal", 5s, 1, {{"hst", measure_order_latency}}},
-      {"order_capacity",
-       "Highest rate of three copies on one core, with resumable connections",
-       20s,
-       10'000,
-       {{"hst", measure_order_capacity}}},
       {"log_group",
        "Replicated writes per core, against Valkey and etcd",
        3s,
@@ -198,12 +210,6 @@ std::vector<BenchmarkCase> list_cases() {
        bind_implementations(measure_handoff_rate, {kHst, kRawUdp})},
       {"idle_memory", "Server memory per idle connection", 3s, 10'000,
        bind_implementations(measure_idle_memory, {kHst, kTcpExportedKeys, kTcpTls})},
-      {"idle_cpu",
-       "CPU of a node without terminals, among 1,000 nodes and among 64",
-       20s,
-       1000,
-       {{"hst", std::bind_front(measure_idle_cpu, std::nullopt)},
-        {"hst_64_nodes", std::bind_front(measure_idle_cpu, 64)}}},
       {"bulk", "Throughput of one connection", 8s, 1,
        bind_implementations(measure_bulk, {kHst, kTcpExportedKeys, kTcpTls})},
       {"bulk_handoff", "Share of 1 Gbit/s delivered at 10 handoffs/s", 6s, 1,
@@ -217,7 +223,8 @@ std::vector<BenchmarkCase> list_cases() {
        add_one_copy_variant({{"hst", measure_wire_overhead}})},
   };
   std::ranges::copy(list_load_control_cases(), std::inserter(cases, cases.begin()));
-  std::ranges::copy(list_command_cases(), std::back_inserter(cases));
+  for (const auto& more_cases : {list_cpu_cases(), list_command_cases()})
+    std::ranges::copy(more_cases, std::back_inserter(cases));
   return cases;
 }
 

@@ -122,7 +122,7 @@ class Endpoint {
   // The current time if an event or a datagram may be waiting; kNever if nothing is scheduled.
   TimePoint get_next_deadline() const;
   // No order would be committed before this time, so until then a driver may leave the datagrams of clients
-  // unread. It must read them before it applies a deadline.
+  // unread. It should read them when get_next_deadline() is due, because they can prevent a retransmission.
   TimePoint get_input_pause_end_time() const;
   // `callback` runs inside any call that gives an endpoint without waiting events or datagrams some, so a
   // driver of many endpoints need not poll them all. It must not call the Endpoint.

@@ -64,7 +64,7 @@ struct EndpointConfig {
   // Client: how long to ask for the final offset after a failure.
   Duration final_offset_timeout = std::chrono::seconds{60};
   // Server: the least time between two batches for `delivery_store`, unless a handoff or a resume waits. By
-  // default it follows the load if the store is replicated, and is otherwise zero.
+  // default it follows the load if the store is replicated, from zero when idle, and is otherwise zero.
   std::optional<Duration> commit_interval;
 
   // Limits for each connection, at most 1 GiB. Memory is allocated only for the bytes that are buffered.

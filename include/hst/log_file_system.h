@@ -69,8 +69,8 @@ class LogWorker {
   virtual void stop_steps() = 0;
 };
 
-// A worker whose steps run on an event loop unless they ask for a thread, so that a commit wakes none. Only
-// its steps call these functions.
+// A worker whose steps run on an event loop unless they ask for a thread, and that writes
+// asynchronously. Only its steps call these functions.
 class CommitWorker : public LogWorker {
  public:
   // The loop copies and checksums this much in about 0.1 ms.

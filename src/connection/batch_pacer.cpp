@@ -13,8 +13,7 @@ constexpr std::size_t kFullSize = std::size_t{256} << 10;
 constexpr Duration kIntervalPerUncommittedBatch = 1ms;
 // Without a limit, every saving would only make batches smaller. It adds half of this to the median latency
 // of a busy node (journal/one-wakeup-per-commit.md).
-const Duration kTokenInterval =
-    std::chrono::microseconds{std::getenv("X_US") ? std::atoi(std::getenv("X_US")) : 1250};
+constexpr Duration kTokenInterval = 1250us;
 // Random arrivals at half the rate of the tokens almost never exhaust them.
 constexpr int kMaxTokenCount = 8;
 

@@ -7,6 +7,7 @@
 
 #include "hst/log_origin.h"
 #include "runtime/ring_worker.h"
+#include "support/files.h"
 #include "support/logging.h"
 #include "support/units.h"
 
@@ -66,7 +67,6 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
 
 std::unique_ptr<CommitWorker> try_create_ring_worker(EventLoop& loop, LogFileSystem& file_system,
                                                      LogWorker::Step step) try {
-  if (std::getenv("X_THREAD")) return nullptr;
   return create_ring_worker(loop, file_system, std::move(step));
 } catch (const Error& error) {
   log_info("commits use a thread", {{"reason", error.what()}});

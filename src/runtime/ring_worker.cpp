@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "hst/error.h"
 
@@ -35,8 +36,8 @@ class WriteRing {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, buffer_->bytes.data(), bytes.size(), offset);
     entry->rw_flags = RWF_DSYNC;
-    static const bool is_async = std::getenv("X_ASYNC");
-    if (is_async) entry->flags |= IOSQE_ASYNC;
+    // Otherwise ext4 updates the file's timestamps inside io_uring_submit(), and waits there for its journal.
+    entry->flags |= IOSQE_ASYNC;
   }
 
   void submit_write() {

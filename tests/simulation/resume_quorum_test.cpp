@@ -11,16 +11,34 @@ namespace {
 class ResumeQuorumTest : public testing::Test {
  protected:
   void SetUp() override {
-    const ConnectionHandle handle = testbed.client.get_endpoint().connect(
-        testbed.source.get_target().public_address, {}, {.failover_timeout = 100ms});
+    // The connection ID decides which member is tried first.
+    std::vector<ConnectionHandle> handles(12);
+    for (ConnectionHandle& handle : handles) {
+      handle = testbed.client.get_endpoint().connect(testbed.source.get_target().public_address, {},
+                                                     {.failover_timeout = 100ms});
+    }
     testbed.run_for(1s);
     testbed.source.kill_process();
-    write_text(testbed.client, handle, "order");
-    resume_state = testbed.wait_for_event<FinalOffsetResolved>(testbed.client).resume_state;
-    ASSERT_NE(resume_state, nullptr);
-    testbed.take_event<Connected>(testbed.client);
+    std::vector<std::shared_ptr<const ResumeState>> states;
+    for (const ConnectionHandle handle : handles) write_text(testbed.client, handle, "order");
+    while (states.size() < handles.size()) {
+      states.push_back(testbed.wait_for_event<FinalOffsetResolved>(testbed.client).resume_state);
+      ASSERT_NE(states.back(), nullptr);
+      testbed.take_event<Connected>(testbed.client);
+    }
     testbed.run_for(6s);
+    const auto state =
+        std::ranges::find_if(states, [&](const auto& candidate) { return has_separate_groups(*candidate); });
+    ASSERT_NE(state, states.end());
+    resume_state = *state;
     first_member = &find_server(resume_state->predecessor.rank_members().front().name);
+  }
+
+  // Otherwise partition_member_group() would also leave the dead owner's log without a quorum.
+  bool has_separate_groups(const ResumeState& state) {
+    const auto ranked = state.predecessor.rank_members();
+    const auto members = find_server(ranked[0].name).get_process().get_log().replicated->get_status().members;
+    return std::ranges::count(members, ranked[1].name, &LogMemberStatus::name) == 0;
   }
 
   Host& find_server(const std::string& name) {

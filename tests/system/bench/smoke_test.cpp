@@ -30,6 +30,11 @@ TEST(BenchSmokeTest, EveryTransportCarriesOrders) {
   }
 }
 
+TEST(BenchSmokeTest, OrderProfileVerifiesResumableOrders) {
+  EXPECT_GT(run_case("order_profile").at("/hst/details/owner_cpu/min"_json_pointer), 0);
+  EXPECT_EQ(run_case("order_latency").at("hst").at("unit"), "ms");
+}
+
 TEST(BenchSmokeTest, EveryHandoffMethodMovesConnections) {
   const nlohmann::json results = run_case("handoff_delay");
   EXPECT_EQ(results.at("/hst/details/sample_count/min"_json_pointer), 16);

@@ -19,7 +19,10 @@ Bytes encode_protected_packet(core::Route route, std::uint8_t epoch_tag) {
 }
 
 Bytes encode_handshake_packet(core::Route client_route, bool is_peer_link) {
-  core::HandshakePacket packet{.id = {client_route}, .is_from_client = !is_peer_link, .is_peer_link = is_peer_link, .server_route = !is_peer_link};
+  core::HandshakePacket packet{.id = {client_route},
+                               .is_from_client = !is_peer_link,
+                               .is_peer_link = is_peer_link,
+                               .server_route = !is_peer_link};
   packet.id.token.fill(1);
   Bytes datagram;
   core::append_tagged_message(datagram, packet);
@@ -31,7 +34,8 @@ class LinkSocketTest : public testing::Test {
   bool is_received_by_link_socket(const Bytes& datagram) {
     sockaddr_storage address;
     const socklen_t size = to_sockaddr(first.get_local_address(), address);
-    sendto(sender.get_descriptor(), datagram.data(), datagram.size(), 0, reinterpret_cast<sockaddr*>(&address), size);
+    sendto(sender.get_descriptor(), datagram.data(), datagram.size(), 0,
+           reinterpret_cast<sockaddr*>(&address), size);
     pollfd sockets[] = {{first.get_descriptor(), POLLIN}, {link.get_descriptor(), POLLIN}};
     EXPECT_EQ(poll(sockets, 2, kTestTimeout / std::chrono::milliseconds{1}), 1);
     const bool is_link = sockets[1].revents != 0;
@@ -45,7 +49,8 @@ class LinkSocketTest : public testing::Test {
 };
 
 TEST_F(LinkSocketTest, ReceivesExactlyThePacketsOfLinks) {
-  for (const core::Route route : {0U, 6U, 7U, 8U, 127U, 128U, 20'007U, core::kRouteCount - 2, core::kRouteCount - 1}) {
+  for (const core::Route route :
+       {0U, 6U, 7U, 8U, 127U, 128U, 20'007U, core::kRouteCount - 2, core::kRouteCount - 1}) {
     SCOPED_TRACE(route);
     for (std::uint8_t tag = 0; tag < 4; ++tag)
       EXPECT_EQ(is_received_by_link_socket(encode_protected_packet(route, tag)), core::is_link_route(route));

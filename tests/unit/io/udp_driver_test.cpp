@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <atomic>
 #include <deque>
@@ -136,6 +137,41 @@ TEST_F(UdpDriverTest, CommitOnAnotherThreadReleasesTheReplyInTheNextIteration) {
   }).join();
   loop.run_once(TimePoint::min());
   EXPECT_EQ(server.endpoint.get_info(server.handle)->sent_offset, StreamOffset{5});
+}
+
+TEST_F(UdpDriverTest, OrdersDoNotWakeALoopWithALinkSocketBeforeTheirBatchIsDue) {
+  ManualStore store;
+  EndpointConfig config = server_config;
+  config.delivery_store = &store;
+  config.status_secret = Secret{1};
+  config.commit_interval = EndpointConfig::kMaxCommitInterval;
+  EventLoop server_loop;
+  Peer server(server_loop, config, {.bind_address = kLoopback, .has_link_socket = true});
+  Peer client(loop, client_config);
+  client.connect_to(server);
+  std::size_t order_count = 0;
+  const auto send_order = [&] {
+    order_count += client.write_text("x");
+    loop.run_once(TimePoint::min());
+  };
+  std::uint64_t position = 0;
+  const auto is_submitted = [&] {
+    loop.run_once(TimePoint::min());
+    return std::exchange(position, store.submitted_position) < store.submitted_position;
+  };
+  send_order();
+  // A busy machine can miss a pause.
+  for (int observed_count = 0; observed_count < 5 && order_count < 5000;) {
+    ASSERT_TRUE(run_until(server_loop, is_submitted));
+    send_order();
+    pollfd descriptor{server_loop.get_descriptor(), POLLIN};
+    const bool is_woken = poll(&descriptor, 1, 0) > 0;
+    if (read_clock() >= server.endpoint.get_input_pause_end_time()) continue;
+    EXPECT_FALSE(is_woken);
+    EXPECT_LE(server_loop.get_next_deadline(), server.endpoint.get_input_pause_end_time());
+    ++observed_count;
+  }
+  EXPECT_LT(order_count, 5000);
 }
 
 TEST_F(UdpDriverTest, FullSendBufferDoesNotStopReceiving) {
