@@ -5,6 +5,8 @@
 #include "server/account_keeper.h"
 #include "support/logging.h"
 
+#include <cstdlib>
+#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::server {
 namespace {
 
@@ -100,6 +102,13 @@ bool HandoffScheduler::probe_gateway(const ClusterNode& gateway) {
   if (!links_.try_open_link(target)) return true;
   if (context_.endpoint.get_peer_link_state(target) != PeerLinkState::kOpen) return false;
   context_.endpoint.probe_peer_link(target);
+  return true;
+}
+
+bool HandoffScheduler::try_open_link(const SessionHost& host, const MovePlan& plan) {
+  if (!handshake_queue_.empty() || !links_.can_start_handshake()) return false;
+  if (const ClusterNode* gateway = targets_.find_available(host.state.account, plan))
+    links_.try_open_link(gateway->to_handoff_target());
   return true;
 }
 
@@ -207,6 +216,8 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
 const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
                                                          const Request& request) const {
   if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate()) return nullptr;
+  if (X("X_BOUND", 0) > 0 && links_.opened_count >= X("X_BOUND", 0))
+    return targets_.find_linked(host.state.account, *request.plan, request.is_target_avoided ? request.target.name : request.plan->avoided_target);
   // Otherwise the targets may be the overloaded ones, or only distant.
   const bool is_overloaded = context_.endpoint.get_queue_delay() > Duration{};
   if (get_age(request) < (is_overloaded ? kMaxLinkWait : kMaxDistantLinkWait)) return nullptr;

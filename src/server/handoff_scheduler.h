@@ -65,6 +65,9 @@ class HandoffScheduler {
   // Makes `gateway` show that it runs, or become silent. Returns false while it has yet to complete a
   // handshake.
   bool probe_gateway(const ClusterNode& gateway);
+  // Opens the link that a later move of `host` will probably need. Returns false, and does nothing, while no
+  // handshake can start or requests wait for one.
+  bool try_open_link(const SessionHost& host, const MovePlan& plan);
 
   // Call it once in each loop iteration.
   void start_attempts();

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <span>
 
+#include <cstdlib>
+#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::server {
 namespace {
 
@@ -117,7 +119,19 @@ void MoveOperation::request_move(const SessionHost& host, TimePoint scheduled_ti
       });
 }
 
+void MoveOperation::open_upcoming_links() {
+  const TimePoint end_time = context_.get_time() + int(X("X_AHEAD", 0)) * std::chrono::milliseconds{1} - postponement_;
+  next_link_index_ = std::max(next_link_index_, next_step_index_);
+  for (int count = 0; count < HandoffScheduler::kMaxStartsPerIteration && next_link_index_ < steps_.size() &&
+                      steps_[next_link_index_].time <= end_time;
+       ++count, ++next_link_index_) {
+    const SessionHost* host = context_.sessions.find_host(steps_[next_link_index_].handle);
+    if (host != nullptr && !scheduler_.try_open_link(*host, *plan_)) return;
+  }
+}
+
 void MoveOperation::request_due_moves() {
+  if (X("X_AHEAD", 0) > 0) open_upcoming_links();
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
     const MoveStep& step = steps_[next_step_index_];

@@ -42,12 +42,14 @@ class MoveOperation {
   SessionHost* take_step();
   bool should_postpone_step() const;
   void request_move(const SessionHost& host, TimePoint scheduled_time);
+  void open_upcoming_links();
   void request_due_moves();
 
   const Context& context_;
   HandoffScheduler& scheduler_;
   std::vector<MoveStep> steps_;
   std::size_t next_step_index_ = 0;
+  std::size_t next_link_index_ = 0;  // Of the first step whose link has not been opened.
   std::optional<TimePoint> burst_time_;  // If set, all moves count as requested at that time.
   Duration postponement_{};  // Of all remaining steps, because catching up would renew the overload.
   std::shared_ptr<MovePlan> plan_;
