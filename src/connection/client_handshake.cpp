@@ -4,8 +4,6 @@
 
 #include "loss_recovery/redundancy_budget.h"
 
-#include <cstdlib>
-#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::core {
 
 ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
@@ -90,7 +88,6 @@ KeyLogRecord ClientHandshake::derive_keys() const {
 // Handoffs wait for a peer link, so its handshake must outlast a burst of losses within prepare_timeout. A
 // client cannot tell loss from an overloaded server, and sends no copies.
 int ClientHandshake::get_copy_count() const {
-  if (X("X_COPIES", 0) > 0 && profile_.is_peer_link && context_.links.shared_loss.get_measured_rate() > 0.1) return X("X_COPIES", 0);
   if (!profile_.is_peer_link || timer_.get_deadline() == kImmediately) return 0;
   return RedundancyBudget(RedundancyBudget::kSuspectedLossRate, get_timeout().get_initial(),
                           context_.scheduling_delay)

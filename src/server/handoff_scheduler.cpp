@@ -5,8 +5,6 @@
 #include "server/account_keeper.h"
 #include "support/logging.h"
 
-#include <cstdlib>
-#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::server {
 namespace {
 
@@ -216,8 +214,6 @@ void HandoffScheduler::process_request(SessionHost& host, Request& request) {
 const ClusterNode* HandoffScheduler::find_interim_target(const SessionHost& host,
                                                          const Request& request) const {
   if (request.plan->cause != MoveCause::kDrain || request.plan->is_deliberate()) return nullptr;
-  if (X("X_BOUND", 0) > 0 && links_.opened_count >= X("X_BOUND", 0))
-    return targets_.find_linked(host.state.account, *request.plan, request.is_target_avoided ? request.target.name : request.plan->avoided_target);
   // Otherwise the targets may be the overloaded ones, or only distant.
   const bool is_overloaded = context_.endpoint.get_queue_delay() > Duration{};
   if (get_age(request) < (is_overloaded ? kMaxLinkWait : kMaxDistantLinkWait)) return nullptr;

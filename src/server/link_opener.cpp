@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <cstdlib>
-#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::server {
 namespace {
 
@@ -17,14 +15,12 @@ constexpr Duration kMaxHandshakeDelay = std::chrono::milliseconds{100};
 LinkOpener::LinkOpener(const Context& context, const TargetSelector& targets)
     : context_(context), targets_(targets) {
   start_timer_.set_timeout({});
-  window_ = X("X_WINDOW", 2);
 }
 
 bool LinkOpener::try_open_link(const HandoffTarget& target) {
   if (context_.endpoint.get_peer_link_state(target) != PeerLinkState::kClosed) return true;
   if (!can_start_handshake()) return false;
   context_.endpoint.open_peer_link(target, /*sends_keepalives=*/false);
-  ++opened_count;
   handshakes_.push_back({target, context_.get_time()});
   return true;
 }

@@ -4,8 +4,6 @@
 #include <ranges>
 #include <span>
 
-#include <cstdlib>
-#define X(name, d) ([] { static const double v = getenv(name) ? atof(getenv(name)) : d; return v; }())
 namespace hst::server {
 namespace {
 
@@ -19,6 +17,8 @@ constexpr std::size_t kWindowsPerOperation = 32;
 // A handoff causes the same work at any RTT, so one that waits longer than this for each round trip fills
 // proportionally less of the window.
 constexpr Duration kWindowRtt = std::chrono::milliseconds{30};
+// A step's link is opened this long before it. Nearly all handshakes finish in that time at 30% loss.
+constexpr Duration kLinkLeadTime = std::chrono::milliseconds{300};
 
 double compute_window_share(const ConnectionInfo& info) {
   return to_seconds(kWindowRtt) / to_seconds(std::max(info.min_rtt, kWindowRtt));
@@ -54,7 +54,7 @@ MoveOperation::MoveOperation(const Context& context, HandoffScheduler& scheduler
   if (has_default_pace(policy) && cause != MoveCause::kDrain) burst_time_ = context.get_time();
   results_->progress.selected_count = hosts.size();
   for (SessionHost* host : hosts) host->scheduled_operations.push_back(this);
-  request_due_moves();
+  advance_schedule();
 }
 
 MoveOperation::~MoveOperation() {
@@ -119,9 +119,13 @@ void MoveOperation::request_move(const SessionHost& host, TimePoint scheduled_ti
       });
 }
 
+void MoveOperation::advance_schedule() {
+  request_due_moves();
+  if (next_step_index_ < steps_.size()) open_upcoming_links();
+}
+
 void MoveOperation::open_upcoming_links() {
-  const TimePoint end_time = context_.get_time() + int(X("X_AHEAD", 0)) * std::chrono::milliseconds{1} - postponement_;
-  next_link_index_ = std::max(next_link_index_, next_step_index_);
+  const TimePoint end_time = context_.get_time() + kLinkLeadTime - postponement_;
   for (int count = 0; count < HandoffScheduler::kMaxStartsPerIteration && next_link_index_ < steps_.size() &&
                       steps_[next_link_index_].time <= end_time;
        ++count, ++next_link_index_) {
@@ -131,7 +135,6 @@ void MoveOperation::open_upcoming_links() {
 }
 
 void MoveOperation::request_due_moves() {
-  if (X("X_AHEAD", 0) > 0) open_upcoming_links();
   const TimePoint now = context_.get_time();
   for (int step_count = 0; next_step_index_ < steps_.size(); ++step_count) {
     const MoveStep& step = steps_[next_step_index_];

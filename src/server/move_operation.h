@@ -42,6 +42,7 @@ class MoveOperation {
   SessionHost* take_step();
   bool should_postpone_step() const;
   void request_move(const SessionHost& host, TimePoint scheduled_time);
+  void advance_schedule();
   void open_upcoming_links();
   void request_due_moves();
 
@@ -49,12 +50,12 @@ class MoveOperation {
   HandoffScheduler& scheduler_;
   std::vector<MoveStep> steps_;
   std::size_t next_step_index_ = 0;
-  std::size_t next_link_index_ = 0;  // Of the first step whose link has not been opened.
+  std::size_t next_link_index_ = 0;      // Of the first step whose link has not been opened.
   std::optional<TimePoint> burst_time_;  // If set, all moves count as requested at that time.
   Duration postponement_{};  // Of all remaining steps, because catching up would renew the overload.
   std::shared_ptr<MovePlan> plan_;
   std::shared_ptr<Results> results_ = std::make_shared<Results>();
-  Timer timer_{context_.timers, [this] { request_due_moves(); }};
+  Timer timer_{context_.timers, [this] { advance_schedule(); }};
 };
 
 // The operations that an operator or the application has started.

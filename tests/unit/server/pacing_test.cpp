@@ -16,6 +16,13 @@ class PacingTest : public ServerFixture {
     run_until([&] { return std::ranges::all_of(terminals_, &TestTerminal::is_logged_on); });
   }
 
+  // Those of the first gateway.
+  std::ptrdiff_t count_open_links() {
+    return std::ranges::count(nodes_, PeerLinkState::kOpen, [&](const TestNode& node) {
+      return get_gateway(0).server->get_endpoint().get_peer_link_state(node.member.to_handoff_target());
+    });
+  }
+
   // The mean over all nodes.
   double count_idle_datagrams(Duration duration) {
     double count = 0;
@@ -156,13 +163,19 @@ TEST_F(PacingTest, DrainToNewPeersLimitsItsHandshakesAndAvoidsDeadOnes) {
                                    [](const TestTerminal& terminal) { return terminal.closed.has_value(); }));
 }
 
+TEST_F(PacingTest, LinksOpenShortlyBeforeTheirScheduledMoves) {
+  start_cluster(kGatewayCount);
+  log_on_to_first_gateway(20);
+  get_gateway(0).server->start_drain({.rate = 10});
+  run_for(250ms);
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 20 - 3);
+  // Two moves may have the same target.
+  EXPECT_GT(count_open_links(), 3);
+  EXPECT_LE(count_open_links(), 6);
+}
+
 TEST_F(PacingTest, GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll) {
   start_cluster(kGatewayCount);
-  const auto count_open_links = [&] {
-    return std::ranges::count(nodes_, PeerLinkState::kOpen, [&](const TestNode& node) {
-      return get_gateway(0).server->get_endpoint().get_peer_link_state(node.member.to_handoff_target());
-    });
-  };
   while (terminals_.size() + 1 < 3 * nodes_.size()) log_on(choose_account(0));
   run_for(3s);
   EXPECT_EQ(count_open_links(), 0);
