@@ -204,7 +204,7 @@ class ReplicatedLog final : public ReplicatedStore {
   DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions, QueryKind query,
                               Duration failover_timeout) override;
   void locate_log(Incarnation log, std::uint64_t group_version) override;
-  bool is_owner_active(Incarnation log, Duration failover_timeout) const override;
+  bool is_owner_active(Incarnation log, Duration max_age) const override;
   ResumeResult request_resume(const ResumeRequest& request) override;
 
  private:

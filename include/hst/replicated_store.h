@@ -191,9 +191,8 @@ class ReplicatedStore : public DeliveryStore {
   // `failover_timeout` is its client's, or zero for kFence. Idempotent.
   virtual DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                       QueryKind query, Duration failover_timeout) = 0;
-  // Whether the owner of that log has sent a message so recently that a client with `failover_timeout` need
-  // not suspect it.
-  virtual bool is_owner_active(Incarnation /*log*/, Duration /*failover_timeout*/) const { return false; }
+  // Whether this node has had a message from the owner of that log within `max_age`.
+  virtual bool is_owner_active(Incarnation /*log*/, Duration /*max_age*/) const { return false; }
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.
   virtual ResumeResult request_resume(const ResumeRequest& request) = 0;

@@ -106,8 +106,8 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
   void locate_log(Incarnation log, std::uint64_t group_version) override {
     store_.locate_log(log, group_version);
   }
-  bool is_owner_active(Incarnation log, Duration failover_timeout) const override {
-    return store_.is_owner_active(log, failover_timeout);
+  bool is_owner_active(Incarnation log, Duration max_age) const override {
+    return store_.is_owner_active(log, max_age);
   }
   ResumeResult request_resume(const ResumeRequest& request) override {
     return store_.request_resume(request);

@@ -53,7 +53,7 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
   const std::optional<Secret> key = authenticate_query(query);
   if (!key) return;
   const PendingQuery pending{source, query, *key};
-  const DeliveryAnswer answer = find_answer(query.question, query.kind, query.failover_timeout);
+  const DeliveryAnswer answer = find_answer(query.question, select_query_kind(query), query.failover_timeout);
   send_reply(pending, answer);
   if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe) return;
   if (context_.now >= pending_expiry_time_ || pending_queries_.size() >= kMaxPendingQueryCount) {
@@ -61,6 +61,16 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
     pending_expiry_time_ = context_.now + kPendingQueryLifetime;
   }
   pending_queries_[get_ownership(query.question)] = pending;
+}
+
+// A client whose own machine or path is slow asks for a fence at any time, so its timeout proves nothing.
+// This node must have missed the owner for nearly as long. The last eighth covers the delay of the owner's
+// messages.
+QueryKind StatusResponder::select_query_kind(const GroupQueryPacket& query) const {
+  const bool is_premature = query.kind == QueryKind::kFenceIfSilent &&
+                            context_.recorder.get_replicated_store()->is_owner_active(
+                                query.question.incarnation, query.failover_timeout / 8 * 7);
+  return is_premature ? QueryKind::kProbe : query.kind;
 }
 
 void StatusResponder::handle_decision(const OwnershipId& ownership) {
@@ -103,7 +113,7 @@ void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnsw
                          answer.end_offset};
   const ReplicatedStore& store = *context_.recorder.get_replicated_store();
   if (answer.state == DeliveryState::kPending &&
-      store.is_owner_active(query.question.incarnation, query.failover_timeout))
+      store.is_owner_active(query.question.incarnation, query.failover_timeout / 3))
     reply.end_offset = GroupReplyPacket::kOwnerIsActive;
   const LogGroup* group = store.find_group(query.question.incarnation);
   if (group != nullptr && group->version > query.group_version)

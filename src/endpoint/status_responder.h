@@ -25,6 +25,7 @@ class StatusResponder {
 
   // The status key, if `query` is authentic.
   std::optional<Secret> authenticate_query(const auto& query);
+  QueryKind select_query_kind(const GroupQueryPacket& query) const;
   ServerConnection* find_owner(const StatusQuestion& question) const;
   DeliveryAnswer find_answer(const StatusQuestion& question, QueryKind kind, Duration failover_timeout = {});
   void send_reply(const PendingQuery& pending, const DeliveryAnswer& answer);

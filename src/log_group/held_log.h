@@ -33,7 +33,7 @@ class HeldLog {
   // Whether another member has retired this sealed generation, so that it may never have a quorum again.
   bool has_expired_elsewhere() const { return has_expired_elsewhere_; }
   bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
-  bool is_owner_active(Duration failover_timeout) const { return owner_monitor_.is_active(failover_timeout); }
+  bool is_owner_active(Duration max_age) const { return owner_monitor_.is_active(max_age); }
   // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
   // ended.
   bool has_expired() const {

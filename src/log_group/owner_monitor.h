@@ -61,9 +61,9 @@ class OwnerMonitor {
   Duration get_min_silence() const { return has_suspicion() ? suspicion_silence_ : kDefaultMinSilence; }
   bool is_suspicion_confirmed() const { return has_suspicion() && is_lost(suspicion_silence_); }
   bool is_lost(Duration min_silence) const { return context_.peers.is_lost(owner_, log_, min_silence); }
-  bool is_active(Duration failover_timeout) const {
+  bool is_active(Duration max_age) const {
     return owner_.get_incarnation() == log_ &&
-           owner_.get_receive_time() > context_.schedule.get_time() - get_required_silence(failover_timeout);
+           owner_.get_receive_time() > context_.schedule.get_time() - max_age;
   }
   bool is_reachable() const { return context_.peers.is_responsive(owner_) && !is_lost(get_min_silence()); }
   bool has_failed() const { return is_lost(context_.config.member_timeout); }

@@ -560,9 +560,9 @@ DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, Observe
   return needs_scan ? self.history.find_answer(ownership, positions) : answer;
 }
 
-bool ReplicatedLog::is_owner_active(Incarnation log, Duration failover_timeout) const {
+bool ReplicatedLog::is_owner_active(Incarnation log, Duration max_age) const {
   const HeldLog* held_log = implementation_->registry.find_log(log);
-  return held_log != nullptr && held_log->is_owner_active(failover_timeout);
+  return held_log != nullptr && held_log->is_owner_active(max_age);
 }
 
 ResumeResult ReplicatedLog::request_resume(const ResumeRequest& request) {

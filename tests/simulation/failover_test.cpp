@@ -217,6 +217,25 @@ TEST(FailoverTest, ClientBacksOffWhileTheMembersHearItsOwner) {
   EXPECT_EQ(history.get_resume_count(), 0U);
 }
 
+TEST(FailoverTest, LateClientDoesNotFenceAnOwnerThatPausesForLessThanTheTimeout) {
+  constexpr Duration kTimeout = 500ms;
+  // The client's queries are up to 500 ms apart.
+  for (Duration pause_delay = 1s; pause_delay < 1500ms; pause_delay += 50ms) {
+    SCOPED_TRACE(pause_delay / 1ms);
+    Testbed testbed(make_replicated_config(kTimeout));
+    Host& other_client = testbed.add_client({}, {.delay = kRtt / 2});
+    testbed.open_connection(other_client, testbed.source, make_order_workload(2000, 2ms));
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(400, 10ms));
+    history.allow_failure();
+    testbed.run_for(500ms);
+    testbed.get_network().cut_link(kAnyHost, testbed.client.get_index(), 3s);
+    testbed.run_for(pause_delay);
+    testbed.source.pause_process(kTimeout * 4 / 5);
+    testbed.expect_exact_streams(history);
+    EXPECT_EQ(history.get_resume_count(), 0U);
+  }
+}
+
 TEST(FailoverTest, OwnerThatSendsButReceivesNothingIsFenced) {
   Testbed testbed(make_replicated_config());
   ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 2ms));
