@@ -356,8 +356,9 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   } else {
     return std::nullopt;
   }
-  return Transmit{channel_->get_peer_address(), channel_->seal_packet(context_, packet, buffer),
-                  handle_.get_value()};
+  // A hop that cannot forward an MTU probe drops the whole segmentation-offload send, so it has no flow.
+  const std::uint64_t flow = packet.padding_size > 0 ? 0 : handle_.get_value();
+  return Transmit{channel_->get_peer_address(), channel_->seal_packet(context_, packet, buffer), flow};
 }
 
 void Connection::write_stream(OutgoingPacket& packet) {
