@@ -89,8 +89,8 @@ KeyLogRecord ClientHandshake::derive_keys() const {
 // client cannot tell loss from an overloaded server, and sends no copies.
 int ClientHandshake::get_copy_count() const {
   if (!profile_.is_peer_link || timer_.get_deadline() == kImmediately) return 0;
-  return RedundancyBudget(RedundancyBudget::kSuspectedLossRate, get_timeout().get_initial(),
-                          context_.scheduling_delay)
+  return RedundancyBudget(
+             {RedundancyBudget::kSuspectedLossRate, get_timeout().get_initial(), context_.scheduling_delay})
       .get_copy_count();
 }
 

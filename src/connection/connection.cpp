@@ -224,13 +224,10 @@ void Connection::start_epoch(const PathEstimate& estimate) {
       peer_capabilities_);
 }
 
-// The peer's timeout has room for jitter, for the delay that this side reports and, on a clean path,
-// for a batch and its commit.
+// The peer's timeout has room for jitter, for the delay that this side reports and for a commit.
 Duration Connection::get_reply_delay() const {
-  const bool can_await_batch = is_recorded_ && !stream_.is_path_lossy();
   const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
-  return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 +
-         (can_await_batch ? (kCommitDelay + 1ms) / 2 : 0s);
+  return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 + (is_recorded_ ? kCommitWait : 0s);
 }
 
 void Connection::measure_loss(const Channel& channel, const Packet& packet) {
@@ -240,35 +237,65 @@ void Connection::measure_loss(const Channel& channel, const Packet& packet) {
   // report.
   if (context_.socket_overflow_time >= channel.get_last_receive_time() - context_.queue_delay) return;
   LossEstimator& own_loss = stream_.get_loss_estimator();
-  const auto add_sample = [&](PacketNumber number, const auto& add) {
-    add(own_loss);
-    if (shares_loss_estimate() && number.get_value() % own_loss.get_sampling_interval() == 0)
-      add(group_.shared_loss);
+  const auto is_pooled = [&](PacketNumber number) {
+    return shares_loss_estimate() && number.get_value() % own_loss.get_sampling_interval() == 0;
+  };
+  const auto add_sample = [&](PacketNumber number, bool is_lost) {
+    own_loss.add_packet(context_.now, is_lost);
+    if (is_pooled(number))
+      group_.shared_loss.add_packet(context_.now, channel.get_last_receive_time(), is_lost);
   };
   const PacketNumber number = packet.header.number;
-  if (!channel.is_newest(packet))
-    return add_sample(number, std::mem_fn(&LossEstimator::add_reordered_packet));
+  if (!channel.is_newest(packet)) {
+    own_loss.add_reordered_packet();
+    if (is_pooled(number)) group_.shared_loss.add_reordered_packet();
+    return;
+  }
   for (std::uint64_t distance = std::min(channel.get_gap_size(packet), kMaxLostCount); distance > 0;
        --distance)
-    add_sample(number - distance,
-               [&](LossEstimator& loss) { loss.add_packet(context_.now, /*is_lost=*/true); });
-  add_sample(number, [&](LossEstimator& loss) { loss.add_packet(context_.now, /*is_lost=*/false); });
-  if (shares_loss_estimate()) return;
+    add_sample(number - distance, /*is_lost=*/true);
+  add_sample(number, /*is_lost=*/false);
+  if (shares_loss_estimate()) {
+    const float evidence = stream_.take_congestion_evidence();
+    group_.shared_loss.add_congestion_evidence(
+        context_.now, evidence / static_cast<float>(own_loss.get_sampling_interval()));
+    return schedule_loss_alerts();
+  }
   const auto* frame = packet.find_frame<LossRateFrame>();
   if (&channel == &*channel_) own_loss.set_prior(frame == nullptr ? 0 : decode_loss_rate(frame->loss_rate));
 }
 
 void Connection::apply_shared_loss_rate() {
-  if (shares_loss_estimate()) stream_.get_loss_estimator().set_prior(group_.shared_loss.get_measured_rate());
+  if (!shares_loss_estimate()) return;
+  stream_.get_loss_estimator().set_prior(group_.shared_loss.get_rate());
+  stream_.set_group_congested(group_.shared_loss.is_congested(context_.now));
 }
 
-void Connection::write_loss_rate(Writer& frames) const {
-  if (side_ == Side::kClient || group_.profile.is_peer_link ||
-      !peer_capabilities_.contains(Capability::kLossRate))
-    return;
-  // A client with packets enough for its own estimate would ignore the frame.
-  if (stream_.get_loss_estimator().needs_prior() && stream_.is_path_lossy())
-    frames.write_tagged(LossRateFrame{encode_loss_rate(group_.shared_loss.get_measured_rate())});
+// A client with packets enough for its own estimate would ignore the frame.
+bool Connection::should_report_loss_rate() const {
+  return side_ == Side::kServer && !group_.profile.is_peer_link &&
+         peer_capabilities_.contains(Capability::kLossRate) && stream_.get_loss_estimator().needs_prior() &&
+         stream_.is_path_lossy();
+}
+
+// Each received packet schedules one more connection, so the alerts cannot exceed a multiple of the traffic.
+void Connection::schedule_loss_alerts() {
+  if (group_.profile.is_peer_link) return;
+  const std::uint8_t alert_number = group_.shared_loss.get_alert_number();
+  if (std::exchange(group_.swept_alert_number, alert_number) != alert_number) group_.alerted_route_count = 0;
+  Route& route = group_.alerted_route_count;
+  if (route == kRouteCount) return;
+  context_.schedule(handle_);  // It wakes the driver.
+  route = context_.scheduler.mark_ready_if_used(route) ? route + 1 : kRouteCount;
+}
+
+bool Connection::poll_loss_alert() {
+  const std::uint8_t alert_number = group_.shared_loss.get_alert_number();
+  if (std::exchange(loss_alert_number_, alert_number) != alert_number && is_sending() &&
+      should_report_loss_rate())
+    due_loss_alert_count_ =
+        std::min(1 + stream_.get_repeat_schedule().first_copy_count, 1 + kMaxControlCopyCount);
+  return due_loss_alert_count_ > 0 && due_loss_alert_count_-- > 0;
 }
 
 void Connection::receive_packet(const Packet& packet) {
@@ -341,13 +368,15 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
   }
 
   const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
+  is_reply_due_ |= poll_loss_alert();
   const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||
                       now >= std::min(stream_deadline_, channel_->get_votes().get_deadline());
   if (is_due) {
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
-    write_loss_rate(packet.frames);
+    if (should_report_loss_rate())
+      packet.frames.write_tagged(LossRateFrame{encode_loss_rate(group_.shared_loss.get_rate())});
     if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
     if (is_sending()) write_stream(packet);

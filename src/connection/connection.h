@@ -168,7 +168,10 @@ class Connection : public HandoffHost {
   }
   // A client's connections may lead anywhere, so it takes the prior from its server.
   bool shares_loss_estimate() const { return side_ == Side::kServer || group_.profile.is_peer_link; }
-  void write_loss_rate(Writer& frames) const;
+  bool should_report_loss_rate() const;
+  void schedule_loss_alerts();
+  // Whether a packet is due only for its LOSS_RATE.
+  bool poll_loss_alert();
   // How much longer than kAckDelay an acknowledgement waits for the reply that can carry it.
   Duration get_reply_delay() const;
   Status check_writable() const;
@@ -186,6 +189,8 @@ class Connection : public HandoffHost {
   bool has_buffer_quota_ = false;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
+  std::uint8_t loss_alert_number_ = group_.shared_loss.get_alert_number();
+  std::uint8_t due_loss_alert_count_ = 0;
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;

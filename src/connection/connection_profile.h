@@ -2,7 +2,7 @@
 
 #include "base/vector_queue.h"
 #include "hst/events.h"
-#include "loss_recovery/loss_estimator.h"
+#include "loss_recovery/shared_loss.h"
 #include "stream/offset_buffer.h"
 
 namespace hst::core {
@@ -29,7 +29,10 @@ struct ConnectionGroup {
   std::uint64_t& handle_count;
   BufferBudget budget;
   VectorQueue<Event> events;
-  LossEstimator shared_loss;  // The prior of connections that have too few packets of their own.
+  SharedLoss shared_loss;
+  // The routes before `alerted_route_count` have been scheduled for the alert `swept_alert_number`.
+  std::uint8_t swept_alert_number = 0;
+  Route alerted_route_count = kRouteCount;
 };
 
 }  // namespace hst::core

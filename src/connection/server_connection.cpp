@@ -325,7 +325,8 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (is_activation_committed()) {
     if (welcome_timer_.is_running() &&
         welcome_timer_.poll_due(context_.now,
-                                {make_control_timeout(stream_.get_rtt(), context_.queue_delay)}))
+                                {.timeout = make_control_timeout(stream_.get_rtt(), context_.queue_delay),
+                                 .later_copy_count = group_.profile.is_peer_link ? 1 : 0}))
       packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }

@@ -17,7 +17,7 @@ LossEstimator::LossEstimator(const PathEstimate& estimate)
                        kMinPacketCount * decode_loss_rate(estimate.loss_rate)),
               static_cast<float>(estimate.loss_counts.total)} {}
 
-void LossEstimator::add_packet(TimePoint now, bool is_lost) {
+bool LossEstimator::add_packet(TimePoint now, bool is_lost) {
   halve_expired_counts(now);
   latest_losses_ = latest_losses_ << 1U | (is_lost ? 1U : 0U);
   counts_.add_packet(is_lost);
@@ -27,8 +27,21 @@ void LossEstimator::add_packet(TimePoint now, bool is_lost) {
   // A CUSUM test for half of the rate. Even bursts of three losses rarely cause a deficit of eight.
   improved_counts_.add_packet(is_lost);
   const double deficit = improved_counts_.total * get_measured_rate() / 2 - improved_counts_.lost;
-  if (deficit > 8) counts_ = improved_counts_;
-  if (deficit > 8 || deficit <= 0) improved_counts_ = {};
+  const bool has_improved = deficit > 8;
+  // One old loss among the few latest packets would justify copies for seconds.
+  if (has_improved) counts_ = {};
+  if (has_improved || deficit <= 0) improved_counts_ = {};
+  return has_improved;
+}
+
+// A quiet path's own count lags by half a minute, so it starts again when the loss of the others changes.
+void LossEstimator::set_prior(double rate) {
+  constexpr float kMaxQuietPacketCount = 256;
+  const double own_rate = get_measured_rate();
+  const bool has_loss_begun = rate >= kHeavyLossRate && rate > 2 * std::max<double>(prior_, own_rate);
+  const bool has_loss_ended = prior_ >= kHeavyLossRate && rate < prior_ / 4 && own_rate < 3 * prior_;
+  if ((has_loss_begun || has_loss_ended) && counts_.total < kMaxQuietPacketCount) *this = {};
+  prior_ = static_cast<float>(rate);
 }
 
 void LossEstimator::add_reordered_packet() {

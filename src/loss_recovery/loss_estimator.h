@@ -11,6 +11,9 @@ inline std::uint16_t encode_loss_rate(double rate) {
 }
 inline float decode_loss_rate(std::uint16_t value) { return static_cast<float>(value) / 65536; }
 
+// From this rate on, one unprotected message in ten needs a timeout.
+inline constexpr double kHeavyLossRate = 0.05;
+
 // The loss rate of a path in both directions (protocol.md, "Loss estimate"). It counts the packets of the
 // last few seconds, and starts again when the latest ones contradict that count.
 class LossEstimator {
@@ -19,17 +22,19 @@ class LossEstimator {
   // Continues the count of an earlier epoch.
   explicit LossEstimator(const PathEstimate& estimate);
 
-  void add_packet(TimePoint now, bool is_lost);
+  // Returns whether the loss has fallen so far that the count starts again.
+  bool add_packet(TimePoint now, bool is_lost);
   // A packet that was counted as lost has arrived.
   void add_reordered_packet();
   // `rate` is that of similar paths.
-  void set_prior(double rate) { prior_ = static_cast<float>(rate); }
+  void set_prior(double rate);
   // With more packets, the path's own count resolves any rate that justifies a copy.
   bool needs_prior() const { return counts_.total < 2000; }
 
   // Without the prior.
   double get_measured_rate() const { return counts_.lost / std::max(counts_.total, kMinPacketCount); }
   double get_rate() const;
+  double get_lost_count() const { return counts_.lost; }
   // Only one in this many packets counts towards the prior of other paths, so that a busy path has no more
   // weight than a quiet one.
   std::uint64_t get_sampling_interval() const;

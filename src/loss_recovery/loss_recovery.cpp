@@ -11,8 +11,15 @@ constexpr Duration kMinReorderingWindow = 250us;
 
 void LossRecovery::handle_sent(TimePoint now, const Segment& segment, TrafficKind kind) {
   const auto size = static_cast<std::uint32_t>(segment.range.get_size());
+  TrainPosition position = 4 * segment.datagram_size >= 3 * std::size_t{train_first_size_}
+                               ? TrainPosition::kLater
+                               : TrainPosition::kSmaller;
+  if (std::exchange(last_send_time_, now) != now && !segment.is_copy) {
+    position = TrainPosition::kFirst;
+    train_first_size_ = static_cast<std::uint16_t>(segment.datagram_size);
+  }
   packets_.push_back(
-      {segment.number, now, segment.range.begin, size, segment.size_class, segment.is_message});
+      {segment.number, now, segment.range.begin, size, segment.size_class, segment.is_message, position});
   message_packet_count_ += segment.is_message ? 1 : 0;
   bytes_in_flight_ += size + kPacketOverhead;
   congestion_.handle_sent(now, size + kPacketOverhead, bytes_in_flight_, kind, rtt_);
@@ -43,16 +50,38 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
 
   const bool had_queue = rtt_.has_queue();
   if (latest->number + 1 == acknowledgement.run_end && acknowledgement.delay < Acknowledgement::kMaxDelay) {
-    rtt_.add_sample(now - latest->time - acknowledgement.delay);
+    add_rtt_sample(now, now - latest->time - acknowledgement.delay);
   }
   const Duration network_rtt = std::max(rtt_.get_latest() - host_delay, rtt_.get_minimum());
   if ((had_queue && host_delay == 0s) || rtt_.has_queue(network_rtt)) mark_queued_packets(*latest);
-  overflow_detector_.handle_rtt_sample(now, rtt_, network_rtt);
   sacked_end_ = std::max(sacked_end_, latest->number + 1);
   congestion_.handle_delivered(now, earlier_bytes_in_flight - bytes_in_flight_, latest->time, network_rtt,
                                rtt_);
   detect_losses(now, ranges);
+  is_congested_ = congestion_detector_.is_congested(now);
   return true;
+}
+
+void LossRecovery::add_rtt_sample(TimePoint now, Duration sample) {
+  // The floor rises by about 1 ms in each second, so that a longer route stops counting as a queue.
+  const Duration drift = now.time_since_epoch() / 1024;
+  if (rtt_floor_ == Duration::max()) rtt_floor_ = rtt_.get_minimum() - drift;
+  rtt_.add_sample(sample);
+  rtt_floor_ = std::min(rtt_floor_, rtt_.get_latest() - drift);
+  queue_delay_ = std::max<Duration>(rtt_.get_smoothed() - (rtt_floor_ + drift), 0s);
+}
+
+void LossRecovery::add_to_train(TimePoint now, TrainPosition position, bool is_lost) {
+  if (position == TrainPosition::kLater) is_train_last_lost_ = is_lost;
+  if (position != TrainPosition::kFirst) return;
+  if (is_train_first_lost_ != is_train_last_lost_) {
+    const float evidence =
+        is_train_last_lost_ ? CongestionDetector::kLastLostEvidence : CongestionDetector::kFirstLostEvidence;
+    congestion_evidence_ += evidence;
+    // The losses so far were this sender's own, and justify no redundancy later either.
+    if (congestion_detector_.add_evidence(now, evidence)) loss_estimator_ = {};
+  }
+  is_train_first_lost_ = is_train_last_lost_ = is_lost;
 }
 
 void LossRecovery::mark_queued_packets(const SentPacket& latest) {
@@ -64,13 +93,13 @@ void LossRecovery::mark_queued_packets(const SentPacket& latest) {
 void LossRecovery::detect_losses(TimePoint now, SentRanges& ranges) {
   for (; first_index_ < packets_.size(); ++first_index_) {
     SentPacket& packet = packets_[first_index_];
+    if (packet.is_in_flight && now < get_loss_deadline()) break;
+    add_to_train(now, packet.position, /*is_lost=*/packet.is_in_flight);
     if (!packet.is_in_flight) continue;
-    if (now < get_loss_deadline()) break;
     remove_from_flight(now, packet, /*is_lost=*/true);
     black_hole_detector_.handle_lost(packet.number, packet.size_class);
     ranges.mark_lost(packet.get_range());
     congestion_.handle_lost(packet.size + kPacketOverhead, packet.time, packet.has_met_queue);
-    overflow_detector_.handle_lost(now, packet.time, packet.has_met_queue);
   }
   if (first_index_ == packets_.size()) {
     HST_CHECK(bytes_in_flight_ == 0, "bytes_in_flight={} without a packet in flight", bytes_in_flight_);
@@ -94,7 +123,7 @@ PathEstimate LossRecovery::estimate_path(Duration rtt) const {
   const auto window = static_cast<std::uint32_t>(scale * congestion_.get_measured_window());
   PathEstimate estimate{rtt, window};
   // The next epoch would need many more losses to suspend its redundancy again.
-  if (!is_redundancy_suspended()) loss_estimator_.export_state(estimate);
+  if (!is_congested_) loss_estimator_.export_state(estimate);
   return estimate;
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "loss_recovery/congestion_controller.h"
+#include "loss_recovery/congestion_detector.h"
 #include "loss_recovery/loss_estimator.h"
 #include "loss_recovery/mtu_search.h"
-#include "loss_recovery/overflow_detector.h"
 #include "loss_recovery/sent_ranges.h"
 #include "wire/peer_messages.h"
 
@@ -15,8 +15,10 @@ class LossRecovery {
   struct Segment {
     PacketNumber number;
     OffsetRange range;
+    std::size_t datagram_size;
     SizeClass size_class;
     bool is_message;  // It has new or lost bytes, and is not only redundancy or a loss probe.
+    bool is_copy;     // It belongs to the train of its original, even after an interval.
   };
 
   explicit LossRecovery(const PathEstimate& estimate)
@@ -43,11 +45,18 @@ class LossRecovery {
   const LossEstimator& get_loss_estimator() const { return loss_estimator_; }
   // Those in flight. See Segment::is_message.
   std::size_t get_message_packet_count() const { return message_packet_count_; }
-  bool is_redundancy_suspended() const { return overflow_detector_.is_redundancy_suspended(); }
+  // As of the latest SACK: whether the loss grows with this sender's rate.
+  bool is_congested() const { return is_congested_; }
+  // The sum of CongestionDetector's evidence since the previous call.
+  float take_congestion_evidence() { return std::exchange(congestion_evidence_, 0); }
+  // The part of the smoothed RTT that exceeds the recent minimum.
+  Duration get_queue_delay() const { return queue_delay_; }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
 
  private:
+  // A train is the packets of one send, and their copies. Only packets of similar size are comparable.
+  enum class TrainPosition : std::uint8_t { kFirst, kLater, kSmaller };
   struct SentPacket {
     PacketNumber number;
     TimePoint time;
@@ -55,14 +64,18 @@ class LossRecovery {
     std::uint32_t size;
     SizeClass size_class;
     bool is_message;
-    bool is_in_flight = true;
-    bool has_met_queue = false;  // According to the RTT samples before and after a SACK first omitted it.
+    TrainPosition position;
+    bool is_in_flight : 1 = true;
+    bool has_met_queue : 1 = false;  // According to the RTT samples before and after a SACK first omitted it.
 
     OffsetRange get_range() const { return {offset, offset + size}; }
   };
 
   // Marks the packets between sacked_end_ and `latest`.
   void mark_queued_packets(const SentPacket& latest);
+  void add_rtt_sample(TimePoint now, Duration sample);
+  // Call it for each packet, in the order of sending.
+  void add_to_train(TimePoint now, TrainPosition position, bool is_lost);
   void remove_from_flight(TimePoint now, SentPacket& packet, bool is_lost);
 
   // Ascending by number. The packet at first_index_, if any, is the oldest in flight.
@@ -74,7 +87,16 @@ class LossRecovery {
   CongestionController congestion_;
   BlackHoleDetector black_hole_detector_;
   LossEstimator loss_estimator_;
-  [[no_unique_address]] OverflowDetector overflow_detector_;  // The next members use its padding.
+  TimePoint last_send_time_ = kImmediately;
+  Duration rtt_floor_ = Duration::max();  // The minimum of each RTT sample less the drift until its time.
+  Duration queue_delay_{};
+  [[no_unique_address]] CongestionDetector congestion_detector_;  // The next member uses its padding.
+  float congestion_evidence_ = 0;
+  std::uint16_t train_first_size_ = 0;  // Of the train that is being sent.
+  // Of the train that is being acknowledged.
+  bool is_train_first_lost_ = false;
+  bool is_train_last_lost_ = false;
+  bool is_congested_ = false;
   bool is_fec_active_ = false;
   bool is_peer_overloaded_ = false;
   std::uint32_t message_packet_count_ = 0;

@@ -10,25 +10,39 @@ namespace hst::core {
 // messages, and FEC symbols (protocol.md, "Redundancy budget").
 class RedundancyBudget {
  public:
-  // At 30% loss, a message and this many copies are all lost less than once in a hundred times.
-  static constexpr int kMaxCopyCount = 3;
+  // At 30% loss, a message and this many copies are all lost less than once in a thousand times.
+  static constexpr int kMaxCopyCount = 5;
+  // A sender with more messages in a second is busy. A quiet one may send this many copies in a second.
+  static constexpr double kBusyMessageRate = 32;
   // For the transmission after a timeout: the estimate after one loss in its shortest history.
   static constexpr double kSuspectedLossRate = 1.0 / 16;
 
-  // A loss that redundancy does not repair costs `retransmission_delay`. `queue_delay` is the sum of the
-  // delays that both ends report.
-  RedundancyBudget(double loss_rate, Duration retransmission_delay, Duration queue_delay)
-      : loss_rate_(std::min(loss_rate, kMaxLossRate)),
-        expected_delay_(loss_rate_ * retransmission_delay),
-        queue_delay_(queue_delay) {}
+  struct Conditions {
+    double loss_rate = 0;
+    Duration base_rtt{};     // Without queues.
+    Duration queue_delay{};  // At both ends or in the network.
+    double message_rate = kBusyMessageRate;
+  };
+
+  explicit RedundancyBudget(const Conditions& conditions)
+      : loss_rate_(std::min(conditions.loss_rate, kMaxLossRate)),
+        expected_delay_(loss_rate_ * (conditions.base_rtt + kRetransmissionMargin)) {
+    // A packet that joins a queue delays the others by about as much as it waits itself. Quiet senders add
+    // little to a queue, and have no next message that would repair a loss.
+    const double load_share = std::clamp(conditions.message_rate / kBusyMessageRate, 1.0 / 16, 1.0);
+    packet_price_ = kPacketCost + load_share * conditions.queue_delay;
+    const auto busy_count =
+        std::clamp<Duration::rep>(conditions.base_rtt / kRttPerCopy, 1, kMaxBusyCopyCount);
+    max_copy_count_ =
+        std::clamp(static_cast<int>(1 / load_share), static_cast<int>(busy_count), kMaxCopyCount);
+  }
 
   // Whether a copy would be worth its packet between nodes that have CPU time left.
   bool is_path_lossy() const { return expected_delay_ > kPacketCost; }
-  // The packets that follow a message only to protect it. Each must save more delay than it causes, and a
-  // packet that joins a queue delays the others by about as much as it waits itself.
+  // The packets that follow a message only to protect it. Each must save more delay than it causes.
   int get_copy_count() const {
     int count = 0;
-    for (auto delay = expected_delay_; count < kMaxCopyCount && delay > kPacketCost + queue_delay_;
+    for (auto delay = expected_delay_; count < max_copy_count_ && delay > packet_price_;
          delay *= loss_rate_) {
       ++count;
     }
@@ -56,10 +70,16 @@ class RedundancyBudget {
   static constexpr double kMinFecLossRate = 0.0003;
   // About the CPU time of sending a packet and waking its receiver.
   static constexpr Duration kPacketCost = 50us;
+  // How much longer than a round trip a retransmission takes.
+  static constexpr Duration kRetransmissionMargin = 3ms;
+  // On a short path, retransmissions remove the tail with fewer packets than further copies would.
+  static constexpr Duration kRttPerCopy = 10ms;
+  static constexpr int kMaxBusyCopyCount = 3;
 
   double loss_rate_;
   RealDuration expected_delay_;  // Of a message without redundancy.
-  Duration queue_delay_;
+  RealDuration packet_price_;
+  int max_copy_count_;
 };
 
 }  // namespace hst::core

@@ -40,10 +40,6 @@ class RttEstimator {
     return sample - minimum_ > std::max<Duration>(minimum_ / 32, 500us);
   }
   bool has_queue() const { return has_queue(latest_); }
-  // An overflowing queue stays nearly full, whereas a busy host's delay often falls to half of its mean.
-  bool has_steady_queue(Duration sample) const {
-    return has_queue(sample) && 2 * (sample - minimum_) > smoothed_ - minimum_;
-  }
 
  private:
   Duration smoothed_;

@@ -59,8 +59,10 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   bool has_progress = false;
   if (const auto& acknowledgement = packet.header.acknowledgement) {
     has_progress |= buffer.mark_saved(acknowledgement->saved_offset);
-    has_progress |= recovery_.handle_sack(now, *acknowledgement, packet.find_frame<SackFrame>(),
-                                          get_host_delay(), buffer.get_sent_ranges());
+    const bool has_new_sack = recovery_.handle_sack(now, *acknowledgement, packet.find_frame<SackFrame>(),
+                                                    get_host_delay(), buffer.get_sent_ranges());
+    if (has_new_sack && !is_ack_late_) answer_delay_.add_sample(acknowledgement->delay);
+    has_progress |= has_new_sack;
   }
   if (const auto* window = packet.find_frame<WindowFrame>())
     has_progress |= buffer.raise_limit(window->limit);
@@ -105,10 +107,10 @@ void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffe
 
 RetransmissionTimeout SegmentSender::get_timeout() const {
   const RttEstimator& rtt = recovery_.get_rtt();
-  const bool awaits_commit = role_ != StreamRole::kPeerLink && !get_budget(0s).is_path_lossy();
+  const Duration answer_delay = role_ == StreamRole::kPeerLink ? kAckDelay : answer_delay_.get_estimate();
   return {.rtt = rtt.get_current(),
           .rtt_deviation = rtt.get_deviation(),
-          .answer_delay = is_ack_late_ ? kLateAckDelay : kAckDelay + (awaits_commit ? kCommitDelay : 0s),
+          .answer_delay = is_ack_late_ ? kLateAckDelay : answer_delay,
           .queue_delay = peer_queue_delay_};
 }
 
@@ -154,17 +156,25 @@ Duration SegmentSender::estimate_peer_delay(TimePoint now) const {
 // --- Redundancy ---
 
 RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_out) const {
-  const double loss_rate = std::max(recovery_.get_loss_estimator().get_rate(),
-                                    has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0);
-  const Duration retransmission_delay = recovery_.get_rtt().get_smoothed() + kAckDelay + 1ms;
-  // A link's packet has a batch of about 16 messages, which its loss would all delay. Its lasting delay is a
-  // CPU queue or another route, so only its window limits it further.
-  if (role_ == StreamRole::kPeerLink) return {loss_rate, retransmission_delay, queue_delay / 16};
-  return {recovery_.is_redundancy_suspended() ? 0 : loss_rate, retransmission_delay, queue_delay};
+  // Wake-ups and batches add this much to an RTT without any queue.
+  constexpr Duration kToleratedJitter = 2ms;
+  // A link's packet has a batch of about this many messages, which its loss would all delay.
+  constexpr int kLinkBatchSize = 16;
+  if (recovery_.is_congested() || is_group_congested_) return RedundancyBudget({});
+  RedundancyBudget::Conditions conditions{
+      .loss_rate = std::max(recovery_.get_loss_estimator().get_rate(),
+                            has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0),
+      .base_rtt = recovery_.get_rtt().get_smoothed() - recovery_.get_queue_delay(),
+      .queue_delay = std::max(queue_delay, recovery_.get_queue_delay() - kToleratedJitter)};
+  if (role_ == StreamRole::kPeerLink) {
+    conditions.queue_delay /= kLinkBatchSize;
+  } else {
+    conditions.message_rate = message_rate_.get_rate();
+  }
+  return RedundancyBudget(conditions);
 }
 
-// An interval separates the copies from a burst of losses. One below the timers' granularity would not, and
-// without it they share the original's segmentation-offload send and the receiver's wake-up.
+// An interval below the timers' granularity would not separate the copies from a burst of losses.
 Duration SegmentSender::get_copy_interval() const {
   const Duration interval = recovery_.get_rtt().get_minimum() / 16;
   return interval < 1ms ? 0s : std::min(interval, kMaxRedundancyInterval);
@@ -238,7 +248,7 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
 
   if (buffer.get_lost_ranges().empty()) {
     is_copying_ = now >= copies_.get_due_time() && buffer.get_unsent_range().is_empty();
-    if (is_copying_) buffer.mark_lost(copies_.take_copy(now + get_copy_interval()));
+    if (is_copying_) buffer.mark_lost(copies_.take_copy(now, get_copy_interval()));
   }
   write_segment(now, packet, is_reply, buffer);
   if (is_loss_probe_due()) --due_probe_count_;
@@ -272,12 +282,13 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   if (range.is_empty() && now < fec_encoder_.get_due_time()) return packet.header.segment.reset();
 
   const bool has_new_data = range.end > buffer.get_sent_offset();
+  if (has_new_data) message_rate_.add_message(now);
   const bool is_message =
       has_new_data || (!is_copying_ && !is_loss_probe_due() && !buffer.get_lost_ranges().empty());
   if (is_coded && range.begin == buffer.get_sent_offset()) {
     write_fec_symbols(now, packet, range, budget, buffer);
   } else if (is_message) {
-    copies_.add_range(range, budget.get_copy_count(), now + get_copy_interval());
+    copies_.add_range(range, budget.get_copy_count(), now, get_copy_interval());
   }
 
   // The client's loss probe reveals a lost reply, so the next order may carry the acknowledgement. Symbols
@@ -291,7 +302,13 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
 
   update_fec_window_limit(range, buffer);
   buffer.mark_sent(range);
-  recovery_.handle_sent(now, {packet.header.number, range, mtu_.classify_size(packet.get_size()), is_message},
+  recovery_.handle_sent(now,
+                        {.number = packet.header.number,
+                         .range = range,
+                         .datagram_size = packet.get_size(),
+                         .size_class = mtu_.classify_size(packet.get_size()),
+                         .is_message = is_message,
+                         .is_copy = is_copying_ && !has_new_data},
                         classify_traffic(role_, buffer));
   // Data that waits for one queue delay at most doubles its latency, and saves the peer a packet per message.
   if (buffer.get_unsent_range().is_empty())

@@ -2,19 +2,14 @@
 
 #include "loss_recovery/fec_encoder.h"
 #include "loss_recovery/loss_recovery.h"
+#include "loss_recovery/message_rate.h"
 #include "loss_recovery/mtu_search.h"
 #include "loss_recovery/redundancy_budget.h"
 #include "loss_recovery/redundant_copies.h"
+#include "stream/answer_delay.h"
 #include "stream/send_buffer.h"
 
 namespace hst::core {
-
-// How long a receiver waits for data that can carry its acknowledgement.
-inline constexpr Duration kAckDelay = 2ms;
-// On a path without loss, a late answer more likely means a slow commit, and an application's connection
-// waits this much longer.
-inline constexpr Duration kCommitDelay = 9ms;
-inline constexpr Duration kLateAckDelay = 250ms;
 
 enum class StreamRole : std::uint8_t { kClient, kServer, kPeerLink };
 
@@ -44,6 +39,10 @@ class SegmentSender {
   RetransmissionTimeout get_timeout() const;
   // A message that has timed out suggests a loss that the estimate lacks.
   RedundancyBudget get_budget(Duration queue_delay, bool has_timed_out = false) const;
+  // Whether the loss of all similar paths grows with their rate.
+  void set_group_congested(bool is_congested) { is_group_congested_ = is_congested; }
+  float take_congestion_evidence() { return recovery_.take_congestion_evidence(); }
+  AnswerDelay& get_answer_delay() { return answer_delay_; }
   void set_local_queue_delay(Duration delay) { local_queue_delay_ = delay; }
   void set_peer_queue_delay(Duration delay) { peer_queue_delay_ = delay; }
   Duration get_peer_queue_delay() const { return peer_queue_delay_; }
@@ -75,12 +74,15 @@ class SegmentSender {
   TimePoint batch_time_ = kImmediately;  // Before it, new data waits for a full packet or the ACK.
   Duration local_queue_delay_{};
   Duration peer_queue_delay_{};
+  AnswerDelay answer_delay_;
+  MessageRate message_rate_;
   RedundantCopies copies_;
   // While a range report is awaited: what earlier epochs sent without getting a SACK. The report decides
   // which of it to resend. SACKed bytes have moved with the state, and only a loss probe would resend them.
   std::unique_ptr<OffsetRangeSet> unreported_ranges_;
   StreamRole role_;
   bool can_send_fec_;
+  bool is_group_congested_ = false;
   std::uint8_t timeout_count_ = 0;    // Since the last progress.
   std::uint8_t due_probe_count_ = 0;  // A loss probe and its copies.
   bool is_copying_ = false;           // The buffer's lost ranges are those of a copy.

@@ -4,7 +4,11 @@ namespace hst::core {
 namespace {
 
 constexpr std::uint8_t kWindowRepeatCount = 4;
-constexpr std::size_t kMaxUnacknowledgedSize = 2 * kBaseDatagramSize;
+
+// A link's window is large, and the reply to a batch usually carries its acknowledgement.
+std::size_t get_max_unacknowledged_size(StreamRole role) {
+  return (role == StreamRole::kPeerLink ? 16 : 2) * kBaseDatagramSize;
+}
 
 // Otherwise the history starts with the first symbol, and the losses before it need a retransmission. A short
 // path gets no symbols.
@@ -37,8 +41,11 @@ void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size
                          Capabilities peer_capabilities) {
   // Until the new owner reports its own delay, a late answer on a clean path means the same overload.
   const Duration peer_queue_delay = is_path_lossy() ? 0s : get_peer_queue_delay();
+  // The servers of one cluster commit about equally fast.
+  const AnswerDelay answer_delay = sender_.get_answer_delay();
   sender_ = SegmentSender(sender_.get_role(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
   sender_.set_peer_queue_delay(peer_queue_delay);
+  sender_.get_answer_delay() = answer_delay;
   if (needs_early_history(sender_.get_recovery())) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
   acknowledgement_deadline_ = kImmediately;
@@ -109,7 +116,7 @@ void Stream::schedule_acknowledgement(TimePoint now, const Packet& packet, bool 
   Duration delay = packet.header.segment->allows_late_ack ? kLateAckDelay : kAckDelay + reply_delay;
   // A peer that has a queue gains from fewer acknowledgements, and its timeout includes that delay.
   delay = std::max(is_data_missing ? 0s : delay, get_peer_queue_delay() / 2);
-  if (unacknowledged_size_ >= kMaxUnacknowledgedSize) delay = 0s;
+  if (unacknowledged_size_ >= get_max_unacknowledged_size(sender_.get_role())) delay = 0s;
   acknowledgement_deadline_ = std::min(acknowledgement_deadline_, now + delay);
 }
 

@@ -29,20 +29,17 @@ std::vector<Duration> measure_order_latencies(Testbed& testbed, const Connection
   return latencies;
 }
 
-// The added delay stands for servers that wait for a core.
-TEST(HeavyLossTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
-  constexpr Duration kQueueDelay = 20ms;
+TEST(HeavyLossTest, CommitsOfDistantMembersNeedNoRetransmission) {
+  constexpr Duration kServerRtt = 20ms;
   Testbed testbed({.server = {.store = StoreKind::kReplicated},
                    .access_link = {},
-                   .server_link = {.loss_probability = kLossProbability}});
+                   .server_link = {.delay = kServerRtt / 2, .loss_probability = kLossProbability}});
   const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1'000'000, 500us));
-  testbed.run_for(1s);
-  testbed.get_network().get_server_link().delay = kQueueDelay / 2;
-  testbed.run_for(1s);
+  testbed.run_for(2s);
   const Duration latency = compute_percentile(measure_order_latencies(testbed, history, 10'000), 99);
   fmt::print("p99 order latency {:.3f} s\n", to_seconds(latency));
   // One round trip, and one batch interval in each direction.
-  EXPECT_LT(to_seconds(latency), to_seconds(3 * kQueueDelay));
+  EXPECT_LT(to_seconds(latency), to_seconds(3 * kServerRtt));
 }
 
 TEST(HeavyLossTest, CopiesOfHandoffMessagesShareTheirSends) {
