@@ -1,5 +1,6 @@
 #include "loadtest/history/history_file.h"
 
+#include "loadtest/history/range_columns.h"
 #include "loadtest/history/result_file.h"
 
 // The records that exist per connection are arrays of differences, because CBOR stores a small integer in one
@@ -63,12 +64,6 @@ static void from_json(const nlohmann::json& row, ConnectionHistory& connection) 
   if (!row.at(9).is_null()) connection.final_offset = decode_offset(9);
 }
 
-static void to_json(nlohmann::json& row, const DeliveredRange& range) {
-  row = {range.connection.get_value(), range.epoch.get_value(), range.begin_offset.get_value(),
-         range.end_offset - range.begin_offset};
-  if (range.order_count > 0) row.insert(row.end(), {range.first_sequence, range.order_count, range.digest});
-}
-
 static void from_json(const nlohmann::json& row, DeliveredRange& range) {
   const StreamOffset begin_offset{row.at(2).get<std::uint64_t>()};
   range = {.connection = ConnectionId{row.at(0).get<std::uint64_t>()},
@@ -82,17 +77,28 @@ static void from_json(const nlohmann::json& row, DeliveredRange& range) {
 }
 
 static void to_json(nlohmann::json& row, const LogCopy& copy) {
-  row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.entry_count, copy.index_digest,
-         copy.ranges};
+  row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.entry_count, copy.index_digest};
 }
 
 static void from_json(const nlohmann::json& row, LogCopy& copy) {
-  copy = {row.at(0), Incarnation{row.at(1).get<std::uint64_t>()}, row.at(2), row.at(3), row.at(4), row.at(5)};
+  copy = {row.at(0), Incarnation{row.at(1).get<std::uint64_t>()}, row.at(2), row.at(3), row.at(4)};
+  if (row.size() > 5) row.at(5).get_to(copy.ranges);  // In a file without "ranges".
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, entries)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(History, connections, log_copies, violations)
+
+static void to_json(nlohmann::json& document, const History& history) {
+  document["connections"] = history.connections;
+  document["log_copies"] = history.log_copies;
+  document["ranges"] = encode_ranges(history.log_copies);
+  document["violations"] = history.violations;
+}
+
+static void from_json(const nlohmann::json& document, History& history) {
+  history = {document.at("connections"), document.at("log_copies"), document.at("violations")};
+  if (document.contains("ranges")) decode_ranges(document["ranges"], history.log_copies);
+}
 
 void write_history(const std::filesystem::path& path, const History& history) {
   write_result_file(path, history);

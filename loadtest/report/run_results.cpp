@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "loadtest/history/history_file.h"
+#include "loadtest/history/parallel.h"
 #include "support/errors.h"
 #include "support/files.h"
 #include "support/units.h"
@@ -56,6 +57,15 @@ void add_shard_to_host(const TerminalResult& shard, RunResults& run) {
   }
 }
 
+history::History read_histories(const std::vector<fs::path>& paths) {
+  std::vector<history::History> parts(paths.size());
+  history::run_parallel_tasks(paths.size(),
+                              [&](std::size_t index) { parts[index] = history::read_history(paths[index]); });
+  history::History history;
+  for (history::History& part : parts) history.merge(std::move(part));
+  return history;
+}
+
 history::CheckResult check_run(const RunResults& run, const history::History& history) {
   const history::CheckOptions options{
       .get_account_name =
@@ -105,9 +115,9 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
     if (is_same_run) return;
     throw_invalid_input("{} and {} have different seeds or scenarios", first_path.string(), path.string());
   };
-  history::History history;
-  const auto merge_history = [&](const std::string& name) {
-    if (const fs::path* path = find_path(name)) history.merge(history::read_history(*path));
+  std::vector<fs::path> history_paths;
+  const auto add_history = [&](const std::string& name) {
+    if (const fs::path* path = find_path(name)) history_paths.push_back(*path);
   };
 
   if (!failed_hosts.empty() && *failed_hosts.rbegin() >= run.machines.machine_count) {
@@ -123,7 +133,7 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
     const std::string name = fmt::format("machine-{}.result", index);
     run.hosts.push_back({index});
     if (failed_hosts.contains(index) && !paths.contains(name)) continue;
-    if (run.machines.is_log_enabled) merge_history(fmt::format("logs-{}.history", index));
+    if (run.machines.is_log_enabled) add_history(fmt::format("logs-{}.history", index));
     const fs::path* path = find_path(name);
     if (path == nullptr) continue;
     MachineResult machine = read_machine_result(*path);
@@ -137,7 +147,7 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
   std::ranges::copy(failed_nodes, std::back_inserter(run.machines.crashed_nodes));
   run.terminals.shard_count = read_shard_count(paths);
   for (std::uint64_t index = 0; index < run.terminals.shard_count; ++index) {
-    merge_history(fmt::format("terminals-{}.history", index));
+    add_history(fmt::format("terminals-{}.history", index));
     const fs::path* path = find_path(fmt::format("terminals-{}.result", index));
     if (path == nullptr) continue;
     const TerminalResult shard = read_terminal_result(*path);
@@ -146,7 +156,7 @@ RunResults load_run_results(const std::vector<fs::path>& result_directories,
     run.terminals.merge(shard);
     add_shard_to_host(shard, run);
   }
-  run.check = check_run(run, history);
+  run.check = check_run(run, read_histories(history_paths));
   return run;
 }
 

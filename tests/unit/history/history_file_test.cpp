@@ -48,6 +48,23 @@ TEST(HistoryFileTest, FourHundredThousandConnectionsFitIn32MiB) {
   EXPECT_EQ(read_history(path).log_copies[1].ranges.size(), 30'000);
 }
 
+TEST(HistoryFileTest, KeepsRangesThatAreUnsortedOverlappingOrRepeated) {
+  std::mt19937_64 random;
+  History history{.log_copies = std::vector<LogCopy>(4)};
+  for (int index = 0; index < 300; ++index) {
+    const StreamOffset begin_offset{random() >> 4};
+    history.log_copies[random() % 3].ranges.push_back(
+        {ConnectionId{UINT64_MAX - random() % 20}, Epoch{random() % 5}, begin_offset,
+         begin_offset + random() % 1000, random(), random() % 3, static_cast<Digest>(random())});
+  }
+  history.log_copies.push_back(history.log_copies.front());
+  const TemporaryDirectory directory;
+  write_history(directory.get_path() / "sample.history", history);
+  const History actual = read_history(directory.get_path() / "sample.history");
+  EXPECT_TRUE(
+      std::ranges::equal(actual.log_copies, history.log_copies, {}, &LogCopy::ranges, &LogCopy::ranges));
+}
+
 TEST(HistoryFileTest, RejectsAnAlteredByte) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "sample.history";

@@ -122,6 +122,128 @@ TEST(ReportTest, MergesTheTimelineAndTakesTheLongestSetup) {
   EXPECT_EQ(interval["handoff_delay_ms"]["max"], nullptr);
 }
 
+// Samples of one second from -2 s to 10 s, on 4 cores. Machine 1 is slow.
+void add_samples(RunFiles& run) {
+  for (const std::uint32_t index : {0, 1}) {
+    HostActivity& host = run.machines[index].result.host;
+    host = {fmt::format("host-{}", index), 1000'000'000'000, {index}, -2, -1.5 + index};
+    for (std::int64_t second = -1; second <= 10; ++second) {
+      host.samples.push_back(
+          {.end_unix_ms = (1000 + second) * 1000,
+           .duration_ms = 1000,
+           .cores = {.busy_ms = 2000, .steal_ms = 1000 * index, .idle_ms = 2000 - 1000 * index},
+           .processes = {{fmt::format("gateway-{}", index), {second > 5 ? 500U : 100U, 100, 300 * index, 50}},
+                         {"proxy-0", {250}}},
+           .controls = {{1000 + 49'000 * index}, index, {2000}}});
+    }
+  }
+}
+
+nlohmann::json find_phase(const Report& report, const std::string& name) {
+  const nlohmann::json fields = nlohmann::json::parse(report.json);
+  for (const nlohmann::json& phase : fields["phases"]) {
+    if (phase["name"] == name) return phase;
+  }
+  throw std::out_of_range("the report has no phase " + name);
+}
+
+TEST(ReportTest, SplitsTheTimeBeforeTheFirstEventAndNamesSlowMachines) {
+  RunFiles run;
+  add_samples(run);
+  for (const int index : {0, 1}) {
+    std::vector<Slice>& slices = run.machines[index].terminals.slices;
+    slices.resize(40);
+    slices[19].record_background_latency(index == 0 ? 4ms : 100ms);
+    slices[20].record_background_latency(5s);  // It begins with the drain.
+  }
+  const Report report = run.make_report();
+  nlohmann::json phase = find_phase(report, "before the first event");
+  EXPECT_EQ(phase["background_latency_ms"]["count"], 2);
+  EXPECT_NEAR(phase["background_latency_ms"]["p99"], 103, 4);
+  EXPECT_NEAR(phase["order_limit_ms"], 4, 0.05);
+  EXPECT_EQ(phase["controls"]["lost_probes"], 5);
+  EXPECT_EQ(phase["time_split"]["node_loop"], (nlohmann::json{{"computing", 0.1},
+                                                              {"system_calls", 0.1},
+                                                              {"waiting_for_core", 0.15},
+                                                              {"asleep", 0.65},
+                                                              {"other_threads", 0.05}}));
+  EXPECT_EQ(phase["time_split"]["server_cores"], (nlohmann::json{{"total", 4},
+                                                                 {"nodes", 0.25},
+                                                                 {"proxies", 0.25},
+                                                                 {"terminals", 0},
+                                                                 {"other", 1.5},
+                                                                 {"steal", 0.5},
+                                                                 {"idle", 1.5}}));
+  nlohmann::json machines = nlohmann::json::parse(report.json)["machines"];
+  EXPECT_EQ(machines[0]["slow_causes"], nlohmann::json::array());
+  EXPECT_THAT(machines[1]["slow_causes"].dump(),
+              testing::AllOf(HasSubstr("steal 25%"), HasSubstr("round trip p50 50"), HasSubstr("order p99")));
+  EXPECT_THAT(report.text, testing::AllOf(HasSubstr("\n1 host-1"), Not(HasSubstr("\n0 host-0"))));
+  EXPECT_THAT(read_file(run.directory.get_path() / "report.html"), HasSubstr("0 host-0"));
+  EXPECT_EQ(find_phase(report, "logons")["last"][0]["name"], "host-1");
+  EXPECT_EQ(find_phase(report, "logons")["last_s"], 1.5);
+}
+
+TEST(ReportTest, ExplainsTheLastGatewayOfADrain) {
+  RunFiles run;
+  add_samples(run);
+  run.machines[0].result.gateway_moves = {{0, "gateway-0", {.committed = 10}, 6}};
+  run.machines[1].result.gateway_moves = {{0, "gateway-1", {.committed = 20, .aborted = 1}, 8}};
+  nlohmann::json phase = find_phase(run.make_report(), "drain gateway-0");
+  EXPECT_EQ(phase["half_s"], 1);
+  EXPECT_EQ(phase["p90_s"], 3);
+  EXPECT_NEAR(phase["limit_s"], 0.003, 0.0001);
+  EXPECT_EQ(phase["handoffs"]["committed"], 30);
+  EXPECT_EQ(phase["handoffs"]["aborted"], 1);
+  EXPECT_EQ(phase["last"][0]["name"], "gateway-1");
+  EXPECT_THAT(phase["last"][0]["causes"].dump(),
+              testing::AllOf(HasSubstr("more work"), HasSubstr("event loop 90%"), HasSubstr("steal")));
+
+  run.machines[0].result.gateway_moves.push_back({.gateway = "gateway-0", .is_complete = false});
+  const Report report = run.make_report();
+  phase = find_phase(report, "drain gateway-0");
+  EXPECT_EQ(phase["count"], 2);
+  EXPECT_EQ(phase["last_s"], nullptr);
+  EXPECT_EQ(phase["last"][0]["name"], "gateway-0");
+  EXPECT_THAT(report.text, HasSubstr("2 gateways, 1 unfinished"));
+}
+
+TEST(ReportTest, GroupsOutagesIntoFailovers) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  RunFiles run;
+  run.machines[0].terminals.outages = {{"gateway-0", 1, 1.5, 0.5}, {"gateway-0", 9, kInfinity, kInfinity}};
+  run.machines[1].terminals.outages = {{"gateway-0", 2, 2.25, -1}, {"gateway-1", 2.5, 4, 1.5}};
+  const Report report = run.make_report();
+  nlohmann::json phase = find_phase(report, "failover gateway-0 and 1 more");
+  EXPECT_EQ(phase["begin_s"], 1);
+  EXPECT_EQ(phase["count"], 3);
+  EXPECT_EQ(phase["half_s"], 1.25);
+  EXPECT_EQ(phase["failover_delay_ms"]["count"], 2);
+  EXPECT_EQ(phase["last"][0]["name"], "gateway-1");
+  EXPECT_EQ(find_phase(report, "failover gateway-0")["unfinished_count"], 1);
+}
+
+TEST(ReportTest, GroupsUnexplainedFailuresByOwnerTimeAndReason) {
+  RunFiles run;
+  run.machines[0].terminals.unexplained_failures = {
+      {{"gateway-0", "timeout", 3}, 2}, {{"gateway-0", "timeout", 7}, 1}, {{"gateway-1", "reset", 3}, 9}};
+  run.machines[1].terminals.unexplained_failures = {{{"gateway-0", "timeout", 4}, 3},
+                                                    {{"gateway-0", "reset", 4}, 1}};
+  run.machines[1].result.crashed_nodes = {"gateway-1"};
+  EXPECT_EQ(nlohmann::json::parse(run.make_report().json)["unexplained_failures"], nlohmann::json::parse(R"([
+      {"owner": "gateway-0", "begin_s": 3, "end_s": 5, "count": 5, "reason": "timeout"},
+      {"owner": "gateway-0", "begin_s": 4, "end_s": 5, "count": 1, "reason": "reset"},
+      {"owner": "gateway-0", "begin_s": 7, "end_s": 8, "count": 1, "reason": "timeout"}])"));
+}
+
+TEST(ReportTest, FailsIfAnAccountStateLackedOrders) {
+  RunFiles run;
+  run.machines[1].result.stale_account_update_count = 2;
+  const Report report = run.make_report();
+  EXPECT_FALSE(report.passed);
+  EXPECT_THAT(report.text, HasSubstr("2 orders changed an account state that lacked earlier orders"));
+}
+
 TEST(ReportTest, EvaluatesExpectations) {
   const std::pair<const char*, bool> test_cases[] = {
       {R"("orders.sent" = { min = 200, max = 200 })", true},
