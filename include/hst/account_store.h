@@ -44,10 +44,12 @@ struct AccountEvent {
 };
 
 struct AccountClaim {
-  std::vector<std::string> hints;  // The nodes to ask first, in that order. The search ends with all nodes.
+  std::vector<std::string> hints;  // The nodes to ask first, in that order.
   // As for a connection: an owner that has been silent for a third of it is fenced.
   Duration failover_timeout{};
   bool keeps_sessions = false;  // This node is a gateway that does not drain.
+  // The nodes to ask next. They can have only an existing account. A sweep of all nodes follows.
+  std::vector<std::string> former_placements;
 };
 
 // Every call can change ReplicatedStore::get_next_deadline(), and none calls back.

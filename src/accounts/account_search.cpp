@@ -17,10 +17,14 @@ constexpr Duration kMinHolderTimeout = 5s;
 // The burst covers the owners of all partitions twice. The rate costs a node a few percent of a core.
 constexpr int kLinkBurstCount = 128;
 constexpr Duration kLinkInterval = 16ms;
+// All gateways may wait for the bootstrap at once, and their links must not delay it.
+constexpr int kSpeculativeLinkBurstCount = 8;
+constexpr Duration kSpeculativeLinkInterval = 1s;
 constexpr std::size_t kSweepWindowSize = 32;
 constexpr Duration kMaxSweepInterval = 1min;
 constexpr std::size_t kMaxHintCount = 8;
-constexpr std::size_t kMaxWidth = kMaxHintCount * (1 + kMaxMemberCount);
+// Above the number of likely holders.
+constexpr std::size_t kMaxWidth = 128;
 
 bool try_add_name(std::vector<std::string>& names, const std::string& name) {
   if (std::ranges::find(names, name) != names.end()) return false;
@@ -35,11 +39,16 @@ bool SearchScope::try_reserve_link(const std::string& node_name, Priority priori
   PeerTable& peers = context_.log_context.peers;
   const Peer& peer = peers.get_peer(node_name);
   if (peers.is_connected(peer) || peers.is_ping_unanswered(peer)) return true;
-  const TimePoint now = context_.get_time();
-  const int burst_count = priority == Priority::kHint ? kLinkBurstCount : kLinkBurstCount / 2;
-  if (refill_time_ >= now + burst_count * kLinkInterval) return false;
-  refill_time_ = std::max(refill_time_, now) + kLinkInterval;
-  return true;
+  const auto try_take_token = [now = context_.get_time()](TimePoint& refill_time, int burst_count,
+                                                          Duration interval) {
+    if (refill_time > now + (burst_count - 1) * interval) return false;
+    refill_time = std::max(refill_time, now) + interval;
+    return true;
+  };
+  if (priority == Priority::kSpeculative)
+    return try_take_token(speculative_refill_time_, kSpeculativeLinkBurstCount, kSpeculativeLinkInterval);
+  return try_take_token(refill_time_, kLinkBurstCount / (priority == Priority::kSweep ? 2 : 1),
+                        kLinkInterval);
 }
 
 void SearchScope::set_partition_owner(const std::string& account, const std::string& node_name) {
@@ -90,9 +99,9 @@ std::vector<std::string> AccountSearch::start_round() {
 
   std::vector<std::string> names{context_.get_node_name()};
   for (const std::string& name : holder_names_) try_add_name(names, name);
-  const std::vector<std::string> likely_holders = list_likely_holders(width_);
-  for (const std::string& name : likely_holders) {
-    if (scope_.try_reserve_link(name, SearchScope::Priority::kHint)) {
+  const std::vector<Target> likely_holders = list_likely_holders(width_);
+  for (const auto& [name, priority] : likely_holders) {
+    if (scope_.try_reserve_link(name, priority)) {
       try_add_name(names, name);
     } else {
       is_throttled_ = true;
@@ -105,24 +114,34 @@ std::vector<std::string> AccountSearch::start_round() {
 }
 
 // A failed owner's accounts are with the members of its log, so those directly follow a silent hint.
-std::vector<std::string> AccountSearch::list_likely_holders(std::size_t max_count) const {
-  std::vector<std::string> names;
+std::vector<AccountSearch::Target> AccountSearch::list_likely_holders(std::size_t max_count) const {
+  std::vector<Target> targets;
+  auto priority = SearchScope::Priority::kHint;
   const auto add_name = [&](const std::string& name) {
-    if (names.size() < max_count && name != context_.get_node_name()) try_add_name(names, name);
+    if (targets.size() < max_count && name != context_.get_node_name() &&
+        std::ranges::count(targets, name, &Target::name) == 0) {
+      targets.push_back({name, priority});
+    }
   };
   const auto add_candidates = [&](const std::string& hint, std::size_t count) {
-    if (names.size() == max_count) return;
+    if (targets.size() == max_count) return;
     for (const LogNode* node : context_.ring.rank_candidates(hint, count)) add_name(node->name);
   };
   const std::size_t peer_replica_count = context_.log_context.config.replica_count - 1;
-  for (const std::string& hint : options_.hints) {
-    add_name(hint);
-    if (names.size() < max_count && is_silent(hint)) add_candidates(hint, peer_replica_count);
+  const std::array hint_lists{&options_.hints, &options_.former_placements};
+  for (const std::vector<std::string>* hints : hint_lists) {
+    for (const std::string& hint : *hints) {
+      add_name(hint);
+      if (targets.size() < max_count && is_silent(hint)) add_candidates(hint, peer_replica_count);
+    }
+    if (!is_registered_) priority = SearchScope::Priority::kSpeculative;
   }
   for (const std::size_t count : {peer_replica_count, kMaxMemberCount}) {
-    for (const std::string& hint : options_.hints) add_candidates(hint, count);
+    for (const std::vector<std::string>* hints : hint_lists) {
+      for (const std::string& hint : *hints) add_candidates(hint, count);
+    }
   }
-  return names;
+  return targets;
 }
 
 // All searches of a node use one order, and thus the same links. Other nodes start elsewhere.
@@ -131,10 +150,10 @@ void AccountSearch::add_sweep_targets(std::vector<std::string>& names) {
   if (now < sweep_time_) return;
   const std::vector<LogNode>& nodes = context_.log_context.config.nodes;
   const std::size_t first_index = storage::compute_checksum(to_bytes(context_.get_node_name()));
+  const auto priority = is_registered_ ? SearchScope::Priority::kSweep : SearchScope::Priority::kSpeculative;
   for (std::size_t count = 0; count < kSweepWindowSize && swept_count_ < nodes.size(); ++count) {
     const std::string& name = nodes[(first_index + swept_count_) % nodes.size()].name;
-    if (name != context_.get_node_name() && !scope_.try_reserve_link(name, SearchScope::Priority::kSweep))
-      return;
+    if (name != context_.get_node_name() && !scope_.try_reserve_link(name, priority)) return;
     try_add_name(names, name);
     ++swept_count_;
   }

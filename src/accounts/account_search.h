@@ -11,7 +11,11 @@ namespace hst::replication {
 // What all searches of one node share.
 class SearchScope {
  public:
-  enum class Priority : std::uint8_t { kHint, kSweep };
+  enum class Priority : std::uint8_t {
+    kHint,
+    kSweep,
+    kSpeculative,  // Beyond the hints, for an account that may not exist. Neither may the registry, yet.
+  };
 
   explicit SearchScope(AccountContext& context) : context_(context) {}
 
@@ -25,7 +29,9 @@ class SearchScope {
 
  private:
   AccountContext& context_;
-  TimePoint refill_time_ = TimePoint::min();  // When the token bucket of new links is full again.
+  // When the token buckets of new links are full again.
+  TimePoint refill_time_ = TimePoint::min();
+  TimePoint speculative_refill_time_ = TimePoint::min();
   absl::flat_hash_map<std::string, std::string> partition_owners_;
 };
 
@@ -44,12 +50,17 @@ class AccountSearch {
   void handle_reply(const std::string& sender_name, const ClaimReply& reply);
 
  private:
+  struct Target {
+    std::string name;
+    SearchScope::Priority priority;
+  };
+
   PeerTable& get_peers() const { return context_.log_context.peers; }
   bool is_silent(const std::string& node_name) const;
   // Probes the nodes that have not answered. Returns whether the next round should ask further nodes.
   bool finish_round();
-  // The hints and the nodes that they prefer as members: at most `max_count` names.
-  std::vector<std::string> list_likely_holders(std::size_t max_count) const;
+  // At most `max_count` of the hints, the former placements, and the nodes that those prefer as members.
+  std::vector<Target> list_likely_holders(std::size_t max_count) const;
   void add_sweep_targets(std::vector<std::string>& names);
   void add_hint(const std::string& node_name);
   void extend_wait();

@@ -282,29 +282,30 @@ void AccountKeeper::update_claim(const std::string& account, const Origin& origi
   if (!is_needed) {
     if (claimed_accounts_.erase(account) > 0) store_->cancel_claim(account);
   } else if (may_start && claimed_accounts_.try_emplace(account).second) {
-    const bool is_resume = origin.failover_timeout > Duration{};
-    store_->claim_account(account,
-                          {list_hints(account, origin.source_name),
-                           is_resume ? origin.failover_timeout : kDefaultFailoverTimeout, keeps_sessions()});
+    store_->claim_account(account, make_claim(account, origin));
   }
 }
 
-// The last two were the placement before a drain or an override, and before this node was added or returned.
-std::vector<std::string> AccountKeeper::list_hints(const std::string& account,
-                                                   const std::string& source_name) {
+AccountClaim AccountKeeper::make_claim(const std::string& account, const Origin& origin) {
   const Directory& directory = context_.directory;
   if (!unmarked_directory_)
     unmarked_directory_.emplace(DirectoryState{.members = directory.get_state().members});
-  const ClusterNode* source = directory.find_node(source_name);
+  const auto list_names = [](std::initializer_list<const ClusterNode*> nodes) {
+    std::vector<std::string> names;
+    for (const ClusterNode* node : nodes) {
+      if (node != nullptr && node->role == NodeRole::kGateway) names.push_back(node->name);
+    }
+    return names;
+  };
   const auto is_remote = [this](const ClusterNode& node) { return node.name != context_.self.name; };
-  std::vector<std::string> hints;
-  for (const ClusterNode* node :
-       {source != nullptr && source->role == NodeRole::kGateway ? source : nullptr,
-        directory.find_gateway(account), directory.find_gateway(AccountStore::get_partition_name(account)),
-        unmarked_directory_->find_gateway(account), directory.find_gateway(account, is_remote)}) {
-    if (node != nullptr) hints.push_back(node->name);
-  }
-  return hints;
+  const bool is_resume = origin.failover_timeout > Duration{};
+  return {.hints = list_names({directory.find_node(origin.source_name), directory.find_gateway(account),
+                               directory.find_gateway(AccountStore::get_partition_name(account))}),
+          .failover_timeout = is_resume ? origin.failover_timeout : kDefaultFailoverTimeout,
+          .keeps_sessions = keeps_sessions(),
+          // Before a drain or an override, and before this node was added or returned.
+          .former_placements = list_names(
+              {unmarked_directory_->find_gateway(account), directory.find_gateway(account, is_remote)})};
 }
 
 // --- The store ---

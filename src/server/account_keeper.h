@@ -108,7 +108,7 @@ class AccountKeeper {
   void release_account(Accounts::iterator entry, const std::string& claimant, bool is_idle);
   void remove_account(Accounts::iterator entry);
   void update_claim(const std::string& account, const Origin& origin);
-  std::vector<std::string> list_hints(const std::string& account, const std::string& source_name);
+  AccountClaim make_claim(const std::string& account, const Origin& origin);
   const ClusterNode* find_target(std::string_view account) const;
   Duration get_idle_timeout() const;
   void queue_check(Accounts::iterator entry, Duration delay);

@@ -103,6 +103,16 @@ TEST(ClusterSizeTest, FirstLogonsCostTheSameWhileTheRegistryIsSlow) {
   }));
 }
 
+TEST(ClusterSizeTest, LogonsBeforeTheBootstrapOpenFewLinks) {
+  MeasuredCluster fixture(/*node_count=*/200);
+  fixture.settle();
+  // A claim would make node 0 start the bootstrap, which this node blocks.
+  fixture.cluster.kill_node(199);
+  fixture.claim_accounts(fixture.find_unrelated_node(0), kAccountCount, /*hints=*/{100});
+  fixture.cluster.run_for(10s);
+  EXPECT_LE(fixture.cluster.get_process(fixture.find_unrelated_node(0)).opened_link_count, 32 + 30);
+}
+
 // Returns the node that owns the accounts.
 std::size_t create_accounts(MeasuredCluster& fixture) {
   fixture.create_registry();
@@ -136,12 +146,12 @@ TEST(ClusterSizeTest, LogonsAfterAMoveFollowTheAccounts) {
   }));
 }
 
-TEST(ClusterSizeTest, SweepFindsAnAccountWithoutAUsefulHintAtALimitedRate) {
+TEST(ClusterSizeTest, SweepFindsAnExistingAccountAtALimitedRate) {
   MeasuredCluster fixture(kLargeNodeCount);
   const std::size_t gateway_index = fixture.find_unrelated_node(create_accounts(fixture));
   fixture.settle();
   const TimePoint start_time = fixture.cluster.get_time();
-  fixture.claim_accounts(gateway_index, kAccountCount, /*hints=*/{});
+  fixture.claim_accounts(gateway_index, kAccountCount, /*hints=*/{0});
   ASSERT_TRUE(fixture.wait_for_accounts());
   EXPECT_LE(fixture.take_work().max_link_count, 128 + (fixture.cluster.get_time() - start_time) / 16ms);
 }
