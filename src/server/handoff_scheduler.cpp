@@ -145,6 +145,8 @@ std::string HandoffScheduler::handle_outcome(const SessionHost& host, const Hand
                                       {"reason", event.reason}});
   request.stage = Stage::kWaiting;
   request.failure_reason = fmt::format("{}: {}", request.target.name, event.reason);
+  if (event.outcome == HandoffOutcome::kAborted && event.reason_code == ReasonCode::kNoTarget)
+    request.unreachable_targets.push_back(request.target.name);
   // The first use of an idle link fails if the target has restarted since.
   request.is_target_avoided = request.attempt_count > 1 ||
                               context_.endpoint.get_peer_link_state(request.target) != PeerLinkState::kClosed;
@@ -225,9 +227,9 @@ const ClusterNode* HandoffScheduler::select_target(const SessionHost& host, cons
   if (const ClusterNode* gateway = find_interim_target(host, request)) return gateway;
   if (!request.is_target_avoided) return targets_.find_available(host.state.account, *request.plan);
   // A target that answers this node may still be unreachable for the client.
-  MovePlan retry_plan = *request.plan;
-  retry_plan.avoided_target = request.target.name;
-  return targets_.find_available(host.state.account, retry_plan);
+  std::vector<std::string> avoided_targets = request.unreachable_targets;
+  avoided_targets.push_back(request.target.name);
+  return targets_.find_available(host.state.account, *request.plan, avoided_targets);
 }
 
 void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, const ClusterNode& gateway) {

@@ -97,6 +97,7 @@ class HandoffScheduler {
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;
     int committed_check_count = 0;
+    std::vector<std::string> unreachable_targets;  // For the client, in the order of their attempts.
     // Of the latest attempt.
     HandoffTarget target;
     bool is_target_avoided = false;

@@ -12,13 +12,19 @@ const ClusterNode* TargetSelector::find_eligible(std::string_view account, const
 }
 
 const ClusterNode* TargetSelector::find_available(std::string_view account, const MovePlan& plan) const {
-  if (!plan.avoided_target.empty()) {
-    const auto is_preferred = [&](const ClusterNode& gateway) {
-      return gateway.name != plan.avoided_target && is_available(gateway);
-    };
-    if (const ClusterNode* gateway = find_target(account, plan, is_preferred)) return gateway;
+  return find_available(account, plan,
+                        std::span{&plan.avoided_target, plan.avoided_target.empty() ? 0U : 1U});
+}
+
+const ClusterNode* TargetSelector::find_available(std::string_view account, const MovePlan& plan,
+                                                  std::span<const std::string> avoided_targets) const {
+  for (;; avoided_targets = avoided_targets.subspan(1)) {
+    const ClusterNode* target = find_target(account, plan, [&](const ClusterNode& gateway) {
+      return std::ranges::find(avoided_targets, gateway.name) == avoided_targets.end() &&
+             is_available(gateway);
+    });
+    if (target != nullptr || avoided_targets.empty()) return target;
   }
-  return find_target(account, plan, std::bind_front(&TargetSelector::is_available, this));
 }
 
 const ClusterNode* TargetSelector::find_linked(std::string_view account, const MovePlan& plan,

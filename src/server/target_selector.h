@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <unordered_map>
 
 #include "server/context.h"
@@ -40,6 +41,9 @@ class TargetSelector {
   // that is not silent and has not refused recently.
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
+  // Instead of the plan's avoided_target, it avoids as many of the last `avoided_targets` as it can.
+  const ClusterNode* find_available(std::string_view account, const MovePlan& plan,
+                                    std::span<const std::string> avoided_targets) const;
   // Like find_available, among the gateways to which a link is open.
   const ClusterNode* find_linked(std::string_view account, const MovePlan& plan,
                                  std::string_view excluded_name) const;

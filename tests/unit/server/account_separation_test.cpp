@@ -49,7 +49,7 @@ TEST_F(AccountSeparationTest, TerminalThatIsPausedInsideAnOrderDoesNotUndoAMove)
 
 TEST_F(AccountSeparationTest, TimerOfATerminalThatCannotReachTheOwnerGetsTheAccount) {
   TestTerminal& receiving = log_on(account_);
-  receiving.unreachable_address = get_gateway(1).member.public_address;
+  receiving.unreachable_addresses = {get_gateway(1).member.public_address};
   get_source_session().set_timer(0, 1s);
   log_on(account_);
   EXPECT_EQ(run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 500ms}).moved_count, 1);

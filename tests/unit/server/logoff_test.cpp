@@ -26,12 +26,12 @@ TEST_F(LogoffTest, CloseBehindAnUncommittedOrderEndsTheSession) {
 TEST_F(LogoffTest, CloseThatArrivesAfterItsFenceEndsTheSession) {
   TestTerminal& terminal = log_on(account_);
   place_order(terminal, 1);
-  terminal.unreachable_address = get_gateway(0).member.peer_address;
+  terminal.unreachable_addresses = {get_gateway(0).member.peer_address};
   terminal.endpoint->abort(terminal.handle, {ReasonCode::kShuttingDown, "logoff"});
   get_gateway(0).probe.ends.clear();
   run_until([&] { return !get_gateway(0).probe.ends.empty(); });
   EXPECT_EQ(get_gateway(0).probe.ends.at(0).cause, CloseCause::kFenced);
-  terminal.unreachable_address.reset();
+  terminal.unreachable_addresses.clear();
   run_for(3s);
   const ControlReply::Body reply = send_request(get_gateway(0), DisconnectRequest{account_});
   EXPECT_EQ(std::get<Disconnected>(reply).connection_count, 0);

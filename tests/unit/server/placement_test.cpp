@@ -35,6 +35,17 @@ TEST_F(PlacementTest, AccountReturnsWhenItsGatewayIsReachableAgain) {
   expect_output(terminal, "a\n");
 }
 
+TEST_F(PlacementTest, LogonFindsTheOnlyGatewayThatItsClientReaches) {
+  start_cluster(3);
+  for (int index = 0; index < 12; ++index) {
+    start_logon({"account-" + std::to_string(index), kDefaultLogonParameters});
+    terminals_.back().unreachable_addresses = {get_gateway(0).member.public_address,
+                                               get_gateway(1).member.public_address};
+  }
+  run_for(29s);
+  EXPECT_EQ(std::ranges::count(terminals_, true, &TestTerminal::is_logged_on), 12);
+}
+
 TEST_F(PlacementTest, AccountsFollowTheDirectoryWithoutACommand) {
   start_cluster(2);
   log_on(choose_account(0));

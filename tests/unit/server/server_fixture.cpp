@@ -215,9 +215,10 @@ void ServerFixture::run_step(TimePoint limit) {
   for (TestTerminal& terminal : terminals_) {
     drive_endpoint(*terminal.endpoint, terminal.address, terminal.is_cut_off,
                    [&] { terminal.handle_events(); });
-    if (!terminal.unreachable_address) continue;
+    if (terminal.unreachable_addresses.empty()) continue;
     std::erase_if(sent_datagrams_, [&](const Datagram& datagram) {
-      return datagram.source == terminal.address && datagram.destination == terminal.unreachable_address;
+      return datagram.source == terminal.address &&
+             std::ranges::count(terminal.unreachable_addresses, datagram.destination) > 0;
     });
   }
 }

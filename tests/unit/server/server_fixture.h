@@ -37,7 +37,7 @@ struct TestTerminal {
   std::unique_ptr<Endpoint> endpoint;
   ConnectionHandle handle;
   bool is_cut_off = false;
-  std::optional<SocketAddress> unreachable_address;  // This terminal's datagrams to it are lost.
+  std::vector<SocketAddress> unreachable_addresses;  // This terminal's datagrams to them are lost.
   bool is_reading = true;
   bool is_logged_on = false;
   std::string output;  // After the logon reply.
