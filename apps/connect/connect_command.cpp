@@ -40,6 +40,7 @@ struct ConnectArguments {
   std::filesystem::path cluster_path;
   std::string account;
   std::filesystem::path token_path;
+  std::vector<SocketAddress> logon_addresses;
   std::optional<SocketAddress> listen_address;
   bool allows_other_users = false;
   bool allows_remote_peers = false;
@@ -174,6 +175,7 @@ int run_connect(const ConnectArguments& options) {
   if (options.final_offset_timeout)
     cluster.settings.endpoint.final_offset_timeout = *options.final_offset_timeout;
   LogonOptions logon_options{.initial_offset = StreamOffset{options.input_offset}};
+  for (const SocketAddress& address : options.logon_addresses) logon_options.servers.push_back({{}, address});
   if (options.should_resume)
     logon_options.failover_timeout = options.failover_timeout.value_or(kDefaultFailoverTimeout);
   EventLoop loop;
@@ -193,6 +195,9 @@ Command make_connect_command() {
   const auto parse_listen_address = [options](const std::string& text) {
     options->listen_address = resolve_address(text);
   };
+  const auto parse_logon_address = [options](const std::string& text) {
+    options->logon_addresses = resolve_addresses(text);
+  };
   // An empty or "unknown" final offset must not start at 0.
   const auto parse_input_offset = [options](const std::string& text) {
     if (!absl::SimpleAtoi(text, &options->input_offset))
@@ -202,24 +207,27 @@ Command make_connect_command() {
       .name = "connect",
       .summary = "Carry stdin and stdout, or local TCP connections, to an account's gateway",
       .details = kDetails,
-      .options = {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
-                  {"--account", &options->account, "Account to log on as; needs the signing key"},
-                  {"--token-file", &options->token_path, "Log on with this token from \"hst token\" instead"},
-                  {"--listen", parse_listen_address,
-                   "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
-                  {"--allow-other-users", &options->allows_other_users,
-                   "Let every local user trade as this account through --listen"},
-                  {"--allow-remote-peers", &options->allows_remote_peers,
-                   "Let --listen use an address that is not loopback; implies --allow-other-users"},
-                  {"--resume", &options->should_resume,
-                   "After losing the gateway, continue both streams at another node"},
-                  {"--failover-timeout", &options->failover_timeout,
-                   "With --resume: the silence after which the gateway counts as lost (default: 1s)"},
-                  {"--input-offset", parse_input_offset,
-                   "Skip this many bytes of stdin, and still count them in the reported offsets"},
-                  {"--final-offset-timeout", &options->final_offset_timeout,
-                   "How long to ask for the final offset after a failure (default: the cluster file's "
-                   "setting, or 60s)"}},
+      .options =
+          {{"--cluster", &options->cluster_path, "Cluster file", Presence::kRequired},
+           {"--account", &options->account, "Account to log on as; needs the signing key"},
+           {"--token-file", &options->token_path, "Log on with this token from \"hst token\" instead"},
+           {"--logon-address", parse_logon_address,
+            "Log on at this HOST:PORT, such as a load balancer, and accept any node of the cluster there"},
+           {"--listen", parse_listen_address,
+            "Carry each TCP connection to this HOST:PORT instead of stdin and stdout"},
+           {"--allow-other-users", &options->allows_other_users,
+            "Let every local user trade as this account through --listen"},
+           {"--allow-remote-peers", &options->allows_remote_peers,
+            "Let --listen use an address that is not loopback; implies --allow-other-users"},
+           {"--resume", &options->should_resume,
+            "After losing the gateway, continue both streams at another node"},
+           {"--failover-timeout", &options->failover_timeout,
+            "With --resume: the silence after which the gateway counts as lost (default: 1s)"},
+           {"--input-offset", parse_input_offset,
+            "Skip this many bytes of stdin, and still count them in the reported offsets"},
+           {"--final-offset-timeout", &options->final_offset_timeout,
+            "How long to ask for the final offset after a failure (default: the cluster file's "
+            "setting, or 60s)"}},
       .run = [options] { return run_connect(*options); }};
 }
 

@@ -26,20 +26,23 @@ void log_socket_warning(std::string_view text) { log_warning("socket warning", {
 VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOptions logon_options,
                          TokenSource get_token)
     : loop_(loop),
-      admission_nodes_(cluster.get_nodes(NodeRole::kAdmission)),
+      admission_nodes_(logon_options.servers.empty() ? cluster.get_nodes(NodeRole::kAdmission)
+                                                     : std::vector<ClusterNode>{}),
       logon_options_(std::move(logon_options)),
       liveness_timeout_(cluster.settings.endpoint.liveness_timeout),
       get_token_(std::move(get_token)),
       endpoint_(create_endpoint_config(cluster), read_clock()),
       driver_(loop, client_,
               {.buffer_size = cluster.settings.socket_buffer_size, .warning_callback = log_socket_warning}) {
-  if (admission_nodes_.empty()) throw_invalid_input("{} lists no admission node", cluster.path.string());
+  if (admission_nodes_.empty() && logon_options_.servers.empty())
+    throw_invalid_input("{} lists no admission node", cluster.path.string());
   addresses_.update_nodes(admission_nodes_);
   get_token_();  // Reports an invalid account or an unreadable file before the first connection.
 }
 
 // The nodes are in random order, and each one's preferred address precedes its others.
 std::vector<ServerAddress> VenueClient::list_servers() {
+  if (admission_nodes_.empty()) return logon_options_.servers;
   addresses_.update_nodes(admission_nodes_);
   std::ranges::shuffle(admission_nodes_, std::random_device{});
   std::vector<ServerAddress> servers;

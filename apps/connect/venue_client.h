@@ -12,7 +12,8 @@ class VenueClient {
   // Called for each logon, so that a long-running process follows a new key or token. Throws Error.
   using TokenSource = std::function<std::string()>;
 
-  // The servers of `logon_options` come from `cluster`, and its token from `get_token`. Throws Error.
+  // If `logon_options` has no servers, they come from `cluster`. Its token comes from `get_token`. Throws
+  // Error.
   VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOptions logon_options,
               TokenSource get_token);
 
@@ -28,7 +29,7 @@ class VenueClient {
 
  private:
   EventLoop& loop_;
-  std::vector<ClusterNode> admission_nodes_;
+  std::vector<ClusterNode> admission_nodes_;  // Empty if the servers are fixed.
   AddressWatcher addresses_;
   LogonOptions logon_options_;
   Duration liveness_timeout_;

@@ -1,6 +1,8 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "hst/cluster_credentials.h"
@@ -31,6 +33,19 @@ Offsets parse_offsets(const ProgramResult& result) {
   };
   return {std::stoul(get_field("saved_offset=")), std::stoul(get_field("sent_offset=")),
           get_field("final_offset=")};
+}
+
+TEST(ConnectTest, LogonAddressAcceptsANodeThatTheClusterFileDoesNotList) {
+  const EchoCluster cluster;
+  const SocketAddress address =
+      load_cluster_file(cluster.get_cluster_file()).get_nodes(NodeRole::kAdmission).front().public_address;
+  const std::filesystem::path client_file = cluster.get_directory() / "client.toml";
+  std::ofstream(client_file) << absl::StrReplaceAll(read_file(cluster.get_cluster_file()),
+                                                    {{"admission-0", "admission-other"}});
+  const ProgramResult result = run_program(
+      {"connect", "--cluster", client_file, "--account", "alice", "--logon-address", to_string(address)},
+      "order");
+  EXPECT_EQ(result.output, "order") << result.errors;
 }
 
 TEST(ConnectTest, EchoesAFileAPipeAndEmptyInput) {
