@@ -39,3 +39,21 @@ The real 480 MiB were not available. They suggest about 30 generations for each 
 
 The runner now plans for the cores in its affinity. [ci-time](ci-time.md) rejected that because one test got slower beside two busy loops on 2 cores. But a machine that really has 2 cores gets that plan too,
 so the old behavior only hid it under `taskset`, and it made every measurement on a subset of cores start too many processes.
+
+## The load test's own CPU time
+
+One server's share of the venue on 4 shared cores: 4 gateways, 2,525 terminals, 13,000 orders/s, with the terminal and peer links through the proxies. Nothing here was changed.
+
+- **Proxies: 0.6 to 1.0 cores**, or 13 us for each datagram at best. System calls have 84% of the profile, and `sendmmsg` alone 63%, mostly loopback delivery and waking the receiver.
+  Removing all of the proxy's own code would gain a sixth. What remains is to remove the hop: apply `NetworkModel` in a `DatagramSocket` of the node or the terminal. That puts the delay queue into the measured event loop, and does not work with `node.program`.
+- **Terminals: 0.6 to 0.75 cores**, 57% in the kernel, because a process wakes for each order and each reply. We tried a minimum of 250 us between loop iterations, three times in turn:
+
+| | Without | With |
+|---|---|---|
+| Terminals' cores | 0.70, 0.74, 0.62 | 0.53, 0.45, 0.57 |
+| Generator lag, p50, ms | 0.03 | 0.15 |
+
+It adds about 0.25 ms to every measured order, which is half of a colocated order's latency, so it was rejected. It could apply only to links with an RTT of several milliseconds, or to saturated machines, as the proxy's batching does.
+
+`dense_venue` ran once, for 8 s, on 32 cores that other jobs also used. It answered 392,992 orders/s at a p50 of 64 ms and a p99 of 357 ms, and lost none. The gateways' loops computed 37% of the time, were in system calls 28%, and waited for a core 32%, although
+7 cores were idle. Plain syncs took 5 and 19 ms. **The terminals used 12.6 cores and the nodes 8.3**, so pin the gateways and use fewer terminal processes before judging HST by it.
