@@ -21,6 +21,7 @@ constexpr double kDatagramPayloadSize = 1200;
 constexpr double kExtraDatagramsPerLoss = 10;
 constexpr double kMaxCommitRatePerNode = 3000;
 constexpr double kDatagramsPerCommit = 4;  // An entry and an acknowledgement for each of two replicas.
+constexpr double kStartDatagramRatePerNode = 400;  // The handshakes of its first links.
 constexpr double kMinBurstSeconds = 0.1;
 
 bool is_ever_impaired(const Scenario& scenario, std::optional<ClassIndex> class_index) {
@@ -127,7 +128,9 @@ double estimate_terminal_process_count(const Scenario& scenario) {
 double estimate_proxy_process_count(const Scenario& scenario) {
   const double datagram_rate = (needs_terminal_proxy(scenario) ? get_peak_datagram_rate(scenario) : 0) +
                                (needs_server_proxy(scenario) ? get_replication_datagram_rate(scenario) : 0);
-  return std::max(datagram_rate / kDatagramRatePerProcess,
+  const double start_rate =
+      needs_server_proxy(scenario) ? kStartDatagramRatePerNode * scenario.get_node_count() : 0;
+  return std::max(std::max(datagram_rate, start_rate) / kDatagramRatePerProcess,
                   scenario.get_terminal_count() / kTerminalsPerProxyProcess);
 }
 

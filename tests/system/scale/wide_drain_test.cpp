@@ -1,5 +1,4 @@
 // The venue's number of nodes, as real processes. It needs about 32 otherwise idle cores.
-#include "support/files.h"
 #include "tests/system/runner/run_fixture.h"
 
 namespace hst {
@@ -8,7 +7,12 @@ namespace {
 using WideDrainTest = runner::RunFixture;
 
 TEST_F(WideDrainTest, LoadedGatewayDrainsAmong600AtHighLoss) {
-  expect_pass(read_file(std::filesystem::path{HST_SCENARIO_DIRECTORY} / "wide_lossy_drain.toml"));
+  const ProgramResult result =
+      RunningProgram({"run", HST_SCENARIO_DIRECTORY "/wide_lossy_drain.toml", "--set",
+                      "node.account_state=true", "--output-directory", get_path("output")})
+          .wait_for_result(std::chrono::minutes{5});
+  EXPECT_EQ(result.exit_status, 0) << result.errors;
+  std::cout << result.output;
 }
 
 }  // namespace
