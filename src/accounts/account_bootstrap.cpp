@@ -14,18 +14,18 @@ constexpr Duration kBootstrapReportInterval = 10s;
 }  // namespace
 
 void AccountBootstrap::start_rounds() {
-  if (context_.log_context.has_seen_accounts || std::exchange(is_started_, true)) return;
+  if (context_.has_seen_accounts() || std::exchange(is_started_, true)) return;
   start_time_ = query_time_ = context_.get_time();
   report_time_ = start_time_ + kBootstrapReportInterval;
-  context_.log_context.schedule.request_update();
+  context_.schedule.request_update();
 }
 
 bool AccountBootstrap::is_first_node() const {
-  return context_.get_node_name() <= context_.log_context.nodes.get_first_name();
+  return context_.get_node_name() <= context_.nodes.get_first_name();
 }
 
 void AccountBootstrap::handle_query(const std::string& sender_name, const BootstrapQuery& query) {
-  BootstrapReply reply{query.round, context_.log_context.has_seen_accounts, is_first_node(), {}};
+  BootstrapReply reply{query.round, context_.has_seen_accounts(), is_first_node(), {}};
   for (const auto& [id, log] : context_.registry.get_logs()) {
     if (!log.get_table().is_sealed()) reply.unsealed_logs.push_back(id);
   }
@@ -33,9 +33,9 @@ void AccountBootstrap::handle_query(const std::string& sender_name, const Bootst
 }
 
 void AccountBootstrap::handle_reply(const std::string& sender_name, const BootstrapReply& reply) {
-  context_.log_context.has_seen_accounts |= reply.has_seen_accounts;
+  context_.knows_of_accounts |= reply.has_seen_accounts;
   if (reply.round == round_)
-    answers_[sender_name] = {context_.log_context.peers.get_peer(sender_name).get_incarnation(), reply};
+    answers_[sender_name] = {context_.peers.get_peer(sender_name).get_incarnation(), reply};
 }
 
 void AccountBootstrap::handle_node_change() {
@@ -60,8 +60,8 @@ std::map<std::string, Incarnation> AccountBootstrap::list_consenting_processes()
 }
 
 bool AccountBootstrap::poll_decision() {
-  if (!is_started_ || context_.log_context.has_seen_accounts || !is_first_node()) return false;
-  if (answers_.size() >= context_.log_context.config.nodes.size()) {
+  if (!is_started_ || context_.has_seen_accounts() || !is_first_node()) return false;
+  if (answers_.size() >= context_.config.nodes.size()) {
     std::map<std::string, Incarnation> processes = list_consenting_processes();
     const bool is_repeated = !processes.empty() && processes == previous_processes_;
     if (is_repeated && context_.log_owner.can_commit()) return true;
@@ -70,30 +70,29 @@ bool AccountBootstrap::poll_decision() {
     ++round_;
     answers_.clear();
   }
-  if (context_.log_context.schedule.poll_deadline(query_time_)) send_queries();
+  if (context_.schedule.poll_deadline(query_time_)) send_queries();
   return false;
 }
 
 void AccountBootstrap::send_queries() {
   const TimePoint now = context_.get_time();
   std::vector<std::string_view> awaited_names;
-  for (const LogNode& node : context_.log_context.config.nodes) {
+  for (const LogNode& node : context_.config.nodes) {
     if (answers_.contains(node.name)) continue;
     awaited_names.push_back(node.name);
     context_.send_message(node.name, BootstrapQuery{round_});
   }
   query_time_ = now + core::get_repeat_interval(0s, now - start_time_);
-  context_.log_context.schedule.request_update_at(query_time_);
+  context_.schedule.request_update_at(query_time_);
   if (now < report_time_) return;
   report_time_ = now + kBootstrapReportInterval;
   awaited_names_.assign(awaited_names.begin(), awaited_names.end());
   if (const std::optional<std::string> text = describe_blocker())
-    context_.log_context.report_event(context_.log_context.incarnation, *text);
+    context_.report_event(context_.incarnation, *text);
 }
 
 std::optional<std::string> AccountBootstrap::describe_blocker() const {
-  if (awaited_names_.empty() || context_.log_context.has_seen_accounts || !is_first_node())
-    return std::nullopt;
+  if (awaited_names_.empty() || context_.has_seen_accounts() || !is_first_node()) return std::nullopt;
   return fmt::format(
       "no account can be created until every node of the directory has answered once; waiting for {}",
       fmt::join(awaited_names_, ", "));

@@ -44,7 +44,7 @@ void AccountClaimant::set_deadline(Attempt& attempt, TimePoint deadline) {
   deadlines_.erase({std::exchange(attempt.deadline, deadline), attempt.epoch});
   if (deadline == kNever) return;
   deadlines_.emplace(deadline, attempt.epoch);
-  context_.log_context.schedule.request_update_at(deadline);
+  context_.schedule.request_update_at(deadline);
 }
 
 void AccountClaimant::start_search(const std::string& account, AccountClaim options) {
@@ -90,14 +90,13 @@ void AccountClaimant::send_claim(Attempts::iterator entry, const std::string& no
   if (!context_.log_owner.can_commit()) return;
   const std::optional<AccountSearch>& search = entry->second.search;
   context_.send_message(
-      node_name,
-      Claim{.account = entry->first,
-            .successor = context_.make_reference(context_.log_context.incarnation, entry->second.epoch,
-                                                 context_.log_owner.get_committed_position()),
-            .failover_timeout = search ? search->get_options().failover_timeout
-                                       : get_sessionless_failover_timeout(entry->first),
-            .has_sessions = search.has_value(),
-            .keeps_sessions = search && search->get_options().keeps_sessions});
+      node_name, Claim{.account = entry->first,
+                       .successor = context_.make_reference(context_.incarnation, entry->second.epoch,
+                                                            context_.log_owner.get_committed_position()),
+                       .failover_timeout = search ? search->get_options().failover_timeout
+                                                  : get_sessionless_failover_timeout(entry->first),
+                       .has_sessions = search.has_value(),
+                       .keeps_sessions = search && search->get_options().keeps_sessions});
 }
 
 void AccountClaimant::start_round(Attempts::iterator entry) {
@@ -123,9 +122,7 @@ void AccountClaimant::handle_reply(const std::string& sender_name, const ClaimRe
 }
 
 void AccountClaimant::handle_grant(Grant grant) {
-  if (grant.claim_log != context_.log_context.incarnation ||
-      !has_claim(grant.state.account, grant.claim_epoch))
-    return;
+  if (grant.claim_log != context_.incarnation || !has_claim(grant.state.account, grant.claim_epoch)) return;
   // The claim's next round repeats the grant.
   if (owner_.has_undecided_turns(grant.state.account)) return;
   remove_attempt(attempts_.find(grant.state.account));
@@ -139,7 +136,7 @@ void AccountClaimant::handle_fence(Epoch epoch) {
 }
 
 void AccountClaimant::run_update() {
-  while (!deadlines_.empty() && context_.log_context.schedule.poll_deadline(deadlines_.begin()->first)) {
+  while (!deadlines_.empty() && context_.schedule.poll_deadline(deadlines_.begin()->first)) {
     const auto entry = attempts_by_epoch_.at(deadlines_.begin()->second);
     if (entry->second.search) {
       start_round(entry);

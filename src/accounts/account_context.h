@@ -13,19 +13,19 @@ namespace hst::replication {
 inline constexpr Duration kDefaultClaimFailoverTimeout = 3 * PeerTable::kHeartbeatInterval;
 
 struct AccountContext {
-  TimePoint get_time() const { return log_context.schedule.get_time(); }
-  const std::string& get_node_name() const { return log_context.config.node_name; }
+  TimePoint get_time() const { return schedule.get_time(); }
+  const std::string& get_node_name() const { return config.node_name; }
 
   // A message to this node takes the same path as any other, in the next update.
   void send_message(const std::string& node_name, const core::WireMessage auto& message) {
     if (node_name == get_node_name()) {
       local_messages.push_back(encode_tagged(message));
-      return log_context.schedule.request_update();
+      return schedule.request_update();
     }
-    Peer& peer = log_context.peers.get_peer(node_name);
+    Peer& peer = peers.get_peer(node_name);
     // Version 1 closes a link that carries an unknown message.
-    if (peer.get_store_version() == 1) return log_context.peers.monitor_peer(peer);
-    log_context.peers.send_message(peer, AccountMessage{encode_tagged(message)});
+    if (peer.get_store_version() == 1) return peers.monitor_peer(peer);
+    peers.send_message(peer, AccountMessage{encode_tagged(message)});
   }
 
   RowReference make_reference(Incarnation log, Epoch epoch, std::uint64_t position) const {
@@ -34,12 +34,21 @@ struct AccountContext {
     return reference;
   }
 
-  Context& log_context;
+  bool has_seen_accounts() const { return knows_of_accounts || registry.has_held_account_rows(); }
+
+  const ReplicatedLogConfig& config;
+  const Incarnation incarnation;
+  Schedule& schedule;
+  PeerTable& peers;
+  const NodeIndex& nodes;
+  const CandidateRing& ring;
   LogRegistry& registry;
   LogOwner& log_owner;
-  const CandidateRing& ring;
+  const LogEventCallback& report_event;
+
   std::deque<AccountEvent> events;
   std::deque<Bytes> local_messages;
+  bool knows_of_accounts = false;  // This process has owned one, or a BootstrapReply has reported one.
 };
 
 }  // namespace hst::replication

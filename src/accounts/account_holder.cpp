@@ -59,7 +59,7 @@ void AccountHolder::refuse_claim(const std::string& account, const std::string& 
   const AccountOwner::Ownership* ownership = owner_.find_ownership(account);
   const Claim* claim = find_claim(account, claimant_name);
   if (!ownership || !claim) return;
-  const RowReference row = context_.make_reference(context_.log_context.incarnation, ownership->epoch, 0);
+  const RowReference row = context_.make_reference(context_.incarnation, ownership->epoch, 0);
   context_.send_message(claimant_name,
                         make_claim_reply(*claim, ClaimResult::kRefused, row.epoch, row.member_names));
 }
@@ -132,7 +132,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
     const auto window = grant_windows_.find(claimant_name);
     if (window != grant_windows_.end() && !poll_capacity(claimant_name, window->second)) {
       window->second.deferred_accounts.insert(claim.account);
-      context_.log_context.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
+      context_.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
       return make_claim_reply(claim, ClaimResult::kPending);
     }
     send_grant(claimant_name, row, std::move(reference));
@@ -171,7 +171,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
 void AccountHolder::send_grant(const std::string& claimant_name, const OwnershipRow& row,
                                RowReference reference) {
   const OwnershipId successor = make_ownership_id(*row.successor);
-  PeerTable& peers = context_.log_context.peers;
+  PeerTable& peers = context_.peers;
   const Peer& claimant = peers.get_peer(claimant_name);
   if (const auto earlier = large_grants_.find(successor); earlier != large_grants_.end()) {
     if (peers.is_in_backlog(claimant, earlier->second.end_position) ||
@@ -190,7 +190,7 @@ void AccountHolder::send_grant(const std::string& claimant_name, const Ownership
 }
 
 bool AccountHolder::poll_capacity(const std::string& claimant_name, GrantWindow& window) {
-  PeerTable& peers = context_.log_context.peers;
+  PeerTable& peers = context_.peers;
   const Peer& claimant = peers.get_peer(claimant_name);
   auto& grants = window.sent_grants;
   for (; !grants.empty() && !peers.is_in_backlog(claimant, grants.front().first); grants.pop_front())
@@ -206,7 +206,7 @@ void AccountHolder::send_deferred_grants() {
       serve_recent_claims(accounts.extract(accounts.begin()).value());
     // No event reports that a backlog has shrunk.
     if (!accounts.empty())
-      context_.log_context.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
+      context_.schedule.request_update_at(context_.get_time() + PeerTable::kProbeInterval);
     entry = window.sent_grants.empty() ? grant_windows_.erase(entry) : std::next(entry);
   }
 }
@@ -243,7 +243,7 @@ bool AccountHolder::is_replaceable(const ActivationQuery& query) {
   HeldLog* log = context_.registry.find_log(successor.log);
   if (!log) return context_.registry.has_expired_without_loss(successor.log);
   if (log->get_table().has_account_state(successor.epoch)) return false;
-  const bool is_own = successor.log == context_.log_context.incarnation;
+  const bool is_own = successor.log == context_.incarnation;
   const AccountOwner::Ownership* ownership = owner_.find_ownership(query.account);
   if (is_own && ownership && ownership->epoch == successor.epoch) return false;
   const OwnershipKey key = make_account_key(successor.epoch);
@@ -255,7 +255,7 @@ bool AccountHolder::is_replaceable(const ActivationQuery& query) {
 
 void AccountHolder::handle_query(const std::string& sender_name, const ActivationQuery& query) {
   // The grant has been lost, or is on its way.
-  if (query.successor.log == context_.log_context.incarnation &&
+  if (query.successor.log == context_.incarnation &&
       claimant_.has_claim(query.account, query.successor.epoch)) {
     return claimant_.send_single_claim(query.account, sender_name, {});
   }

@@ -39,7 +39,7 @@ AccountOwner::Ownership& AccountOwner::add_ownership(Epoch epoch, const AccountS
   // A later epoch has been granted, so the earlier one is fenced, although this node has not applied that
   // yet.
   if (const Ownership* earlier = find_ownership(state.account)) handle_fence(earlier->epoch);
-  context_.log_context.has_seen_accounts = true;
+  context_.knows_of_accounts = true;
   epochs_[state.account] = epoch;
   Ownership& ownership = ownerships_[epoch] = {epoch, state.account, state.version, state.predecessors};
   // The link orders the account's records in the feed. A partition has none, so its link could only block.
@@ -98,7 +98,7 @@ void AccountOwner::release_account(const std::string& account, const Successor& 
   releases_.push_back({*ownership.release_position, {make_account_key(ownership.epoch), {}, successor}});
   released_epochs_.insert(ownership.epoch);
   retiring_epochs_.erase(ownership.epoch);
-  context_.log_context.schedule.request_update();
+  context_.schedule.request_update();
 }
 
 void AccountOwner::record_state(Epoch epoch, const StateRecord& record) {
@@ -163,7 +163,7 @@ void AccountOwner::handle_reply(const RetireReply& reply) {
 
 void AccountOwner::run_update(bool is_tick) {
   if (ownerships_.empty() && releases_.empty()) return uncommitted_activations_.clear();
-  HeldLog* log = context_.registry.find_log(context_.log_context.incarnation);
+  HeldLog* log = context_.registry.find_log(context_.incarnation);
   if (!log) return;
   append_releases(*log);
   for (; !uncommitted_activations_.empty() &&

@@ -36,7 +36,7 @@ bool try_add_name(std::vector<std::string>& names, const std::string& name) {
 
 // Sweeps leave half of the burst to the hints of other searches.
 bool SearchScope::try_reserve_link(const std::string& node_name, Priority priority) {
-  PeerTable& peers = context_.log_context.peers;
+  PeerTable& peers = context_.peers;
   const Peer& peer = peers.get_peer(node_name);
   if (peers.is_connected(peer) || peers.is_ping_unanswered(peer)) return true;
   const auto try_take_token = [now = context_.get_time()](TimePoint& refill_time, int burst_count,
@@ -127,7 +127,7 @@ std::vector<AccountSearch::Target> AccountSearch::list_likely_holders(std::size_
     if (targets.size() == max_count) return;
     for (const LogNode* node : context_.ring.rank_candidates(hint, count)) add_name(node->name);
   };
-  const std::size_t peer_replica_count = context_.log_context.config.replica_count - 1;
+  const std::size_t peer_replica_count = context_.config.replica_count - 1;
   const std::array hint_lists{&options_.hints, &options_.former_placements};
   for (const std::vector<std::string>* hints : hint_lists) {
     for (const std::string& hint : *hints) {
@@ -148,7 +148,7 @@ std::vector<AccountSearch::Target> AccountSearch::list_likely_holders(std::size_
 void AccountSearch::add_sweep_targets(std::vector<std::string>& names) {
   const TimePoint now = context_.get_time();
   if (now < sweep_time_) return;
-  const std::vector<LogNode>& nodes = context_.log_context.config.nodes;
+  const std::vector<LogNode>& nodes = context_.config.nodes;
   const std::size_t first_index = storage::compute_checksum(to_bytes(context_.get_node_name()));
   const auto priority = is_registered_ ? SearchScope::Priority::kSweep : SearchScope::Priority::kSpeculative;
   for (std::size_t count = 0; count < kSweepWindowSize && swept_count_ < nodes.size(); ++count) {

@@ -55,7 +55,7 @@ class AccountSearch {
     SearchScope::Priority priority;
   };
 
-  PeerTable& get_peers() const { return context_.log_context.peers; }
+  PeerTable& get_peers() const { return context_.peers; }
   bool is_silent(const std::string& node_name) const;
   // Probes the nodes that have not answered. Returns whether the next round should ask further nodes.
   bool finish_round();

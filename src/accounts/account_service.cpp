@@ -34,15 +34,14 @@ std::optional<AccountEvent> AccountService::poll_event() {
 }
 
 bool AccountService::probe_node(const std::string& node_name) {
-  PeerTable& peers = context_.log_context.peers;
+  PeerTable& peers = context_.peers;
   Peer& peer = peers.get_peer(node_name);
   peers.monitor_peer(peer);
   return !peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
 bool AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {
-  if (context_.log_context.peers.get_peer(owner).get_store_version() < ReleaseRequest::kMinStoreVersion)
-    return false;
+  if (context_.peers.get_peer(owner).get_store_version() < ReleaseRequest::kMinStoreVersion) return false;
   context_.send_message(owner, ReleaseRequest{account, is_urgent});
   return true;
 }
@@ -83,7 +82,7 @@ void AccountService::handle_message(const std::string& sender_name, ByteView mes
 }
 
 void AccountService::run_update(bool is_tick) {
-  for (const OwnershipId& row : std::exchange(context_.log_context.account_notices, {})) handle_commit(row);
+  for (const OwnershipId& row : context_.registry.take_account_notices()) handle_commit(row);
   owner_.run_update(is_tick);
   if (is_tick) {
     holder_.remove_expired_requests();
@@ -177,7 +176,7 @@ std::size_t AccountService::count_dependent_rows() const {
   std::size_t count = owner_.get_count();
   for (const auto& [id, log] : context_.registry.get_logs()) {
     const bool is_awaited =
-        id == context_.log_context.incarnation || (log.get_table().is_sealed() && !log.may_lack_entries());
+        id == context_.incarnation || (log.get_table().is_sealed() && !log.may_lack_entries());
     if (is_awaited) count += log.get_table().get_account_rows().size();
   }
   return count;

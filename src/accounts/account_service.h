@@ -9,8 +9,7 @@ namespace hst::replication {
 
 class AccountService final : public AccountStore {
  public:
-  AccountService(Context& context, LogRegistry& registry, LogOwner& log_owner, const CandidateRing& ring)
-      : context_{context, registry, log_owner, ring} {}
+  explicit AccountService(AccountContext context) : context_(std::move(context)) {}
 
   void handle_message(const std::string& sender_name, ByteView message);
   void handle_node_change() { bootstrap_.handle_node_change(); }
@@ -52,9 +51,7 @@ class AccountService final : public AccountStore {
   }
 
  private:
-  LogNodeState get_node_state() const {
-    return context_.log_context.peers.get_local_peer().get_health().state;
-  }
+  LogNodeState get_node_state() const { return context_.peers.get_local_peer().get_health().state; }
   void handle_commit(const OwnershipId& row);
   void adopt_fenced_rows();
   void adopt_orphaned_rows();

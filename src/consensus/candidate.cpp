@@ -4,7 +4,7 @@
 
 namespace hst::replication {
 
-Candidate::Candidate(Context& context, Group& group, Term term)
+Candidate::Candidate(ConsensusContext& context, Group& group, Term term)
     : context_(context),
       group_(group),
       replica_(group.get_replica()),

@@ -8,7 +8,7 @@ namespace hst::replication {
 class Candidate {
  public:
   // Promises `term`.
-  Candidate(Context& context, Group& group, Term term);
+  Candidate(ConsensusContext& context, Group& group, Term term);
 
   void discard_vote(std::size_t slot);
   void handle_vote(std::size_t slot, const Vote& vote, bool is_rolled_back);
@@ -24,7 +24,7 @@ class Candidate {
   bool has_every_commit() const;
   bool may_be_obsolete() const;
 
-  Context& context_;
+  ConsensusContext& context_;
   Group& group_;
   Replica& replica_;
   Term term_;

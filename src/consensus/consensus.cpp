@@ -6,7 +6,7 @@
 
 namespace hst::replication {
 
-Consensus::Consensus(Context& context, Replica replica)
+Consensus::Consensus(ConsensusContext& context, Replica replica)
     : context_(context),
       group_(context.peers, std::move(replica)),
       replica_(group_.get_replica()),

@@ -13,7 +13,7 @@ namespace hst::replication {
 
 class Consensus {
  public:
-  Consensus(Context& context, Replica replica);
+  Consensus(ConsensusContext& context, Replica replica);
   Consensus(const Consensus&) = delete;
   Consensus& operator=(const Consensus&) = delete;
 
@@ -62,7 +62,7 @@ class Consensus {
   // Whether a voter has restarted since this node's last campaign began.
   bool has_restarted_voter() const;
 
-  Context& context_;
+  ConsensusContext& context_;
   Group group_;
   Replica& replica_;
   std::variant<Follower, Candidate, Leader> role_;

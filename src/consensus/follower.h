@@ -9,7 +9,7 @@ namespace hst::replication {
 class Follower {
  public:
   // `leader` leads the replica's promised term, or has its vote for that term. Zero if it is unknown.
-  Follower(Context& context, Group& group, Incarnation leader)
+  Follower(ConsensusContext& context, Group& group, Incarnation leader)
       : context_(context), group_(group), leader_(leader) {}
 
   Incarnation get_leader() const { return leader_; }
@@ -28,7 +28,7 @@ class Follower {
  private:
   void send_vote(Peer& candidate);
 
-  Context& context_;
+  ConsensusContext& context_;
   Group& group_;
   Incarnation leader_;
   std::optional<Progress> candidate_progress_;

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <optional>
 
-#include "consensus/context.h"
+#include "consensus/consensus_context.h"
 #include "consensus/replica.h"
 
 namespace hst::replication {

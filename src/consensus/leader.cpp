@@ -14,7 +14,7 @@ constexpr std::size_t kMaxWithheldSize = std::size_t{64} << 10;
 
 }  // namespace
 
-Leader::Leader(Context& context, Group& group, const VoterProgress& voters)
+Leader::Leader(ConsensusContext& context, Group& group, const VoterProgress& voters)
     : context_(context),
       group_(group),
       replica_(group.get_replica()),

@@ -15,7 +15,7 @@ using VoterProgress = std::array<std::optional<Progress>, kMaxMemberCount>;
 class Leader {
  public:
   // The group's replica has accepted the term to lead.
-  Leader(Context& context, Group& group, const VoterProgress& voters);
+  Leader(ConsensusContext& context, Group& group, const VoterProgress& voters);
 
   // False while the entries from earlier terms, the generation's last entry or a SealCommand are undecided.
   bool can_append() const { return replica_.get_decided_index() >= barrier_index_; }
@@ -54,7 +54,7 @@ class Leader {
   void advance_commit_index();
   bool is_append_due(std::size_t slot);
 
-  Context& context_;
+  ConsensusContext& context_;
   Group& group_;
   Replica& replica_;
   Term term_;

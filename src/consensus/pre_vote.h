@@ -13,7 +13,7 @@ class PreVote {
   }
 
   // Returns the term to campaign for once a quorum agrees that the leader has been silent for `min_silence`.
-  std::optional<Term> poll_term(Context& context, const Group& group, Duration min_silence) {
+  std::optional<Term> poll_term(ConsensusContext& context, const Group& group, Duration min_silence) {
     const Replica& replica = group.get_replica();
     const std::size_t local_slot = *group.get_local_slot();
     const bool can_vote = context.peers.is_usable(context.peers.get_local_peer());

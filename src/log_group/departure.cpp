@@ -5,12 +5,12 @@
 namespace hst::replication {
 namespace {
 
-bool has_other_running_owner(const Context& context, const HeldLog& log) {
+bool has_other_running_owner(const GroupContext& context, const HeldLog& log) {
   return log.get_id() != context.incarnation && !log.get_table().is_sealed() && !log.is_orphaned();
 }
 
 // The only node that gives the group a second failure domain stays a member.
-bool is_replaceable(const Context& context, const HeldLog& log) {
+bool is_replaceable(const GroupContext& context, const HeldLog& log) {
   if (!log.get_group().get_local_slot()) return true;
   const Generation& generation = log.get_generation();
   const std::size_t serving_member_count = std::ranges::count_if(
@@ -27,7 +27,7 @@ bool is_replaceable(const Context& context, const HeldLog& log) {
 }
 
 // Whether a sealed or orphaned log relies on this node, although another one could take its slot.
-bool is_move_due(const Context& context, const HeldLog& log) {
+bool is_move_due(const GroupContext& context, const HeldLog& log) {
   const std::optional<std::size_t> slot = log.get_group().get_local_slot();
   if (!log.get_table().is_sealed() && !log.is_orphaned()) return false;
   if (!slot || (!log.get_replica().is_established() && log.get_group().has_usable_quorum())) return true;
@@ -35,7 +35,7 @@ bool is_move_due(const Context& context, const HeldLog& log) {
 }
 
 // Whether a node that was drained with its logs, and thus will return, has left the group.
-bool has_returning_node(const Context& context, const Group& group) {
+bool has_returning_node(const GroupContext& context, const Group& group) {
   return std::ranges::any_of(context.nodes.get_returning_names(), [&](const std::string& name) {
     return !group.get_generation().find_slot(name);
   });
@@ -43,7 +43,7 @@ bool has_returning_node(const Context& context, const Group& group) {
 
 // Whether the log would lose its quorum with this node, because another member has a fault, or because this
 // node may be removed while one that will return is drained.
-bool is_needed_in_absence(const Context& context, const Group& group) {
+bool is_needed_in_absence(const GroupContext& context, const Group& group) {
   const auto is_remote = [&](const Peer& peer) { return &peer != &context.peers.get_local_peer(); };
   if (!group.get_local_slot() || group.has_usable_quorum(is_remote)) return false;
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
@@ -54,7 +54,7 @@ bool is_needed_in_absence(const Context& context, const Group& group) {
 }
 
 // Whether this node votes, and the members that stay have no quorum.
-bool needs_removable_voters(const Context& context, const Group& group) {
+bool needs_removable_voters(const GroupContext& context, const Group& group) {
   const std::optional<std::size_t> local_slot = group.get_local_slot();
   return local_slot && group.get_generation().members[*local_slot].is_voter &&
          !group.has_usable_quorum([&](const Peer& peer) {
@@ -62,7 +62,7 @@ bool needs_removable_voters(const Context& context, const Group& group) {
          });
 }
 
-bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
+bool has_serving_copy(const GroupContext& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
   const Group& group = log.get_group();
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     const Peer& peer = group.get_member(slot);
@@ -75,7 +75,7 @@ bool has_serving_copy(const Context& context, const HeldLog& log, const MemberLa
 }
 
 // The members answer for a sealed log without a quorum only if they know that the seal is committed.
-bool is_seal_delivered(const Context& context, const HeldLog& log) {
+bool is_seal_delivered(const GroupContext& context, const HeldLog& log) {
   const Group& group = log.get_group();
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     const Peer& peer = group.get_member(slot);
@@ -89,7 +89,7 @@ bool is_seal_delivered(const Context& context, const HeldLog& log) {
 }
 
 // How long a closing node waits for `log`, in its current state.
-Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint start_time) {
+Duration get_close_timeout(const GroupContext& context, const HeldLog& log, TimePoint start_time) {
   const Group& group = log.get_group();
   if (log.get_id() == context.incarnation) {
     const bool is_done =
@@ -118,7 +118,7 @@ Duration get_close_timeout(const Context& context, const HeldLog& log, TimePoint
 
 }  // namespace
 
-bool has_left_groups(const Context& context, const LogRegistry& registry) {
+bool has_left_groups(const GroupContext& context, const LogRegistry& registry) {
   return std::ranges::none_of(registry.get_logs(), [&](const auto& entry) {
     const HeldLog& log = entry.second;
     return (has_other_running_owner(context, log) &&
@@ -127,7 +127,7 @@ bool has_left_groups(const Context& context, const LogRegistry& registry) {
   });
 }
 
-bool is_disk_needed(const Context& context, const LogRegistry& registry,
+bool is_disk_needed(const GroupContext& context, const LogRegistry& registry,
                     const MemberLagMonitor& lag_monitor) {
   return std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
     const HeldLog& log = entry.second;
@@ -138,7 +138,7 @@ bool is_disk_needed(const Context& context, const LogRegistry& registry,
   });
 }
 
-bool is_removal_unsafe(const Context& context, const LogRegistry& registry) {
+bool is_removal_unsafe(const GroupContext& context, const LogRegistry& registry) {
   return context.nodes.is_removable(context.config.node_name) &&
          std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
            const HeldLog& log = entry.second;
@@ -150,14 +150,14 @@ bool is_removal_unsafe(const Context& context, const LogRegistry& registry) {
          });
 }
 
-void probe_owners(Context& context, const LogRegistry& registry) {
+void probe_owners(GroupContext& context, const LogRegistry& registry) {
   for (const auto& [id, log] : registry.get_logs()) {
     if (has_other_running_owner(context, log))
       context.peers.send_ping(log.get_group().get_member(kOwnerSlot), 0s);
   }
 }
 
-bool is_close_complete(const Context& context, const LogRegistry& registry, TimePoint start_time) {
+bool is_close_complete(const GroupContext& context, const LogRegistry& registry, TimePoint start_time) {
   return std::ranges::all_of(registry.get_logs(), [&](const auto& entry) {
     return context.schedule.get_time() >= start_time + get_close_timeout(context, entry.second, start_time);
   });

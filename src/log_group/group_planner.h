@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "consensus/generation.h"
-#include "consensus/node_index.h"
+#include "log_group/node_index.h"
 #include "storage/failure_domains.h"
 
 namespace hst::replication {

@@ -8,15 +8,15 @@
 
 namespace hst::replication {
 
-HeldLog::HeldLog(Context& context, Replica replica, OwnershipTable table)
+HeldLog::HeldLog(GroupContext& context, Replica replica, OwnershipTable table)
     : context_(context),
       id_(replica.get_generation().log),
-      consensus_(std::make_unique<Consensus>(context, std::move(replica))),
+      consensus_(std::make_unique<Consensus>(context.consensus, std::move(replica))),
       writer_(context.storage, context.sync_queue),
       table_(std::move(table)),
       applied_index_(get_replica().get_begin_index() + 1),
       owner_monitor_(context, get_generation()) {
-  context.has_seen_accounts |= !table_.get_account_rows().empty();
+  context.has_held_account_rows |= !table_.get_account_rows().empty();
 }
 
 void HeldLog::mark_recovered() {
@@ -264,7 +264,8 @@ void HeldLog::request_disk_reports() {
   const std::uint64_t synced_index = writer_.poll_synced_state().end_index;
   if (!group.get_local_slot() || std::exchange(reported_index_, synced_index) == synced_index) return;
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-    if (slot != group.get_local_slot()) context_.disk_witness.request_report(group.get_member(slot));
+    if (slot != group.get_local_slot())
+      context_.consensus.disk_witness.request_report(group.get_member(slot));
   }
 }
 
@@ -339,7 +340,7 @@ void HeldLog::release_storage(const CommitHistory& history) {
 void HeldLog::install_generation(Replica replica, OwnershipTable table) {
   save_committed_entries(replica.get_generation().history);
   table_ = std::move(table);
-  context_.has_seen_accounts |= !table_.get_account_rows().empty();
+  context_.has_held_account_rows |= !table_.get_account_rows().empty();
   start_generation(std::move(replica));
   // The entries that this node has skipped may include fences and resumes.
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
@@ -351,7 +352,7 @@ void HeldLog::start_generation(Replica replica) {
   const std::vector<std::string> forced_members = get_group().list_forced_members();
   const bool has_new_members = replica.get_generation().members != get_generation().members;
   replica.retire_entries(get_mutable_replica());
-  consensus_ = std::make_unique<Consensus>(context_, std::move(replica));
+  consensus_ = std::make_unique<Consensus>(context_.consensus, std::move(replica));
   applied_index_ = get_replica().get_begin_index() + 1;
   writer_.forget_synced_state();
   departure_timer_ = {};
@@ -366,7 +367,7 @@ void HeldLog::start_generation(Replica replica) {
   context_.schedule.request_tick();
   if (!is_own() || !has_new_members) return;
   ++context_.member_change_count;
-  context_.report_event(
+  context_.consensus.report_event(
       id_, fmt::format("generation {} of this node's log has the members {}", get_generation().number,
                        fmt::join(get_generation().list_member_names(), ", ")));
 }
@@ -380,7 +381,7 @@ void HeldLog::apply_committed_entries() {
     const Entry& entry = get_replica().get_entry(index);
     if (entry.kind == kRecordsEntryKind) {
       table_.apply_records(index, entry.position, *entry.data);
-      context_.has_seen_accounts |= !table_.get_account_rows().empty();
+      context_.has_held_account_rows |= !table_.get_account_rows().empty();
     } else if (const std::optional<Command> command = decode_command(*entry.data)) {
       apply_command(index, *command);
     }
@@ -425,8 +426,9 @@ void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
   // age.
   seal_monitor_.emplace(context_);
   if (index < recovered_commit_index_) return;
-  context_.report_event(id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
-                                         command.may_lack_entries ? ", and may lack committed records" : ""));
+  context_.consensus.report_event(
+      id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
+                       command.may_lack_entries ? ", and may lack committed records" : ""));
 }
 
 void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_members) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "consensus/consensus.h"
+#include "log_group/group_context.h"
 #include "log_group/inquiry_timer.h"
 #include "log_group/owner_monitor.h"
 #include "log_group/seal_monitor.h"
@@ -16,7 +17,7 @@ namespace hst::replication {
 class HeldLog {
  public:
   // `table` is the decoded snapshot of `replica`.
-  HeldLog(Context& context, Replica replica, OwnershipTable table);
+  HeldLog(GroupContext& context, Replica replica, OwnershipTable table);
 
   Incarnation get_id() const { return id_; }
   const OwnershipTable& get_table() const { return table_; }
@@ -118,7 +119,7 @@ class HeldLog {
   void apply_seal(std::uint64_t index, const SealCommand& command);
   void apply_close(std::uint64_t index, const std::vector<Member>& next_members);
 
-  Context& context_;
+  GroupContext& context_;
   Incarnation id_;
   std::unique_ptr<Consensus> consensus_;
   ReplicaWriter writer_;

@@ -11,7 +11,7 @@ namespace hst::replication {
 // their logs, at a fixed rate, so that neither its work nor its memory depends on what queries name.
 class LogLocator {
  public:
-  LogLocator(Context& context, const LogRegistry& registry) : context_(context), registry_(registry) {}
+  LogLocator(GroupContext& context, const LogRegistry& registry) : context_(context), registry_(registry) {}
 
   // As in ReplicatedStore.
   const LogGroup* find_group(Incarnation log) const;
@@ -32,7 +32,7 @@ class LogLocator {
 
   void send_query(Peer& peer);
 
-  Context& context_;
+  GroupContext& context_;
   const LogRegistry& registry_;
   std::map<Incarnation, Location> locations_;
   std::set<const Peer*> connecting_peers_;  // Each gets its query once its store version is known.

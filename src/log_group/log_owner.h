@@ -12,7 +12,7 @@ namespace hst::replication {
 
 class LogOwner {
  public:
-  LogOwner(Context& context, LogRegistry& registry, MemberSelector& selector)
+  LogOwner(GroupContext& context, LogRegistry& registry, MemberSelector& selector)
       : context_(context), registry_(registry), selector_(selector) {}
 
   void set_log_secret(const Secret& log_secret) { log_secret_ = log_secret; }
@@ -80,7 +80,7 @@ class LogOwner {
   void close_generation(Leader& leader, std::vector<Member> next_members);
   bool has_joined(const HeldLog& log, std::size_t slot) const;
 
-  Context& context_;
+  GroupContext& context_;
   LogRegistry& registry_;
   MemberSelector& selector_;
   Secret log_secret_{};

@@ -24,7 +24,7 @@ bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
   if (recovered.id.number == Tombstones::kStorageGeneration)
     return tombstones_.recover_tombstone(recovered.state);
   if (recovered.id.number == DiskWitness::kStorageGeneration)
-    return context_.disk_witness.recover_positions(recovered);
+    return context_.consensus.disk_witness.recover_positions(recovered);
   auto decoded = decode_tagged<std::variant<ReplicaState>>(recovered.state);
   if (!decoded || recovered.entries.empty() || logs_.contains(recovered.id.log)) return false;
   ReplicaState& state = std::get<ReplicaState>(*decoded);
@@ -50,7 +50,7 @@ bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
 
 HeldLog& LogRegistry::create_own_log(Generation first_generation) {
   const Entry snapshot{kFirstTerm, 0, kSnapshotEntryKind, share_bytes(OwnershipTable().encode_snapshot()),
-                       context_.file_system.get_time()};
+                       context_.consensus.file_system.get_time()};
   HeldLog& log = *install_replica(Replica({.generation = std::move(first_generation)}, {snapshot}));
   log.get_consensus().lead_first_term();
   return log;
@@ -223,14 +223,14 @@ void LogRegistry::run_update(bool is_tick) {
 }
 
 void LogRegistry::update_disk_witness() {
-  context_.disk_witness.send_reports();
+  context_.consensus.disk_witness.send_reports();
   const TimePoint now = context_.schedule.get_time();
-  if (!context_.disk_witness.is_save_due(now) || !find_log(context_.incarnation)) return;
+  if (!context_.consensus.disk_witness.is_save_due(now) || !find_log(context_.incarnation)) return;
   std::set<Incarnation> originals;
   for (const auto& [id, log] : logs_) {
     for (const Member& member : log.get_generation().members) originals.insert(member.original);
   }
-  context_.disk_witness.save_positions(originals, now);
+  context_.consensus.disk_witness.save_positions(originals, now);
 }
 
 }  // namespace hst::replication

@@ -11,7 +11,7 @@ namespace hst::replication {
 
 class LogRegistry {
  public:
-  explicit LogRegistry(Context& context) : context_(context), tombstones_(context) {}
+  explicit LogRegistry(GroupContext& context) : context_(context), tombstones_(context) {}
 
   void recover_logs();
   // Starts this incarnation's log.
@@ -42,6 +42,10 @@ class LogRegistry {
   void handle_reconnection(const Peer& peer);
   void run_update(bool is_tick);
 
+  // The account rows for which a command has committed since the last call.
+  std::vector<OwnershipId> take_account_notices() { return std::exchange(context_.account_notices, {}); }
+  bool has_held_account_rows() const { return context_.has_held_account_rows; }
+
  private:
   bool recover_generation(storage::RecoveredGeneration& recovered);
   // Null if the replica's snapshot is invalid.
@@ -51,7 +55,7 @@ class LogRegistry {
   void retire_log(HeldLog& log, const Redirect& redirect);
   void update_disk_witness();
 
-  Context& context_;
+  GroupContext& context_;
   std::map<Incarnation, HeldLog> logs_;
   Tombstones tombstones_;  // A held log may have an obsolete one, from a generation that it had left.
   TombstoneSender tombstone_sender_{context_, logs_, tombstones_};

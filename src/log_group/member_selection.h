@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "consensus/context.h"
 #include "log_group/candidate_ring.h"
+#include "log_group/group_context.h"
 #include "log_group/group_planner.h"
 #include "log_group/slow_member_detector.h"
 
@@ -16,7 +16,7 @@ std::vector<std::string> list_possible_owners(const std::vector<LogNode>& nodes,
 
 class MemberSelector {
  public:
-  MemberSelector(Context& context, const SlowMemberDetector& slow_members)
+  MemberSelector(GroupContext& context, const SlowMemberDetector& slow_members)
       : context_(context), slow_members_(slow_members) {}
 
   // Call it after each change of the configured nodes.
@@ -41,7 +41,7 @@ class MemberSelector {
   // Takes the vote from one of `members` that was drained without keeping its logs, and has stopped.
   void exclude_stopped_voter(const std::vector<Member>& current_members, std::vector<Member>& members) const;
 
-  Context& context_;
+  GroupContext& context_;
   const SlowMemberDetector& slow_members_;
   LogNode local_node_;
   CandidateRing ring_;

@@ -14,7 +14,7 @@ bool is_slot_reserved(const std::vector<Member>& members, std::size_t slot) {
 }
 
 // The running process of `member`'s node becomes the original.
-MemberOption make_orphan_option(Context& context, Member member, bool is_member) {
+MemberOption make_orphan_option(GroupContext& context, Member member, bool is_member) {
   using enum Suitability;
   const Peer& peer = context.peers.get_peer(member.name);
   const LogNode* node = context.nodes.find_node(member.name);
@@ -28,7 +28,7 @@ MemberOption make_orphan_option(Context& context, Member member, bool is_member)
 }
 
 // The most suitable one is the first. Clients know the members, so those precede equally suitable new nodes.
-std::vector<MemberOption> list_orphan_options(Context& context, const std::vector<Member>& members) {
+std::vector<MemberOption> list_orphan_options(GroupContext& context, const std::vector<Member>& members) {
   std::vector<MemberOption> options;
   const auto add_option = [&](const Member& member, bool is_member) {
     if (std::ranges::any_of(options, [&](const auto& option) { return option.member.name == member.name; }))
@@ -46,7 +46,7 @@ std::vector<MemberOption> list_orphan_options(Context& context, const std::vecto
 }
 
 // A change must lower it, so that nodes with different preferences do not undo each other's changes.
-auto compute_group_cost(Context& context, const std::vector<Member>& members) {
+auto compute_group_cost(GroupContext& context, const std::vector<Member>& members) {
   std::size_t missing_count = 0;
   std::size_t leaving_count = 0;
   std::vector<std::string> names;
@@ -69,12 +69,12 @@ auto compute_group_cost(Context& context, const std::vector<Member>& members) {
 
 }  // namespace
 
-bool is_leaving(const Context& context, const Peer& peer) {
+bool is_leaving(const GroupContext& context, const Peer& peer) {
   const LogNode* node = context.nodes.find_node(peer.get_name());
   return node == nullptr || node->is_draining || peer.get_health().state != LogNodeState::kServing;
 }
 
-bool can_move_sealed_log(const Context& context, const Group& group) {
+bool can_move_sealed_log(const GroupContext& context, const Group& group) {
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     const Peer& peer = group.get_member(slot);
     if (group.get_generation().members[slot].is_voter && context.peers.is_usable(peer) &&
@@ -85,7 +85,7 @@ bool can_move_sealed_log(const Context& context, const Group& group) {
   return true;
 }
 
-std::optional<std::vector<Member>> select_orphan_members(Context& context, const Group& group) {
+std::optional<std::vector<Member>> select_orphan_members(GroupContext& context, const Group& group) {
   const std::vector<Member>& members = group.get_generation().members;
   for (std::size_t slot = 0; slot < members.size(); ++slot) {
     const Peer& peer = group.get_member(slot);

@@ -5,12 +5,13 @@
 #include <map>
 
 #include "consensus/group.h"
+#include "log_group/group_context.h"
 
 namespace hst::replication {
 
 class OwnerMonitor {
  public:
-  OwnerMonitor(Context& context, const Generation& generation)
+  OwnerMonitor(GroupContext& context, const Generation& generation)
       : context_(context),
         log_(generation.log),
         owner_(context.peers.get_peer(generation.get_owner_name())),
@@ -92,7 +93,7 @@ class OwnerMonitor {
   }
   bool has_suspicion() const { return context_.schedule.get_time() < suspicion_end_time_; }
 
-  Context& context_;
+  GroupContext& context_;
   Incarnation log_;
   Peer& owner_;
   TimePoint creation_time_;

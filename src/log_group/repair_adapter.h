@@ -8,7 +8,8 @@ namespace hst::replication {
 
 class RepairAdapter final : public storage::RepairHost {
  public:
-  RepairAdapter(Context& context, const MemberSelector& selector) : context_(context), selector_(selector) {}
+  RepairAdapter(GroupContext& context, const MemberSelector& selector)
+      : context_(context), selector_(selector) {}
 
   void send_repair_message(const std::string& node_name, ByteView message) override;
   storage::Membership get_membership(const std::string& node_name) const override;
@@ -21,7 +22,7 @@ class RepairAdapter final : public storage::RepairHost {
   std::vector<std::string> list_partners() const override { return selector_.get_partner_names(); }
 
  private:
-  Context& context_;
+  GroupContext& context_;
   const MemberSelector& selector_;
 };
 

@@ -3,12 +3,13 @@
 #pragma once
 
 #include "consensus/consensus.h"
+#include "log_group/group_context.h"
 
 namespace hst::replication {
 
 class SealMonitor {
  public:
-  explicit SealMonitor(Context& context) : context_(context), seal_time_(context.schedule.get_time()) {}
+  explicit SealMonitor(GroupContext& context) : context_(context), seal_time_(context.schedule.get_time()) {}
 
   // Whether the log has been sealed for answer_retention.
   bool has_expired() const { return get_age() >= context_.config.answer_retention; }
@@ -31,7 +32,7 @@ class SealMonitor {
   Duration get_age() const { return context_.schedule.get_time() - seal_time_; }
   bool is_confirmation_due(const Group& group, std::size_t slot) const;
 
-  Context& context_;
+  GroupContext& context_;
   TimePoint seal_time_;
   std::array<MemberCopy, kMaxMemberCount> copies_;
 };

@@ -13,7 +13,8 @@ namespace hst::replication {
 // is no member of that log any more.
 class TombstoneSender {
  public:
-  TombstoneSender(Context& context, const std::map<Incarnation, HeldLog>& logs, const Tombstones& tombstones)
+  TombstoneSender(GroupContext& context, const std::map<Incarnation, HeldLog>& logs,
+                  const Tombstones& tombstones)
       : context_(context), logs_(logs), tombstones_(tombstones) {}
 
   void handle_reconnection(const Peer& peer) { reconnected_names_.insert(peer.get_name()); }
@@ -24,7 +25,7 @@ class TombstoneSender {
   // Returns false if `peer` needs a later attempt for log `id`.
   bool try_send_redirect(Peer& peer, Incarnation id);
 
-  Context& context_;
+  GroupContext& context_;
   const std::map<Incarnation, HeldLog>& logs_;
   const Tombstones& tombstones_;
   std::set<std::string> reconnected_names_;                   // Since the last scan.

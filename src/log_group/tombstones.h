@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "consensus/context.h"
+#include "log_group/group_context.h"
 
 namespace hst::replication {
 
@@ -33,7 +33,7 @@ class Tombstones {
   // The storage keeps a tombstone as the state of this generation of its log.
   static constexpr std::uint64_t kStorageGeneration = 0;
 
-  explicit Tombstones(Context& context) : context_(context) {}
+  explicit Tombstones(GroupContext& context) : context_(context) {}
 
   // Returns whether `state` is a tombstone.
   bool recover_tombstone(ByteView state);
@@ -50,7 +50,7 @@ class Tombstones {
  private:
   const Tombstone& insert_tombstone(Tombstone tombstone);
 
-  Context& context_;
+  GroupContext& context_;
   std::map<Incarnation, Tombstone> tombstones_;
   std::set<Incarnation> restored_logs_;  // Those whose first tombstone this process got from another node.
 };

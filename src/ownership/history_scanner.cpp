@@ -33,7 +33,7 @@ DeliveryAnswer make_final_answer(std::optional<StreamOffset> end_offset) {
 
 DeliveryAnswer HistoryScanner::find_answer(const OwnershipId& ownership,
                                            DeliveryStore::ObservedPositions positions) {
-  const TimePoint now = context_.schedule.get_time();
+  const TimePoint now = schedule_.get_time();
   Scans& scans = scans_[ownership.incarnation];
   auto entry = scans.find(to_key(ownership));
   if (entry == scans.end()) {
@@ -43,7 +43,7 @@ DeliveryAnswer HistoryScanner::find_answer(const OwnershipId& ownership,
     entry = scans.emplace(to_key(ownership), scan).first;
     ++scan_count_;
     next_read_time_ = std::min(next_read_time_, now + kReadInterval);
-    context_.schedule.request_update();
+    schedule_.request_update();
   }
   Scan& scan = entry->second;
   scan.query_time = now;
@@ -54,13 +54,13 @@ void HistoryScanner::advance_scans() {
   if (read_ && storage::is_read_finished(read_->entries)) {
     Read read = *std::exchange(read_, std::nullopt);
     apply_read(read, read.entries.get());
-    next_read_time_ = context_.schedule.get_time() + kReadInterval;
+    next_read_time_ = schedule_.get_time() + kReadInterval;
   }
-  if (!read_ && !scans_.empty() && context_.schedule.poll_deadline(next_read_time_)) start_read();
+  if (!read_ && !scans_.empty() && schedule_.poll_deadline(next_read_time_)) start_read();
 }
 
 void HistoryScanner::start_read() {
-  const TimePoint now = context_.schedule.get_time();
+  const TimePoint now = schedule_.get_time();
   Scan* next_scan = nullptr;
   Incarnation log;
   for (auto& [id, scans] : scans_) {
@@ -75,22 +75,21 @@ void HistoryScanner::start_read() {
   }
   std::erase_if(scans_, [](const auto& entry) { return entry.second.empty(); });
   next_read_time_ = now + (next_scan ? kReadInterval : Schedule::kTickInterval);
-  context_.schedule.request_update_at(next_read_time_);
+  schedule_.request_update_at(next_read_time_);
   if (!next_scan) return;
 
-  LogSource& source = context_.storage.get_source();
   storage::IndexRange skipped_range{next_scan->next_index, next_scan->next_index};
-  std::optional<storage::EntryRead> entries = source.start_read(log, skipped_range.end);
+  std::optional<storage::EntryRead> entries = source_.start_read(log, skipped_range.end);
   if (!entries) {
-    skipped_range.end = find_held_index(source, log, skipped_range.begin);
-    entries = source.start_read(log, skipped_range.end);
+    skipped_range.end = find_held_index(source_, log, skipped_range.begin);
+    entries = source_.start_read(log, skipped_range.end);
   }
   if (!entries) return apply_read({log, skipped_range, {}}, {});
   read_ = {log, skipped_range, std::move(*entries)};
 }
 
 void HistoryScanner::apply_read(const Read& read, const std::vector<storage::Entry>& entries) {
-  const TimePoint now = context_.schedule.get_time();
+  const TimePoint now = schedule_.get_time();
   const storage::IndexRange range{read.skipped_range.end, read.skipped_range.end + entries.size()};
   ServedScans served_scans;
   for (auto& [key, scan] : scans_[read.log]) {

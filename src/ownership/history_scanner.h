@@ -3,8 +3,9 @@
 
 #include <map>
 
-#include "consensus/context.h"
+#include "consensus/schedule.h"
 #include "ownership/ownership_table.h"
+#include "storage/log_source.h"
 
 namespace hst::replication {
 
@@ -12,7 +13,7 @@ namespace hst::replication {
 // all scans that have reached its entries.
 class HistoryScanner {
  public:
-  explicit HistoryScanner(Context& context) : context_(context) {}
+  HistoryScanner(LogSource& source, Schedule& schedule) : source_(source), schedule_(schedule) {}
 
   // Requires that the ownership is fenced. kPending until the scan has finished; the caller repeats the call.
   // kNothing means that the ownership has no record after positions.first. The first call's `positions`
@@ -44,7 +45,8 @@ class HistoryScanner {
   // Removes from `scans` those that `entry` finishes.
   static void apply_entry(const storage::Entry& entry, ServedScans& scans);
 
-  Context& context_;
+  LogSource& source_;
+  Schedule& schedule_;
   std::map<Incarnation, Scans> scans_;  // By log.
   std::size_t scan_count_ = 0;
   std::optional<Read> read_;

@@ -62,10 +62,20 @@ OrphanedLogStatus get_orphan_status(const HeldLog& log) {
 
 class ReplicatedLog::Implementation final : private storage::EntryCache, private PeerListener {
  public:
-  Implementation(LogFileSystem& file_system, ReplicatedLogConfig config)
-      : context(file_system, validate_config(std::move(config)), *this, *this) {
+  Implementation(LogFileSystem& file_system, ReplicatedLogConfig log_config)
+      : config(validate_config(std::move(log_config))),
+        group_storage(file_system, config.storage, config.node_name, *this),
+        peers(config, group_storage.get_incarnation(), schedule, *this),
+        consensus{group_storage.get_incarnation(),
+                  file_system,
+                  schedule,
+                  peers,
+                  disk_witness,
+                  [this](Incarnation log, const std::string& text) {
+                    if (config.event_callback) config.event_callback(log, text);
+                  }} {
     index_nodes();
-    initial_group.members.push_back({context.config.node_name, selector.get_local_node().public_address});
+    initial_group.members.push_back({config.node_name, selector.get_local_node().public_address});
     registry.recover_logs();
   }
 
@@ -74,8 +84,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   bool is_drained() const {
     return has_left_groups(context, registry) && accounts.count_dependent_rows() == 0 &&
            owner.is_vote_settled() &&
-           (repair_adapter.get_membership(context.config.node_name) == storage::Membership::kServing ||
-            (!is_disk_needed(context, registry, lag_monitor) && !context.storage.has_pending_release() &&
+           (repair_adapter.get_membership(config.node_name) == storage::Membership::kServing ||
+            (!is_disk_needed(context, registry, lag_monitor) && !group_storage.has_pending_release() &&
              repairer->are_copies_replaced()));
   }
 
@@ -87,26 +97,26 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       }
       return previous == next;
     };
-    const bool are_copies_affected = !std::ranges::equal(context.config.nodes, nodes, is_equivalent);
-    context.config.nodes = std::move(nodes);
+    const bool are_copies_affected = !std::ranges::equal(config.nodes, nodes, is_equivalent);
+    config.nodes = std::move(nodes);
     index_nodes();
     notify_repairer(are_copies_affected);
   }
 
   void index_nodes() {
-    context.nodes = {context.config.nodes, context.config.node_name};
-    context.domains = {context.config.nodes, context.config.replica_count};
-    context.peers.set_nodes(context.config.nodes);
-    drain_witness.set_nodes(context.config.nodes);
+    context.nodes = {config.nodes, config.node_name};
+    context.domains = {config.nodes, config.replica_count};
+    peers.set_nodes(config.nodes);
+    drain_witness.set_nodes(config.nodes);
     selector.handle_node_change();
     accounts.handle_node_change();
-    context.schedule.request_tick();
+    schedule.request_tick();
   }
 
   // No peer can become a member before it restarts, and a rolling restart would wait for this node first.
   void require_replicated_peer() {
     const auto is_unreplicated = [&](const LogNode& node) {
-      return context.peers.is_unreplicated(context.peers.get_peer(node.name));
+      return peers.is_unreplicated(peers.get_peer(node.name));
     };
     if (selector.get_candidates().empty() || !std::ranges::all_of(selector.get_candidates(), is_unreplicated))
       return;
@@ -114,21 +124,19 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         ErrorKind::kInvalidArgument,
         fmt::format("replicated log: replica_count={}, but the other nodes run with replica_count=1, so this "
                     "node could not commit. Restore that setting, or stop all nodes and then start them",
-                    context.config.replica_count));
+                    config.replica_count));
   }
 
   // A disk that syncs at once, or a change of role or generation, makes another update due.
   void run_updates() {
     if (!is_attached()) return;
-    Schedule& schedule = context.schedule;
-    while (context.sync_queue.poll_progress() || schedule.is_update_due() ||
-           context.peers.can_flush_links()) {
+    while (sync_queue.poll_progress() || schedule.is_update_due() || peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
-      context.peers.flush_links();
+      peers.flush_links();
       if (is_tick) {
-        context.peers.close_unused_links();
+        peers.close_unused_links();
         publish_health();
-        drain_witness.observe_peers(context.peers);
+        drain_witness.observe_peers(peers);
         serve_rewrite_requests();
         check_copies();
         locator.run_tick();
@@ -139,33 +147,40 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
       registry.run_update(is_tick);
       owner.observe_commits();
       resumes.run_update();
-      context.sync_queue.submit_changes();
+      sync_queue.submit_changes();
     }
     history.advance_scans();
     sessions.advance_scans();
     repairer->advance_time(schedule.get_time());
     schedule.request_update_at(repairer->get_next_deadline());
     // The drain of a new disk proves nothing about its predecessor, and does not refute an earlier report.
-    drain_reporter.report_drain(
-        context.peers,
-        !repairer->is_new_disk() &&
-            repair_adapter.get_membership(context.config.node_name) == storage::Membership::kDraining,
-        [this] { return is_drained(); });
+    drain_reporter.report_drain(peers,
+                                !repairer->is_new_disk() && repair_adapter.get_membership(config.node_name) ==
+                                                                storage::Membership::kDraining,
+                                [this] { return is_drained(); });
   }
 
-  Context context;
+  ReplicatedLogConfig config;
+  storage::GroupStorage group_storage;
+  SyncQueue sync_queue{group_storage};
+  Schedule schedule;
+  PeerTable peers;
+  DiskWitness disk_witness{group_storage, sync_queue, peers};
+  ConsensusContext consensus;
+  GroupContext context{config, group_storage, sync_queue, consensus};
   DrainReporter drain_reporter;
   DrainWitness drain_witness;
   LogRegistry registry{context};
   LogLocator locator{context, registry};
-  HistoryScanner history{context};
-  SlowMemberDetector slow_members{context.config.member_timeout};
+  HistoryScanner history{group_storage.get_source(), schedule};
+  SlowMemberDetector slow_members{config.member_timeout};
   MemberSelector selector{context, slow_members};
   LogOwner owner{context, registry, selector};
   ResumeCoordinator resumes{context, registry, owner};
-  AccountService accounts{context, registry, owner, selector.get_ring()};
+  AccountService accounts{{config, context.incarnation, schedule, peers, context.nodes, selector.get_ring(),
+                           registry, owner, consensus.report_event}};
   SessionCloser sessions{context, registry, owner};
-  MemberLagMonitor lag_monitor{context.config.member_timeout};
+  MemberLagMonitor lag_monitor{config.member_timeout};
   RepairAdapter repair_adapter{context, selector};
   std::optional<storage::RangeRepairer> repairer;
   LogGroup initial_group;
@@ -175,7 +190,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
  private:
   // Whether that node and this one are members or holders of one log.
   bool shares_logs(const std::string& name) const {
-    return name == context.config.node_name || (repairer && repairer->is_holder(name)) ||
+    return name == config.node_name || (repairer && repairer->is_holder(name)) ||
            std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
              return entry.second.get_generation().find_slot(name).has_value();
            });
@@ -184,23 +199,23 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   // Otherwise each drain would make all nodes repeat their repair rounds, and so would each new link.
   void notify_repairer(bool are_copies_affected) {
     if (!repairer) return;
-    const TimePoint now = context.schedule.get_time();
+    const TimePoint now = schedule.get_time();
     are_copies_affected ? repairer->handle_cluster_change(now) : repairer->handle_partner_change(now);
   }
 
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
-    const TimePoint now = context.schedule.get_time();
-    const bool is_sync_hanging = sync_monitor_.observe_commit(context.storage.find_running_commit(), now);
+    const TimePoint now = schedule.get_time();
+    const bool is_sync_hanging = sync_monitor_.observe_commit(group_storage.find_running_commit(), now);
     if (is_sync_hanging) hold_down_end_time_ = now + kSlowDiskHoldDownTime;
-    context.peers.set_local_health(
+    peers.set_local_health(
         {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
-         is_sync_hanging || context.storage.get_failure().has_value()});
+         is_sync_hanging || group_storage.get_failure().has_value()});
   }
 
   void check_copies() {
-    const TimePoint now = context.schedule.get_time();
+    const TimePoint now = schedule.get_time();
     repairer->check_holder_processes(now);
     const HeldLog* log = owner.find_log();
     if (!log) return;
@@ -210,7 +225,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void serve_rewrite_requests() {
-    while (const std::optional<storage::GenerationId> id = context.storage.poll_rewrite_request()) {
+    while (const std::optional<storage::GenerationId> id = group_storage.poll_rewrite_request()) {
       HeldLog* log = registry.find_log(id->log);
       if (!log || log->get_generation().number != id->number) continue;
       // A new generation lets the old records expire, on all members.
@@ -241,9 +256,9 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
             [&](const DrainReport& report) { drain_witness.handle_report(sender, report); },
-            [&](const DiskReport& report) { context.disk_witness.handle_report(report); },
+            [&](const DiskReport& report) { disk_witness.handle_report(report); },
             [&](const RepairMessage& repair) {
-              repairer->handle_message(sender.get_name(), repair.data, context.schedule.get_time());
+              repairer->handle_message(sender.get_name(), repair.data, schedule.get_time());
             },
             [](const auto&) {},
         },
@@ -251,7 +266,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void handle_reconnection(Peer& peer) override {
-    drain_reporter.handle_reconnection(context.peers, peer);
+    drain_reporter.handle_reconnection(peers, peer);
     registry.handle_reconnection(peer);
     locator.handle_reconnection(peer);
     notify_repairer(shares_logs(peer.get_name()));
@@ -280,7 +295,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
   }
 
-  SyncMonitor sync_monitor_{context.config.member_timeout};
+  SyncMonitor sync_monitor_{config.member_timeout};
   TimePoint hold_down_end_time_ = TimePoint::min();
 };
 
@@ -322,12 +337,12 @@ ReplicatedLog::ReplicatedLog(LogFileSystem& file_system, ReplicatedLogConfig con
 ReplicatedLog::~ReplicatedLog() = default;
 
 void ReplicatedLog::set_nodes(std::vector<LogNode> nodes) {
-  if (nodes != implementation_->context.config.nodes) implementation_->set_nodes(std::move(nodes));
+  if (nodes != implementation_->config.nodes) implementation_->set_nodes(std::move(nodes));
 }
 
 void ReplicatedLog::set_node_state(LogNodeState state) {
   if (implementation_->close_time || std::exchange(implementation_->node_state, state) == state) return;
-  implementation_->context.schedule.request_tick();
+  implementation_->schedule.request_tick();
 }
 
 bool ReplicatedLog::is_drained() const { return implementation_->is_drained(); }
@@ -343,10 +358,10 @@ std::uint64_t ReplicatedLog::count_missing_copies() const {
 void ReplicatedLog::start_close() {
   if (implementation_->close_time) return;
   set_node_state(LogNodeState::kStopping);
-  implementation_->close_time = implementation_->context.schedule.get_time();
+  implementation_->close_time = implementation_->schedule.get_time();
   implementation_->owner.request_seal();
   probe_owners(implementation_->context, implementation_->registry);
-  implementation_->context.schedule.request_update();
+  implementation_->schedule.request_update();
 }
 
 bool ReplicatedLog::is_closed() const {
@@ -354,7 +369,7 @@ bool ReplicatedLog::is_closed() const {
   return self.close_time && is_close_complete(self.context, self.registry, *self.close_time);
 }
 
-void ReplicatedLog::flush_changes() { implementation_->context.storage.flush_changes(); }
+void ReplicatedLog::flush_changes() { implementation_->group_storage.flush_changes(); }
 
 bool ReplicatedLog::needs_restart() const { return implementation_->owner.get_failure().has_value(); }
 
@@ -387,7 +402,7 @@ ResumeStatus ReplicatedLog::get_resume_status(ConnectionId connection, Epoch epo
   return log->get_table().is_fenced({connection, epoch}) ? ResumeStatus::kFenced : ResumeStatus::kPossible;
 }
 
-Duration ReplicatedLog::get_resume_timeout() const { return implementation_->context.config.resume_timeout; }
+Duration ReplicatedLog::get_resume_timeout() const { return implementation_->config.resume_timeout; }
 
 std::size_t ReplicatedLog::end_interrupted_sessions(std::string_view account) {
   return implementation_->sessions.request_end(account);
@@ -406,9 +421,9 @@ ReplicationStatus ReplicatedLog::get_status() const {
   for (LogMemberStatus& member : status.members)
     member.lag_size += self.slow_members.get_earlier_lag_size(member.name);
   status.can_commit = can_commit();
-  status.disk_failure = self.context.storage.get_failure();
+  status.disk_failure = self.group_storage.get_failure();
   status.account_blockers = self.accounts.describe_blockers();
-  status.election_count = self.context.election_count;
+  status.election_count = self.consensus.election_count;
   status.member_change_count = self.context.member_change_count;
 
   std::set<Incarnation> under_replicated_logs;
@@ -443,19 +458,19 @@ ReplicationStatus ReplicatedLog::get_status() const {
 }
 
 LogStatistics ReplicatedLog::get_statistics() const {
-  return implementation_->context.storage.get_statistics();
+  return implementation_->group_storage.get_statistics();
 }
 
 std::vector<Duration> ReplicatedLog::take_sync_durations() {
-  return implementation_->context.storage.take_sync_durations();
+  return implementation_->group_storage.take_sync_durations();
 }
 
 AccountStore& ReplicatedLog::get_account_store() { return implementation_->accounts; }
 
-LogSource& ReplicatedLog::get_source() { return implementation_->context.storage.get_source(); }
+LogSource& ReplicatedLog::get_source() { return implementation_->group_storage.get_source(); }
 
 const std::vector<std::string>& ReplicatedLog::get_recovery_warnings() const {
-  return implementation_->context.storage.get_recovery_warnings();
+  return implementation_->group_storage.get_recovery_warnings();
 }
 
 Incarnation ReplicatedLog::get_incarnation() const { return implementation_->context.incarnation; }
@@ -476,7 +491,7 @@ void ReplicatedLog::handle_fenced_close(const OwnershipId& ownership, ReasonCode
 std::size_t ReplicatedLog::take_own_record_size() { return implementation_->owner.take_own_record_size(); }
 
 std::uint64_t ReplicatedLog::submit_batch() {
-  implementation_->context.schedule.request_update();
+  implementation_->schedule.request_update();
   return implementation_->owner.submit_batch();
 }
 
@@ -490,42 +505,39 @@ std::uint64_t ReplicatedLog::poll_committed_position() {
 }
 
 void ReplicatedLog::set_commit_callback(std::function<void()> callback) {
-  implementation_->context.storage.set_progress_callback(std::move(callback));
+  implementation_->group_storage.set_progress_callback(std::move(callback));
 }
 
 void ReplicatedLog::attach_endpoint(PeerNetwork& network, const Secret& log_secret, TimePoint now) {
   Implementation& self = *implementation_;
-  const ReplicatedLogConfig& config = self.context.config;
+  const ReplicatedLogConfig& config = self.config;
   if (self.is_attached())
     throw Error(ErrorKind::kInvalidArgument, "replicated log: it has an Endpoint already");
-  self.context.schedule.start(now);
-  self.context.peers.attach_network(network);
+  self.schedule.start(now);
+  self.peers.attach_network(network);
   self.owner.set_log_secret(log_secret);
-  self.repairer.emplace(self.context.storage, self.repair_adapter, storage::RepairConfig{config.repair_delay},
+  self.repairer.emplace(self.group_storage, self.repair_adapter, storage::RepairConfig{config.repair_delay},
                         now);
 }
 
 void ReplicatedLog::advance_time(TimePoint now) {
-  Context& context = implementation_->context;
-  if (now >= context.schedule.get_driver_time() + context.config.member_timeout)
-    implementation_->owner.handle_pause();
-  context.schedule.advance_time(now);
+  Implementation& self = *implementation_;
+  if (now >= self.schedule.get_driver_time() + self.config.member_timeout) self.owner.handle_pause();
+  self.schedule.advance_time(now);
 }
 
 TimePoint ReplicatedLog::get_next_deadline() const {
-  const Context& context = implementation_->context;
+  const Implementation& self = *implementation_;
   const bool has_output =
-      !context.notices.empty() || context.peers.can_flush_links() || implementation_->owner.has_own_records();
-  return has_output ? context.schedule.get_driver_time() : context.schedule.get_driver_deadline();
+      !self.context.notices.empty() || self.peers.can_flush_links() || self.owner.has_own_records();
+  return has_output ? self.schedule.get_driver_time() : self.schedule.get_driver_deadline();
 }
 
 void ReplicatedLog::handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) {
-  implementation_->context.peers.handle_message(link, peer_name, message);
+  implementation_->peers.handle_message(link, peer_name, message);
 }
 
-void ReplicatedLog::handle_link_failure(PeerLinkId link) {
-  implementation_->context.peers.handle_link_failure(link);
-}
+void ReplicatedLog::handle_link_failure(PeerLinkId link) { implementation_->peers.handle_link_failure(link); }
 
 bool ReplicatedLog::can_commit() const { return implementation_->owner.can_commit(); }
 

@@ -12,7 +12,7 @@ namespace hst::replication {
 // the Endpoint repeat the request, so an attempt ends when the requests stop.
 class ResumeCoordinator {
  public:
-  ResumeCoordinator(Context& context, LogRegistry& registry, const LogOwner& owner)
+  ResumeCoordinator(GroupContext& context, LogRegistry& registry, const LogOwner& owner)
       : context_(context), registry_(registry), owner_(owner) {}
 
   ResumeResult request_resume(const ResumeRequest& request);
@@ -38,7 +38,7 @@ class ResumeCoordinator {
   SuccessorReply make_reply(const SuccessorQuery& query);
   void set_deadline(const OwnershipId& predecessor, Attempt& attempt, TimePoint deadline);
 
-  Context& context_;
+  GroupContext& context_;
   LogRegistry& registry_;
   const LogOwner& owner_;
   std::map<OwnershipId, Attempt> attempts_;  // By predecessor.

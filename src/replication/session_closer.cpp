@@ -146,9 +146,10 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
   }
   const bool is_overdue = now >= task.due_time + context_.config.answer_retention;
   if (is_overdue && !can_finish_task(*log, task)) {
-    context_.report_event(ownership.incarnation,
-                          fmt::format("cannot establish whether the session of connection {:016x} has ended",
-                                      ownership.connection.get_value()));
+    context_.consensus.report_event(
+        ownership.incarnation,
+        fmt::format("cannot establish whether the session of connection {:016x} has ended",
+                    ownership.connection.get_value()));
     return false;
   }
   log->postpone_expiry(now + 2 * Schedule::kTickInterval, is_overdue);

@@ -17,7 +17,7 @@ class SessionCloser {
   // Of those resumes. It exceeds the epochs that a client can obtain.
   static constexpr Epoch kFirstEpoch{std::uint64_t{1} << 63};
 
-  SessionCloser(Context& context, LogRegistry& registry, LogOwner& owner)
+  SessionCloser(GroupContext& context, LogRegistry& registry, LogOwner& owner)
       : context_(context), registry_(registry), owner_(owner) {}
 
   void run_tick();
@@ -60,10 +60,12 @@ class SessionCloser {
   SuccessorReply make_reply(const SuccessorQuery& query);
   bool is_activated(ConnectionId connection, const Successor& successor) const;
 
-  Context& context_;
+  GroupContext& context_;
   LogRegistry& registry_;
   LogOwner& owner_;
-  HistoryScanner history_{context_};  // The clients have another, because they choose their positions.
+  HistoryScanner history_{
+      context_.storage.get_source(),
+      context_.schedule};  // The clients have another, because they choose their positions.
   std::map<OwnershipId, Task> tasks_;
   // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.
   std::map<OwnershipId, ReasonCode> client_closes_;

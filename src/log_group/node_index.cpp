@@ -1,4 +1,4 @@
-#include "consensus/node_index.h"
+#include "log_group/node_index.h"
 
 namespace hst::replication {
 
