@@ -50,6 +50,9 @@ class EventLoop {
   // Runs `callback` once, after the current or next iteration has sent its datagrams.
   void post_after_sending(std::function<void()> callback, const char* work_class = __builtin_FUNCTION());
 
+  // Each wait polls for this long before it sleeps. The default is zero.
+  void set_busy_poll_duration(Duration duration);
+
   // To nest this loop in another one: wait until the descriptor is readable or the deadline has passed, then
   // call run_once(read_clock()). Any call on the loop or on one of its endpoints can change the deadline.
   int get_descriptor() const;

@@ -26,6 +26,10 @@ struct NodeSettings {
   std::string key_exchange_group = "X25519";
   std::optional<JwtSettings> jwt;  // If set, logon tokens come from an identity provider.
   std::size_t socket_buffer_size = std::size_t{4} << 20;
+  // The key is "busy_poll". The loop polls for this long before it sleeps, which saves a wake-up at each hop
+  // of an order. It is off because a busy node then occupies a whole core; turn it on for colocated terminals
+  // if each node has its own cores (journal/one-wakeup-per-commit.md).
+  Duration busy_poll_duration{};
 
   // What `hst up` and `hst run` start instead of `hst node`. A name without a slash is searched for in PATH.
   std::filesystem::path program;

@@ -86,6 +86,8 @@ NodeSettings read_node_settings(const TomlValue& table, const std::filesystem::p
     if (const auto value = jwt->find("account_claim")) settings.jwt->account_claim = value->as_string();
   }
   read_size(table, "socket_buffer_size", settings.socket_buffer_size, 4096);
+  if (const auto value = table.find("busy_poll"))
+    settings.busy_poll_duration = value->as_duration({}, std::chrono::seconds{1});
 
   if (const auto value = table.find("program")) {
     settings.program = value->as_string();

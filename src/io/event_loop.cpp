@@ -103,6 +103,10 @@ void EventLoop::post_after_sending(std::function<void()> callback, const char* w
   implementation_->after_send_callbacks.add_timer(get_time(), std::move(callback), work_class);
 }
 
+void EventLoop::set_busy_poll_duration(Duration duration) {
+  implementation_->poller.set_busy_poll_duration(duration);
+}
+
 int EventLoop::get_descriptor() const { return implementation_->poller.get_descriptor(); }
 
 TimePoint EventLoop::get_next_deadline() const { return implementation_->get_next_deadline(); }

@@ -1,7 +1,6 @@
 #include "io/poller.h"
 
 #include <pthread.h>
-#include <sys/epoll.h>
 #include <sys/prctl.h>
 
 namespace hst::io {
@@ -52,15 +51,28 @@ void Poller::unwatch_descriptor(int descriptor) {
   watches_[index].callback.reset();
 }
 
+int Poller::wait_for_events(epoll_event* events, Duration timeout) const {
+  const auto take_events = [&] { return epoll_wait(epoll_.get(), events, kMaxReadyCount, 0); };
+  if (busy_poll_duration_ > Duration::zero()) {
+    const TimePoint start_time = read_clock();
+    Duration elapsed{};
+    for (; elapsed < std::min(timeout, busy_poll_duration_); elapsed = read_clock() - start_time) {
+      if (const int ready_count = take_events()) return ready_count;
+    }
+    timeout -= std::min(elapsed, timeout);
+  }
+  constexpr std::chrono::seconds kSecond{1};
+  const timespec relative_timeout{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
+  const int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
+  // An io_uring completion interrupts the wait, and only then makes its ring readable.
+  return ready_count < 0 && errno == EINTR ? take_events() : ready_count;
+}
+
 void Poller::poll_descriptors(Duration timeout, TimePoint& wakeup_time, IterationProfiler& profiler) {
   minimize_timer_slack();
   fork_depth_ = get_fork_depth();
-  constexpr std::chrono::seconds kSecond{1};
-  const timespec relative_timeout{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
   epoll_event events[kMaxReadyCount];
-  int ready_count = epoll_pwait2(epoll_.get(), events, kMaxReadyCount, &relative_timeout, nullptr);
-  // An io_uring completion interrupts the wait, and only then makes its ring readable.
-  if (ready_count < 0 && errno == EINTR) ready_count = epoll_wait(epoll_.get(), events, kMaxReadyCount, 0);
+  const int ready_count = wait_for_events(events, timeout);
   if (ready_count < 0 && errno != EINTR) throw_system_error(errno, "call epoll_pwait2 (Linux 5.11 or later)");
   wakeup_time = read_clock();
   profiler.start_iteration(wakeup_time);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include "io/descriptor.h"
 #include "io/iteration_profiler.h"
 
@@ -19,6 +21,7 @@ class Poller {
   int get_descriptor() const { return epoll_.get(); }
   void watch_descriptor(int descriptor, Readiness interest, Callback callback, const char* work_class);
   void unwatch_descriptor(int descriptor);
+  void set_busy_poll_duration(Duration duration) { busy_poll_duration_ = duration; }
   // Waits at most `timeout`, stores the time in `wakeup_time`, and runs a bounded number of callbacks.
   void poll_descriptors(Duration timeout, TimePoint& wakeup_time, IterationProfiler& profiler);
   // Whether the last poll may have left ready descriptors for the next.
@@ -33,7 +36,11 @@ class Poller {
     std::uint32_t generation = 0;
   };
 
+  // Returns the result of epoll_wait().
+  int wait_for_events(epoll_event* events, Duration timeout) const;
+
   Descriptor epoll_;
+  Duration busy_poll_duration_{};
   std::vector<Watch> watches_;  // Indexed by descriptor.
   unsigned fork_depth_;         // Of the process that last polled or watched a descriptor.
   bool has_backlog_ = false;

@@ -178,6 +178,7 @@ void NodeProcess::bind_sockets() {
       .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
       .has_link_socket = log_.has_value()};
+  loop_.set_busy_poll_duration(cluster_.settings.busy_poll_duration);
   driver_.emplace(loop_, server_->get_endpoint(), config, [this](Event& event) { handle_event(event); });
   revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
                              std::bind_front(&NodeProcess::handle_revocation_round, this));

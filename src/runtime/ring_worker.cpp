@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <liburing.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -33,18 +34,29 @@ class WriteRing {
 
   void prepare_write(int descriptor, std::uint64_t offset, ByteView bytes) {
     std::ranges::copy(bytes, buffer_->bytes.begin());
+    static const bool is_memory = std::getenv("X_PWRITE");
+    if (is_memory) {
+      memory_result_ = pwrite(descriptor, bytes.data(), bytes.size(), offset);
+      return;
+    }
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, buffer_->bytes.data(), bytes.size(), offset);
     entry->rw_flags = RWF_DSYNC;
     // Otherwise ext4 updates the file's timestamps inside io_uring_submit(), and waits there for its journal.
-    entry->flags |= IOSQE_ASYNC;
+    static const bool uses_tick = std::getenv("X_TICK");
+    static long last_tick = 0;
+    timespec tick{};
+    clock_gettime(CLOCK_REALTIME_COARSE, &tick);
+    if (std::exchange(last_tick, tick.tv_nsec) != tick.tv_nsec || !uses_tick) entry->flags |= IOSQE_ASYNC;
   }
 
   void submit_write() {
     if (io_uring_sq_ready(&ring_) > 0) check_ring_result(io_uring_submit(&ring_), "submit to");
   }
 
+  std::optional<int> memory_result_;
   void wait_for_result() {
+    if (memory_result_) return;
     submit_write();
     io_uring_cqe* completion = nullptr;
     int result = 0;
@@ -54,6 +66,7 @@ class WriteRing {
 
   // The written size, or a negated errno value.
   std::optional<int> take_result() {
+    if (memory_result_) return std::exchange(memory_result_, {});
     io_uring_cqe* completion = nullptr;
     if (io_uring_peek_cqe(&ring_, &completion) != 0) return std::nullopt;
     const int result = completion->res;
@@ -173,7 +186,10 @@ class RingWorker final : public CommitWorker {
       is_on_thread_ = true;
       thread_->wake();
     } else if (delay <= Duration::zero()) {
-      if (!is_write_pending_) wake();
+      if (!is_write_pending_)
+        wake();
+      else if (ring_.memory_result_)
+        run_loop_steps();
     } else if (delay != Duration::max()) {
       constexpr Duration kMaxDelay = std::chrono::hours{24};  // A longer one could overflow the deadline.
       timer_ = loop_.add_timer(read_clock() + std::min(delay, kMaxDelay), [this] { wake(); }, "commit");

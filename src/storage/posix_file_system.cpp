@@ -86,7 +86,8 @@ class PosixFile final : public LogFile {
     is_direct_ = true;
     struct statfs status{};
     if (::fstatfs(descriptor_, &status) != 0) throw_storage_error("stat", path_);
-    is_local_ = status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC;
+    is_local_ = status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC ||
+                (status.f_type == TMPFS_MAGIC && std::getenv("X_TMPFS"));
     if (write_prefix(0, Bytes(LogFileSystem::kDefaultBlockSize)) > 0) return;
     is_direct_ = false;
     if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
