@@ -27,6 +27,12 @@ struct FileStatus {
   bool is_last_change_write = true;  // mtime equals ctime.
 };
 
+// A file that is open with O_DIRECT, or that has no device.
+struct DirectDescriptor {
+  int value = -1;
+  bool is_in_memory = false;  // A write cannot block, and needs no sync.
+};
+
 class LogFile {
  public:
   virtual ~LogFile() = default;
@@ -42,9 +48,9 @@ class LogFile {
   // A hint for an empty file: this object will read nothing and write only whole blocks, the first one
   // included.
   virtual void bypass_cache() {}
-  // A descriptor with O_DIRECT, to which a CommitWorker may write in place of write_at() and sync_data(). If
-  // there is one, lock_suffix() and LogFileSystem::find_inode() must not wait for a device.
-  virtual std::optional<int> find_direct_descriptor() const { return std::nullopt; }
+  // A CommitWorker may write to the result in place of write_at() and sync_data(). If there is one,
+  // lock_suffix() and LogFileSystem::find_inode() must not wait for a device.
+  virtual std::optional<DirectDescriptor> find_direct_descriptor() const { return std::nullopt; }
 
   // Tells readers that the bytes from `offset` on are not committed, until this object is destroyed. `offset`
   // never decreases.
@@ -80,7 +86,7 @@ class CommitWorker : public LogWorker {
   [[nodiscard]] virtual bool request_blocking_step() = 0;
   // Starts a durable write of whole blocks, at most kMaxWriteSize. The step must then return zero, and the
   // next one starts when the write has ended.
-  virtual void start_write(int descriptor, std::uint64_t offset, ByteView bytes) = 0;
+  virtual void start_write(DirectDescriptor descriptor, std::uint64_t offset, ByteView bytes) = 0;
   // Of that write: the number of durable bytes, or a negated errno value.
   virtual int get_write_result() const = 0;
 };

@@ -34,29 +34,18 @@ class WriteRing {
 
   void prepare_write(int descriptor, std::uint64_t offset, ByteView bytes) {
     std::ranges::copy(bytes, buffer_->bytes.begin());
-    static const bool is_memory = std::getenv("X_PWRITE");
-    if (is_memory) {
-      memory_result_ = pwrite(descriptor, bytes.data(), bytes.size(), offset);
-      return;
-    }
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, buffer_->bytes.data(), bytes.size(), offset);
     entry->rw_flags = RWF_DSYNC;
     // Otherwise ext4 updates the file's timestamps inside io_uring_submit(), and waits there for its journal.
-    static const bool uses_tick = std::getenv("X_TICK");
-    static long last_tick = 0;
-    timespec tick{};
-    clock_gettime(CLOCK_REALTIME_COARSE, &tick);
-    if (std::exchange(last_tick, tick.tv_nsec) != tick.tv_nsec || !uses_tick) entry->flags |= IOSQE_ASYNC;
+    entry->flags |= IOSQE_ASYNC;
   }
 
   void submit_write() {
     if (io_uring_sq_ready(&ring_) > 0) check_ring_result(io_uring_submit(&ring_), "submit to");
   }
 
-  std::optional<int> memory_result_;
   void wait_for_result() {
-    if (memory_result_) return;
     submit_write();
     io_uring_cqe* completion = nullptr;
     int result = 0;
@@ -66,7 +55,6 @@ class WriteRing {
 
   // The written size, or a negated errno value.
   std::optional<int> take_result() {
-    if (memory_result_) return std::exchange(memory_result_, {});
     io_uring_cqe* completion = nullptr;
     if (io_uring_peek_cqe(&ring_, &completion) != 0) return std::nullopt;
     const int result = completion->res;
@@ -132,9 +120,12 @@ class RingWorker final : public CommitWorker {
     return !is_thread_requested_;
   }
 
-  void start_write(int descriptor, std::uint64_t offset, ByteView bytes) override {
-    ring_.prepare_write(descriptor, offset, bytes);
-    is_write_pending_ = true;
+  void start_write(DirectDescriptor descriptor, std::uint64_t offset, ByteView bytes) override {
+    is_loop_requested_ = true;
+    is_write_pending_ = !descriptor.is_in_memory;
+    if (is_write_pending_) return ring_.prepare_write(descriptor.value, offset, bytes);
+    const ssize_t size = pwrite(descriptor.value, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    write_result_ = size < 0 ? -errno : static_cast<int>(size);
   }
 
   int get_write_result() const override { return write_result_; }
@@ -142,8 +133,10 @@ class RingWorker final : public CommitWorker {
  private:
   Duration run_thread_step() {
     if (!is_on_thread_) return Duration::max();
+    is_loop_requested_ = false;
     const Duration delay = step_();
-    if (!is_write_pending_) return delay;
+    if (!is_loop_requested_) return delay;
+    is_woken_ = true;
     is_on_thread_ = false;
     schedule_steps();
     return Duration::max();
@@ -181,16 +174,12 @@ class RingWorker final : public CommitWorker {
     }
     is_woken_ = false;
     loop_.cancel_timer(timer_);
-    const Duration delay = step_();
+    Duration delay{};
+    while (delay <= Duration::zero() && !is_write_pending_ && !is_thread_requested_) delay = step_();
     if (std::exchange(is_thread_requested_, false)) {
       is_on_thread_ = true;
       thread_->wake();
-    } else if (delay <= Duration::zero()) {
-      if (!is_write_pending_)
-        wake();
-      else if (ring_.memory_result_)
-        run_loop_steps();
-    } else if (delay != Duration::max()) {
+    } else if (!is_write_pending_ && delay != Duration::max()) {
       constexpr Duration kMaxDelay = std::chrono::hours{24};  // A longer one could overflow the deadline.
       timer_ = loop_.add_timer(read_clock() + std::min(delay, kMaxDelay), [this] { wake(); }, "commit");
     }
@@ -208,6 +197,7 @@ class RingWorker final : public CommitWorker {
   WriteRing ring_;
   bool is_write_pending_ = false;
   bool is_thread_requested_ = false;
+  bool is_loop_requested_ = false;
   int write_result_ = 0;
   // Of the loop.
   TimerId timer_;

@@ -82,12 +82,11 @@ class PosixFile final : public LogFile {
 
   // Before Linux 6.1, only a write shows whether the file system and the device accept single blocks.
   void bypass_cache() override {
-    if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
-    is_direct_ = true;
     struct statfs status{};
     if (::fstatfs(descriptor_, &status) != 0) throw_storage_error("stat", path_);
-    is_local_ = status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC ||
-                (status.f_type == TMPFS_MAGIC && std::getenv("X_TMPFS"));
+    file_system_type_ = status.f_type;
+    if (::fcntl(descriptor_, F_SETFL, O_DIRECT) != 0) return;
+    is_direct_ = true;
     if (write_prefix(0, Bytes(LogFileSystem::kDefaultBlockSize)) > 0) return;
     is_direct_ = false;
     if (::fcntl(descriptor_, F_SETFL, 0) != 0) throw_storage_error("end direct writes to", path_);
@@ -95,8 +94,10 @@ class PosixFile final : public LogFile {
 
   // The open file keeps every component of its path in the kernel's cache, so find_inode() reads no device.
   // On a network file system, that call and each lock would be a request to the server.
-  std::optional<int> find_direct_descriptor() const override {
-    return is_direct_ && is_local_ ? std::optional(descriptor_) : std::nullopt;
+  std::optional<DirectDescriptor> find_direct_descriptor() const override {
+    if (file_system_type_ == TMPFS_MAGIC) return DirectDescriptor{descriptor_, /*is_in_memory=*/true};
+    const bool is_local = file_system_type_ == EXT4_SUPER_MAGIC || file_system_type_ == XFS_SUPER_MAGIC;
+    return is_direct_ && is_local ? std::optional(DirectDescriptor{descriptor_}) : std::nullopt;
   }
 
   // All locks are open file description locks, because unlike flock() a reader can test them without taking
@@ -149,8 +150,8 @@ class PosixFile final : public LogFile {
 
   Path path_;
   int descriptor_;
-  bool is_direct_ = false;  // The descriptor has O_DIRECT.
-  bool is_local_ = false;
+  bool is_direct_ = false;             // The descriptor has O_DIRECT.
+  std::int64_t file_system_type_ = 0;  // After bypass_cache().
   bool has_suffix_lock_ = false;
   std::unique_ptr<PosixFile> dependent_file_;
 };

@@ -55,7 +55,7 @@ bool SegmentWriter::try_start_durable_write(PendingBatch& batch) {
   if (commit_worker_ == nullptr || get_required_size(batch) > CommitWorker::kMaxWriteSize ||
       !fits_active_segment(batch))
     return false;
-  const std::optional<int> descriptor = active_.file->find_direct_descriptor();
+  const std::optional<DirectDescriptor> descriptor = active_.file->find_direct_descriptor();
   if (!descriptor) return false;
   encode_batch(batch);
   commit_worker_->start_write(*descriptor, write_offset_, written_blocks_);

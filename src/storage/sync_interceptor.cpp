@@ -17,7 +17,7 @@ class InterceptedFile final : public storage::ForwardingFile {
     interception_.before_sync();
     ForwardingFile::sync_data();
   }
-  std::optional<int> find_direct_descriptor() const override {
+  std::optional<DirectDescriptor> find_direct_descriptor() const override {
     if (!interception_.is_active || interception_.is_active()) return std::nullopt;
     return get_base().find_direct_descriptor();
   }

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 
 #include <future>
 #include <thread>
@@ -124,6 +125,18 @@ TEST_F(RingWorkerTest, OverlappingSubmissionsAndFlushesKeepTheirOrder) {
   }
   ring.log.close();
   EXPECT_EQ(count_records(log_path_), 3000);
+}
+
+TEST_F(RingWorkerTest, LogInMemoryCommitsWithinOneIteration) {
+  const std::filesystem::path memory_path = disk_->get_mount_point() / "memory";
+  create_directory(memory_path);
+  ASSERT_EQ(mount("tmpfs", memory_path.c_str(), "tmpfs", 0, "size=16m"), 0);  // It is detached with `disk_`.
+  RingLog ring(memory_path / "log");
+  ring.commit_records(100);
+  ring.submit_record();
+  ring.loop.run_once(TimePoint::min());
+  EXPECT_TRUE(ring.is_committed());
+  EXPECT_EQ(count_records(memory_path / "log"), 101);
 }
 
 TEST_F(RingWorkerTest, EveryCommitFlushesTheDeviceCache) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "io/descriptor.h"
+#include "tests/support/assertions.h"
 
 namespace hst {
 namespace {
@@ -63,6 +64,30 @@ TEST_F(EventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
   loop.run();
   EXPECT_THAT(calls, ElementsAre(1, 2, 3));
   EXPECT_GE(loop.get_time(), start_time + 3ms);
+}
+
+TEST_F(EventLoopTest, BusyPollingObservesDeadlinesAndPosts) {
+  loop.set_busy_poll_duration(1h);
+  const TimePoint deadline = read_clock() + 5ms;
+  loop.run_once(deadline);
+  EXPECT_GE(loop.get_time(), deadline);
+  bool has_run = false;
+  const std::jthread poster([&] { loop.post([&] { has_run = true; }); });
+  loop.run_once(read_clock() + 1s);
+  EXPECT_TRUE(run_until(loop, [&] { return has_run; }));
+}
+
+TEST_F(EventLoopTest, CallbacksOfTheLastStepFollowTheBatchCallback) {
+  std::string order;
+  loop.set_batch_callback([&] { order += 'b'; });
+  loop.post_after_sending([&] {
+    order += 's';
+    loop.post([&] { order += 'p'; });
+  });
+  loop.run_once(kNever);
+  EXPECT_LE(loop.get_next_deadline(), read_clock());
+  loop.run_once(kNever);
+  EXPECT_EQ(order, "bspb");
 }
 
 TEST_F(EventLoopTest, CallbackCancelsATimerThatIsAlreadyDue) {
