@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "consensus/schedule.h"
 #include "storage/physical_log.h"
 
 namespace hst::replication {
@@ -16,21 +17,27 @@ class SyncMonitor {
   bool observe_commit(const std::optional<storage::RunningCommit>& commit, TimePoint now) {
     if (!commit) {
       position_.reset();
-      return false;
+      return is_hanging_ = false;
     }
-    if (std::exchange(position_, commit->position) != commit->position) start_time_ = now;
-    return now - start_time_ >=
-           member_timeout_ + kMaxDelayPerMebibyte * static_cast<Duration::rep>(commit->write_size >> 20);
+    // After a stall, the event loop may not have read the commit's completion yet.
+    const bool follows_stall = now - std::exchange(tick_time_, now) > kMaxTickGap && !is_hanging_;
+    if (std::exchange(position_, commit->position) != commit->position || follows_stall) start_time_ = now;
+    return is_hanging_ =
+               now - start_time_ >=
+               member_timeout_ + kMaxDelayPerMebibyte * static_cast<Duration::rep>(commit->write_size >> 20);
   }
 
  private:
   // A large snapshot takes long on every disk, and replacing the member would start the next one. This allows
   // for 2 MiB/s.
   static constexpr Duration kMaxDelayPerMebibyte = std::chrono::milliseconds{500};
+  static constexpr Duration kMaxTickGap = 4 * Schedule::kTickInterval;
 
   const Duration member_timeout_;
   std::optional<std::uint64_t> position_;
   TimePoint start_time_;
+  TimePoint tick_time_;
+  bool is_hanging_ = false;
 };
 
 }  // namespace hst::replication

@@ -1,4 +1,5 @@
 #include "group_fixture.h"
+#include "log_group/sync_monitor.h"
 
 namespace hst::replication_test {
 namespace {
@@ -16,6 +17,17 @@ bool keeps_member_after_clock_step(Duration sync_duration, Duration clock_offset
   cluster.get_disk(member).set_clock_offset(clock_offset);
   cluster.run_for(5s);
   return group.is_member(member);
+}
+
+TEST(SyncMonitorTest, StallOfTheLoopIsNotAHangingCommit) {
+  replication::SyncMonitor monitor(2s);
+  const storage::RunningCommit commit{.position = 1, .write_size = 4096};
+  TimePoint now{1h};
+  EXPECT_FALSE(monitor.observe_commit(commit, now));
+  EXPECT_FALSE(monitor.observe_commit(commit, now += 5s));
+  for (int tick = 1; tick < 8; ++tick) EXPECT_FALSE(monitor.observe_commit(commit, now += 250ms));
+  EXPECT_TRUE(monitor.observe_commit(commit, now += 250ms));
+  EXPECT_TRUE(monitor.observe_commit(commit, now += 5s));
 }
 
 TEST(SlowCommitTest, ForwardClockStepDuringSyncReplacesNoMember) {
