@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <thread>
 #include <utility>
 
@@ -33,7 +34,7 @@ class WriteRing {
   int get_descriptor() const { return ring_.ring_fd; }
 
   void prepare_write(int descriptor, std::uint64_t offset, ByteView bytes) {
-    std::ranges::copy(bytes, buffer_->bytes.begin());
+    std::memcpy(buffer_->bytes.data(), bytes.data(), bytes.size());
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, buffer_->bytes.data(), bytes.size(), offset);
     entry->rw_flags = RWF_DSYNC;
