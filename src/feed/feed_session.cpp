@@ -47,7 +47,7 @@ FeedSession::~FeedSession() {
 bool FeedSession::serve_requests(TimePoint now) {
   if (!read_requests(now)) return false;
   if (now >= get_next_deadline()) {
-    send_inventory();
+    send_inventory(/*is_complete=*/round_ == 0 || answered_round_ != round_);
     inventory_deadline_ = now + kInventoryInterval;
   }
   serve_reads();
@@ -83,13 +83,19 @@ void FeedSession::handle_request(const ReadRequest& request, TimePoint) {
   if (Read& current = reads_[request.log]; current.index != request.index) current = {request.index};
 }
 
-void FeedSession::send_inventory() {
+// Each earlier start of a node has left a log. Those change rarely, so only the answer to a round lists them.
+void FeedSession::send_inventory(bool is_complete) {
   Inventory inventory{round_, source_.get_incarnation()};
   inventory.extension = {source_.get_history_start_time(), source_.list_draining_peers()};
   std::vector<Dependency> end_positions;
-  auto previous_logs = std::exchange(reported_logs_, {});
-  for (storage::LogDescription& log : source_.list_logs()) {
-    const auto previous = previous_logs.extract(log.log);
+  std::vector<storage::LogDescription> logs =
+      is_complete ? source_.list_logs() : source_.list_open_logs(open_logs_);
+  open_logs_.clear();
+  decltype(reported_logs_) previous_logs;
+  if (is_complete) previous_logs.swap(reported_logs_);
+  for (storage::LogDescription& log : logs) {
+    if (log.appended_index > 0 || log.member.generation > 0) open_logs_.insert(log.log);
+    const auto previous = (is_complete ? previous_logs : reported_logs_).extract(log.log);
     if (!previous || previous.mapped() != log) {
       inventory.changed_logs.push_back(log);
       inventory.extension->end_times.push_back(log.end_time);
@@ -123,7 +129,7 @@ NodeReport FeedSession::make_node_report() {
 
 void FeedSession::announce_last_record() {
   has_last_record_ = true;
-  if (round_ > 0) send_inventory();
+  if (round_ > 0) send_inventory(/*is_complete=*/true);
 }
 
 void FeedSession::serve_reads() {

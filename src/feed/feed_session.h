@@ -36,7 +36,7 @@ class FeedSession {
   void handle_request(const Subscription& subscription, TimePoint now);
   void handle_request(const InventoryRequest& request, TimePoint now);
   void handle_request(const ReadRequest& request, TimePoint now);
-  void send_inventory();
+  void send_inventory(bool is_complete);
   NodeReport make_node_report();
   void serve_reads();
   // Sends the reply if the entries have been read.
@@ -55,6 +55,7 @@ class FeedSession {
   std::uint64_t round_ = 0;
   std::uint64_t answered_round_ = 0;
   std::map<Incarnation, storage::LogDescription> reported_logs_;
+  std::set<Incarnation> open_logs_;  // Those of `reported_logs_` that had an open generation.
   TimePoint inventory_deadline_ = kNever;
   std::map<Incarnation, Read> reads_;
   Incarnation last_started_log_;  // The next turn starts behind it.

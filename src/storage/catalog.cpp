@@ -295,6 +295,21 @@ std::vector<LogDescription> Catalog::list_logs() const {
   return descriptions;
 }
 
+std::vector<LogDescription> Catalog::list_open_logs(std::set<Incarnation> other_logs) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, generation] : generations_) {
+    if (generation.extents.get_end_index() > 0) other_logs.insert(id.log);
+  }
+  std::map<std::uint64_t, const Log*> sorted_logs;
+  for (const Incarnation id : other_logs) {
+    if (const auto entry = logs_.find(id); entry != logs_.end())
+      sorted_logs[entry->second.sequence_number] = &entry->second;
+  }
+  std::vector<LogDescription> descriptions;
+  for (const auto& [number, log] : sorted_logs) descriptions.push_back(describe_log(*log));
+  return descriptions;
+}
+
 std::optional<Extent> Catalog::find_extent(Incarnation log, std::uint64_t index) const {
   const std::lock_guard lock(mutex_);
   for (auto [entry, end] = find_generations(log); entry != end; ++entry) {

@@ -113,6 +113,8 @@ class Catalog {
   bool has_log(Incarnation log) const;
   // In the order of their first appearance.
   std::vector<LogDescription> list_logs() const;
+  // Only the logs that have an open generation or are among `other_logs`, in the same order.
+  std::vector<LogDescription> list_open_logs(std::set<Incarnation> other_logs) const;
   // The committed entries from `index` on that share its extent.
   std::optional<Extent> find_extent(Incarnation log, std::uint64_t index) const;
 

@@ -28,8 +28,8 @@ LogSource::LogSource(LogFileSystem& file_system, Incarnation incarnation, storag
       reader_(file_system),
       worker_(file_system.create_worker([this] { return serve_requests(); })) {}
 
-std::vector<storage::LogDescription> LogSource::list_logs() const {
-  std::vector<storage::LogDescription> logs = catalog_.list_logs();
+std::vector<storage::LogDescription> LogSource::complete_descriptions(
+    std::vector<storage::LogDescription> logs) const {
   storage::discard_early_expiry(logs, retention_.get_expiry_time(), file_system_.get_time());
   for (storage::LogDescription& log : logs) {
     // Its entries name no predecessors, which a consumer must know to order them.

@@ -54,7 +54,14 @@ class LogSource {
   std::vector<std::string> list_draining_peers() const {
     return cache_ ? cache_->list_draining_peers() : std::vector<std::string>{};
   }
-  std::vector<storage::LogDescription> list_logs() const;
+  std::vector<storage::LogDescription> list_logs() const {
+    return complete_descriptions(catalog_.list_logs());
+  }
+  // As in Catalog. It includes this process's log.
+  std::vector<storage::LogDescription> list_open_logs(std::set<Incarnation> other_logs) const {
+    other_logs.insert(incarnation_);
+    return complete_descriptions(catalog_.list_open_logs(std::move(other_logs)));
+  }
   // Both read about EntryReader::kMaxResultSize. Empty if the entry at `index` is not held.
   std::optional<storage::EntryRead> start_read(Incarnation log, std::uint64_t index);
   storage::EntryRead start_read(const storage::Extent& extent);
@@ -65,6 +72,7 @@ class LogSource {
     std::promise<std::vector<storage::Entry>> result;
   };
 
+  std::vector<storage::LogDescription> complete_descriptions(std::vector<storage::LogDescription> logs) const;
   std::vector<storage::Entry> copy_cached_entries(Incarnation log, storage::IndexRange range) const;
   Duration serve_requests();
 
