@@ -266,7 +266,9 @@ class Transport(asyncio.Transport):
             self._end_output()
 
     def _end_output(self) -> None:
-        _native.finish(self._endpoint, self._connection)
+        # A FIN could complete the connection, which also counts as a logoff.
+        if self._close_reason_code != _native.HST_REASON_UNSPECIFIED:
+            _native.finish(self._endpoint, self._connection)
         if self._is_close_requested:
             # The code distinguishes this logoff from an abort in the session's end event.
             reason = _native.Reason(self._close_reason_code, b"the client closed the connection")

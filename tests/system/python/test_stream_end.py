@@ -67,6 +67,15 @@ class StreamEndTest(ClusterTestCase):
         self.assertNotIn(b"shutting_down", end_event)
 
     @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "asyncio does not close a dropped writer")
+    async def test_a_dropped_writer_without_unread_replies_saves_its_bytes_and_is_no_logoff(self) -> None:
+        _, writer = await self.log_on()
+        writer.write(b"order")
+        with self.assertWarns(ResourceWarning):
+            del writer
+        self.assertIn(b"cause=closed_by_peer", await self.wait_for_end_event())
+        self.assertEqual(await self.run_command("log", "--raw"), b"order")
+
+    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "asyncio does not close a dropped writer")
     async def test_a_writer_that_another_thread_frees_is_closed_by_the_event_loop(self) -> None:
         writers = [(await self.log_on())[1]]
         transport = writers[0].transport
