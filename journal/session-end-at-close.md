@@ -14,14 +14,16 @@ The session's end was the connection's end. The connection waited for the acknow
 | A shorter timeout for a closing connection | Still a wait, and it cuts off slow readers |
 | Commit the session's end in the closing turn, and let the connection continue without a session | Chosen |
 
-`SessionRunner::record_end()` covers `close()`, an exception, the output limit, a disconnect or revocation, and both sides having finished. A rejected logon does the same.
+`SessionRunner::record_end()` covers `close()`, an exception, the output limit, and a disconnect or revocation. A rejected logon does the same.
+
+It first also covered a session that had finished after the client's FIN. That was wrong, and the Python tests showed it: a dropped writer sends a FIN and then a close without a reason,
+so a crashed trader ended as `completed`, which the exchange example takes for a logoff. `completed` waits for the connection again.
 
 ## Why it is safe
 
 - The end and a checkpoint with `has_ended` are in one batch. An empty output record precedes the end, so if the checkpoint fails, no resume starts from an earlier state.
 - `account_reader` finds no account in such a state, so a later owner opens no session, and ends none.
 - The row outlives a later handoff, because the previous owner's group may still ask whether the session arrived.
-- Input after a completed session, which only a client that retracts its FIN in a resume can send, closes the connection.
 
 No Spin model changed: the end is appended by the running owner and voided by a preceding fence, as before.
 

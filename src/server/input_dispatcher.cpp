@@ -22,11 +22,6 @@ bool is_input_stopped(const SessionHost& host) {
 InputDispatcher::End InputDispatcher::dispatch_messages(SessionHost& host, std::uint64_t max_order_count) {
   ByteView input = context_.endpoint.peek(host.handle);
   host.incomplete_input_size = 0;
-  // A client that resumes tells the end of its stream again.
-  if (!input.empty() && host.state.has_ended) {
-    host.session->close({ReasonCode::kProtocolViolation, "input follows the end of the stream"});
-    return End::kStopped;
-  }
   if (!input.empty() && awaits_logon_receipt(host)) {
     if (polled_handles_.insert(host.handle).second) poll_logon_receipt(host.handle);
     return End::kStopped;

@@ -266,15 +266,13 @@ void SessionRunner::flush_output(SessionHost& host) {
   if (host.changes) host.changes->add_output_removal(size);
 }
 
-// The end commits with the turn that decides it, and does not wait for a client that may be dead.
+// The end of a closed session commits with that turn, and does not wait for a client that may be dead. After
+// finish(), only the connection's end tells a logoff from a client that fails behind its FIN.
 void SessionRunner::record_end(SessionHost& host) {
   SessionState& state = host.state;
-  const bool is_completed =
-      state.is_finished && host.flags.is_input_ended && context_.endpoint.peek(host.handle).empty();
-  if (!state.close_reason && !is_completed && !state.has_ended) return;
-  const Status status = context_.endpoint.record_session_end(
-      host.handle, state.close_reason ? CloseCause::kClosedLocally : CloseCause::kCompleted,
-      state.close_reason ? state.close_reason->code : ReasonCode::kUnspecified);
+  if (!state.close_reason) return;
+  const Status status =
+      context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, state.close_reason->code);
   if (status == Status::kOk && !std::exchange(state.has_ended, true))
     host.flags.needs_checkpoint = host.flags.has_unrecorded_changes = true;
 }

@@ -81,11 +81,9 @@ TEST_F(SessionEndTest, EndByTheServerDoesNotWaitForADeadTerminal) {
   struct TestCase {
     const char* name;
     std::function<void(TestTerminal&, Session&)> end_session;
-    CloseCause expected_cause = CloseCause::kClosedLocally;
   };
-  const auto send_last_input = [this](TestTerminal& terminal, std::string_view text, bool has_fin) {
+  const auto send_last_input = [this](TestTerminal& terminal, std::string_view text) {
     terminal.write_text(text);
-    if (has_fin) terminal.endpoint->finish(terminal.handle);
     terminal.is_cut_off = false;
     run_for(1ms);
     terminal.is_cut_off = true;
@@ -117,10 +115,7 @@ TEST_F(SessionEndTest, EndByTheServerDoesNotWaitForADeadTerminal) {
        [this](TestTerminal&, Session& session) {
          send_request(get_gateway(0), DisconnectRequest{session.get_account()});
        }},
-      {"exception", [&](TestTerminal& terminal, Session&) { send_last_input(terminal, "throw\n", false); }},
-      {"finish after the terminal's",
-       [&](TestTerminal& terminal, Session&) { send_last_input(terminal, "get\n", true); },
-       CloseCause::kCompleted},
+      {"exception", [&](TestTerminal& terminal, Session&) { send_last_input(terminal, "throw\n"); }},
   };
   std::vector<CloseCause> expected_causes;
   for (const ConnectOptions& options : {ConnectOptions{connect_options_}, ConnectOptions{}}) {
@@ -136,13 +131,34 @@ TEST_F(SessionEndTest, EndByTheServerDoesNotWaitForADeadTerminal) {
       test_case.end_session(terminal, session);
       run_for(200ms);
       terminal.endpoint->abort(terminal.handle);
-      expected_causes.push_back(test_case.expected_cause);
+      expected_causes.push_back(CloseCause::kClosedLocally);
       ASSERT_EQ(list_end_causes(), expected_causes);
     }
   }
   run_for(95s);
   EXPECT_EQ(list_end_causes(), expected_causes);
   EXPECT_EQ(get_gateway(0).probe.ends.size(), expected_causes.size());
+}
+
+// A consumer takes kCompleted for a logoff, and would leave the orders of these terminals open.
+TEST_F(SessionEndTest, TerminalThatFailsAfterItsFinDoesNotComplete) {
+  std::vector<CloseCause> expected_causes;
+  for (const CloseCause cause : {CloseCause::kClosedByPeer, CloseCause::kTimedOut}) {
+    TestTerminal& terminal = log_on("alice");
+    run_for(100ms);
+    terminal.write_text("get\n");
+    terminal.endpoint->finish(terminal.handle);
+    run_for(1ms);
+    terminal.is_cut_off = true;
+    run_for(200ms);
+    if (cause == CloseCause::kClosedByPeer) {
+      terminal.endpoint->abort(terminal.handle);
+      terminal.is_cut_off = false;
+    }
+    run_for(95s);
+    expected_causes.push_back(cause);
+    EXPECT_EQ(list_end_causes(), expected_causes);
+  }
 }
 
 TEST_F(SessionEndTest, RejectionOfAStartedSessionDoesNotWaitForTheTerminal) {
@@ -212,8 +228,7 @@ TEST_P(OutputAfterEndTest, LiveTerminalGetsAllOutputAndTheSessionEndsOnce) {
   is_closed ? get_gateway(0).get_session("alice").close("goodbye")
             : void(terminal.endpoint->finish(terminal.handle));
   run_for(100ms);
-  const CloseCause expected_cause = is_closed ? CloseCause::kClosedLocally : CloseCause::kCompleted;
-  ASSERT_THAT(list_end_causes(), ElementsAre(expected_cause));
+  ASSERT_THAT(list_end_causes(), testing::SizeIs(is_closed ? 1 : 0));
 
   if (interruption == kMove || interruption == kMoveAndCrash) move_session();
   if (interruption == kCrash || interruption == kMoveAndCrash || interruption == kCrashAndMove)
@@ -229,7 +244,8 @@ TEST_P(OutputAfterEndTest, LiveTerminalGetsAllOutputAndTheSessionEndsOnce) {
   run_for(100s);
   EXPECT_EQ(terminal.output.size(), output_size);
   EXPECT_EQ(terminal.closed.value().cause, is_closed ? CloseCause::kClosedByPeer : CloseCause::kCompleted);
-  EXPECT_THAT(list_end_causes(), ElementsAre(expected_cause));
+  EXPECT_THAT(list_end_causes(),
+              ElementsAre(is_closed ? CloseCause::kClosedLocally : CloseCause::kCompleted));
 }
 
 }  // namespace
